@@ -1,0 +1,61 @@
+// Package engine is the ordered key-value storage under all replicas of a node: Pebble with its
+// write-ahead log off, or a deterministic in-memory equivalent for tests.
+//
+// Operations return no errors. A node cannot continue after a failed or corrupt read or write, so
+// the engine reports one to the failure handler that it was opened with, which does not return.
+package engine
+
+// SpaceID identifies a Space within one engine.
+type SpaceID uint32
+
+// NodeSpace holds the node's identity and its copy of the cluster map. Each other space holds one
+// replica.
+const NodeSpace SpaceID = 0
+
+// Engine is a set of independent key spaces. It and its spaces are safe for concurrent use.
+//
+// A crash keeps a prefix of the committed batches and dropped spaces, in commit order, which
+// includes all that preceded the last completed Flush.
+type Engine interface {
+	// Space returns the space id, which is empty until written.
+	Space(id SpaceID) Space
+	// ListSpaces returns the non-empty spaces in ascending order.
+	ListSpaces() []SpaceID
+	// DropSpace deletes all keys of the space id.
+	DropSpace(id SpaceID)
+	// Flush blocks until all committed batches are durable.
+	Flush()
+}
+
+// Space is an ordered map from keys to values.
+type Space interface {
+	// Get appends the value of key to buffer.
+	Get(key, buffer []byte) (value []byte, found bool)
+	// NewIterator returns an unpositioned iterator over [start, end) as of this call. An empty end
+	// means no upper bound.
+	NewIterator(start, end []byte) Iterator
+	NewBatch() Batch
+}
+
+// Iterator traverses a consistent view of a Space. A positioning method reports whether there is
+// an entry, and invalidates the slices that Key and Value returned.
+type Iterator interface {
+	First() bool
+	Last() bool
+	SeekGE(key []byte) bool
+	SeekLT(key []byte) bool
+	Next() bool
+	Prev() bool
+	Key() []byte
+	Value() []byte
+	Close()
+}
+
+// Batch is an atomic write to one Space. Its methods copy their arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(start, end []byte)
+	// Commit makes the batch visible, but not yet durable, and releases it. It may block.
+	Commit()
+}

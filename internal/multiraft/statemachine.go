@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// StateMachine is the replicated service of one group. All methods run on the replica's loop.
+//
+// It may use every key of its space that does not start with byte 0, and writes them only through
+// checkpoints. A snapshot is a copy of the space, on which a new StateMachine is then opened.
+type StateMachine interface {
+	// Apply executes a committed entry. data is immutable and may be retained. isLocal is true if
+	// data is the oldest unapplied result of TakeProposal since StartLeading.
+	Apply(data []byte, isLocal bool)
+
+	// StartLeading reports that the replica leads and has applied an entry of its own term.
+	StartLeading()
+	// StopLeading reports the end of that term's leadership. Unapplied proposals may still commit.
+	StopLeading()
+	// HandleCall serves a request, between StartLeading and StopLeading only.
+	HandleCall(call rpc.Call)
+	// TakeProposal returns the next entry to replicate, or nil. After Replica.RequestProposal, the
+	// replica calls it whenever it can replicate an entry, until it returns nil.
+	TakeProposal() []byte
+
+	// NeedsCheckpoint reports that the state machine wants to release memory.
+	NeedsCheckpoint() bool
+	// IsFull reports that no entry should be applied until a checkpoint has ended.
+	IsFull() bool
+	// BeginCheckpoint captures the state after the last Apply. The replica calls write outside the
+	// loop, commits the batch, and then calls end on the loop, unless it has called Close. At most
+	// one checkpoint is in progress.
+	BeginCheckpoint() (write func(engine.Batch), end func())
+
+	// Close releases the state machine. It follows StopLeading if the replica was leading.
+	Close()
+}
+
+// Replica is what a StateMachine may ask of its Raft replica, on the replica's loop.
+type Replica interface {
+	// RequestProposal reports that TakeProposal has an entry.
+	RequestProposal()
+	// ConfirmLeadership calls done once a quorum has acknowledged this leader after the call. It
+	// never calls done after StopLeading.
+	ConfirmLeadership(done func())
+}
+
+// OpenStateMachine opens the state machine of group on the last checkpoint in space, or in its
+// initial state if space has none. It runs on loop.
+type OpenStateMachine func(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica Replica) StateMachine

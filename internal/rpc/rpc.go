@@ -1,0 +1,74 @@
+// Package rpc defines the contracts between protocol logic and the network. Package transport
+// implements them on sockets, and the simulator in memory.
+//
+// Messages may be lost, duplicated, delayed and reordered. A method that sends a message never
+// blocks, is safe for concurrent use, and has encoded the message when it returns. A received
+// message is immutable and may be retained, but its byte slices alias the whole frame.
+package rpc
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// MaxWait is the longest that a leader holds a request behind a lock or in a retry queue before it
+// answers BLOCKED. A longer silence therefore suggests a failed leader.
+const MaxWait = 500 * time.Millisecond
+
+// Sender sends messages to nodes and connects on demand.
+type Sender interface {
+	SendRequest(address string, request *wire.Request)
+	SendRaft(address string, message *wire.RaftMessage)
+}
+
+// Receiver gets what comes back on a Sender's connections, on any goroutine.
+type Receiver interface {
+	ReceiveResponses(address string, responses []*wire.Response)
+	// ReceiveDisconnect reports that the connection to address broke or could not be opened.
+	ReceiveDisconnect(address string, cause error)
+}
+
+// Responder returns responses to the sender of a frame.
+type Responder interface {
+	Respond(response *wire.Response)
+}
+
+// Handler gets the frames that arrive at a node, on any goroutine.
+type Handler interface {
+	HandleFrame(frame *wire.Frame, responder Responder)
+}
+
+// Caller delivers requests to the leaders of their groups, across redirects and leader changes.
+// Its methods are called on its event loop. Each done runs there exactly once, in a later callback.
+type Caller interface {
+	// Call takes ownership of request. The response has neither NOT_LEADER nor BLOCKED, and has
+	// UNAVAILABLE if no leader answered for timeout.
+	Call(request *wire.Request, timeout time.Duration, done func(*wire.Response))
+	// GetTimestamp obtains a timestamp that the oracle issues after this call and that exceeds above.
+	GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error))
+}
+
+// Call is a received request that awaits its response.
+type Call struct {
+	Request   *wire.Request
+	Responder Responder
+}
+
+// Reply sends response, unless the request asked for none.
+func (c Call) Reply(response *wire.Response) {
+	if c.Request.Id != 0 {
+		response.Id = c.Request.Id
+		c.Responder.Respond(response)
+	}
+}
+
+// Fail replies with failure.
+func (c Call) Fail(failure *wire.Error) { c.Reply(&wire.Response{Error: failure}) }
+
+// Errorf returns an error with code and a formatted message.
+func Errorf(code wire.ErrorCode, format string, arguments ...any) *wire.Error {
+	return &wire.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}

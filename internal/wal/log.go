@@ -1,0 +1,31 @@
+// Package wal is the write-ahead log that all replicas of a node share: checksummed records in
+// recycled segment files with group sync, or a deterministic in-memory equivalent for tests.
+//
+// Operations return no errors. A node cannot continue after a failed write or sync, so the log
+// reports one to the failure handler that it was opened with, which does not return.
+package wal
+
+// Position identifies a record. Positions rise in append order, also across restarts, and the
+// difference of two approximates the bytes between them.
+type Position uint64
+
+// Log is an append-only sequence of records. It is safe for concurrent use.
+//
+// A crash keeps a prefix of the records, which includes all that preceded the last completed Sync.
+type Log interface {
+	// Replay visits the retained records in order. It may be called only before the first Append.
+	// It may also visit released records, provided that it visits all records after them. record
+	// is valid only during the call.
+	Replay(visit func(position Position, record []byte))
+	// Append queues a copy of the concatenation of parts as one record, without blocking.
+	Append(parts ...[]byte) Position
+	// Sync calls done once all records appended so far are durable. The callbacks run in the order
+	// of the calls, on any goroutine, and must not block.
+	Sync(done func())
+	// Read returns a record that is durable and not released. It may block on the disk.
+	Read(position Position) []byte
+	// Release lets the log discard the records below position.
+	Release(position Position)
+	// End returns a position above all records so far and at most that of the next.
+	End() Position
+}
