@@ -1188,7 +1188,9 @@ type AcquireTurnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The start timestamp of the sender's first attempt. The lowest ticket is served first.
-	Ticket        uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The sender only adds to the key. It is admitted in order, but excludes nobody.
+	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1237,13 @@ func (x *AcquireTurnRequest) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *AcquireTurnRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 type ReleaseTurnRequest struct {
@@ -1583,10 +1592,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\">\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\"V\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\">\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\">\n" +
 	"\x12ReleaseTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"K\n" +
