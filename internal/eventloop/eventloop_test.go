@@ -1,0 +1,44 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startScript records the order in which loop runs each kind of callback, then calls done.
+func startScript(loop Loop, done func(events []string)) {
+	var events []string
+	record := func(event string) func() { return func() { events = append(events, event) } }
+	loop.Post(func() {
+		loop.After(2*time.Millisecond, func() {
+			events = append(events, "second timer")
+			loop.Go(func() {}, func() { done(events) })
+		})
+		loop.Defer(func() { loop.After(0, func() {}) })
+		loop.After(time.Millisecond, record("first timer"))
+		loop.Defer(record("deferred"))
+		events = append(events, "posted")
+	})
+}
+
+var expectedEvents = []string{"posted", "deferred", "first timer", "second timer"}
+
+func TestRunnerOrder(t *testing.T) {
+	runner := StartRunner()
+	defer runner.Stop()
+	result := make(chan []string, 1)
+	startScript(runner, func(events []string) { result <- events })
+	require.Equal(t, expectedEvents, <-result)
+}
+
+func TestSchedulerOrder(t *testing.T) {
+	scheduler := NewScheduler(1)
+	var result []string
+	startScript(scheduler, func(events []string) { result = events })
+	scheduler.Advance(time.Millisecond)
+	require.Nil(t, result)
+	scheduler.Advance(time.Millisecond)
+	require.Equal(t, expectedEvents, result)
+}

@@ -1,0 +1,48 @@
+package keyspace
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLocateKeyUsesFirstNonEmptyTag(t *testing.T) {
+	const shardCount = 1 << 20
+	expected := LocateKey([]byte("tag"), shardCount)
+	for _, key := range []string{"{tag}", "a{tag}b", "{tag}{other}", "{}{tag}", "}{tag}"} {
+		require.Equal(t, expected, LocateKey([]byte(key), shardCount), key)
+	}
+	for _, key := range []string{"{tag", "tag}", "{other}{tag}", "{{tag}}"} {
+		require.NotEqual(t, expected, LocateKey([]byte(key), shardCount), key)
+	}
+}
+
+func TestLocateRangeAgreesWithLocateKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateKey := func() []byte {
+		key := make([]byte, random.IntN(4))
+		for index := range key {
+			key[index] = "{}a~\xff"[random.IntN(5)]
+		}
+		return key
+	}
+	checkedCount := 0
+	for range 200_000 {
+		prefix := generateKey()
+		start, end, key := append(bytes.Clone(prefix), generateKey()...), append(bytes.Clone(prefix), generateKey()...), append(prefix, generateKey()...)
+		if shard, ok := LocateRange(start, end, 128); ok && bytes.Compare(start, key) <= 0 && bytes.Compare(key, end) < 0 {
+			require.Equal(t, shard, LocateKey(key, 128), "key %q in [%q, %q)", key, start, end)
+			checkedCount++
+		}
+	}
+	require.Greater(t, checkedCount, 100)
+}
+
+func TestPrefixEnd(t *testing.T) {
+	require.Equal(t, []byte("ac"), PrefixEnd([]byte("ab")))
+	require.Equal(t, []byte("b"), PrefixEnd([]byte("a\xff\xff")))
+	require.Nil(t, PrefixEnd([]byte("\xff")))
+	require.Nil(t, PrefixEnd(nil))
+}
