@@ -21,10 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReplicaRole int32
+
+const (
+	ReplicaRole_ROLE_FOLLOWER  ReplicaRole = 0
+	ReplicaRole_ROLE_CANDIDATE ReplicaRole = 1
+	ReplicaRole_ROLE_LEADER    ReplicaRole = 2
+	ReplicaRole_ROLE_LEARNER   ReplicaRole = 3
+)
+
+// Enum value maps for ReplicaRole.
+var (
+	ReplicaRole_name = map[int32]string{
+		0: "ROLE_FOLLOWER",
+		1: "ROLE_CANDIDATE",
+		2: "ROLE_LEADER",
+		3: "ROLE_LEARNER",
+	}
+	ReplicaRole_value = map[string]int32{
+		"ROLE_FOLLOWER":  0,
+		"ROLE_CANDIDATE": 1,
+		"ROLE_LEADER":    2,
+		"ROLE_LEARNER":   3,
+	}
+)
+
+func (x ReplicaRole) Enum() *ReplicaRole {
+	p := new(ReplicaRole)
+	*p = x
+	return p
+}
+
+func (x ReplicaRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_raft_proto_enumTypes[0].Descriptor()
+}
+
+func (ReplicaRole) Type() protoreflect.EnumType {
+	return &file_wire_raft_proto_enumTypes[0]
+}
+
+func (x ReplicaRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplicaRole.Descriptor instead.
+func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+}
+
 // RaftMessage travels between two replicas of one group. It gets no response.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Replica IDs: incarnation << 20 | node ID.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,13 +122,209 @@ func (x *RaftMessage) GetGroup() uint32 {
 	return 0
 }
 
+func (x *RaftMessage) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// ReplicaStatus is one replica's view of its group.
+type ReplicaStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// incarnation << 20 | node ID.
+	ReplicaId uint64      `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Role      ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=primakv.wire.ReplicaRole" json:"role,omitempty"`
+	Term      uint64      `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// 0 if the replica knows no leader.
+	LeaderNodeId uint32 `protobuf:"varint,5,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	CommitIndex  uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// No leader has confirmed the replica's log since it started.
+	Recovering bool `protobuf:"varint,9,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The node IDs in the applied configuration, in ascending order.
+	VoterNodeIds   []uint32 `protobuf:"varint,10,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	LearnerNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=learner_node_ids,json=learnerNodeIds,proto3" json:"learner_node_ids,omitempty"`
+	// Why the replica waits and what an operator can do. Empty if it does not wait.
+	WaitReason string `protobuf:"bytes,12,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The replica leads, and its state machine serves requests.
+	Serving       bool `protobuf:"varint,13,opt,name=serving,proto3" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaStatus) Reset() {
+	*x = ReplicaStatus{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStatus) ProtoMessage() {}
+
+func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
+func (*ReplicaStatus) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplicaStatus) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetRole() ReplicaRole {
+	if x != nil {
+		return x.Role
+	}
+	return ReplicaRole_ROLE_FOLLOWER
+}
+
+func (x *ReplicaStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.VoterNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLearnerNodeIds() []uint32 {
+	if x != nil {
+		return x.LearnerNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"#\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"[\n" +
 	"\vRaftMessage\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05groupB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xbf\x03\n" +
+	"\rReplicaStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12-\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x19.primakv.wire.ReplicaRoleR\x04role\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12$\n" +
+	"\x0eleader_node_id\x18\x05 \x01(\rR\fleaderNodeId\x12#\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\t \x01(\bR\n" +
+	"recovering\x12$\n" +
+	"\x0evoter_node_ids\x18\n" +
+	" \x03(\rR\fvoterNodeIds\x12(\n" +
+	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12\x1f\n" +
+	"\vwait_reason\x18\f \x01(\tR\n" +
+	"waitReason\x12\x18\n" +
+	"\aserving\x18\r \x01(\bR\aserving*W\n" +
+	"\vReplicaRole\x12\x11\n" +
+	"\rROLE_FOLLOWER\x10\x00\x12\x12\n" +
+	"\x0eROLE_CANDIDATE\x10\x01\x12\x0f\n" +
+	"\vROLE_LEADER\x10\x02\x12\x10\n" +
+	"\fROLE_LEARNER\x10\x03B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_raft_proto_rawDescOnce sync.Once
@@ -86,16 +338,20 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 	return file_wire_raft_proto_rawDescData
 }
 
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_wire_raft_proto_goTypes = []any{
-	(*RaftMessage)(nil), // 0: primakv.wire.RaftMessage
+	(ReplicaRole)(0),      // 0: primakv.wire.ReplicaRole
+	(*RaftMessage)(nil),   // 1: primakv.wire.RaftMessage
+	(*ReplicaStatus)(nil), // 2: primakv.wire.ReplicaStatus
 }
 var file_wire_raft_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -108,13 +364,14 @@ func file_wire_raft_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_raft_proto_goTypes,
 		DependencyIndexes: file_wire_raft_proto_depIdxs,
+		EnumInfos:         file_wire_raft_proto_enumTypes,
 		MessageInfos:      file_wire_raft_proto_msgTypes,
 	}.Build()
 	File_wire_raft_proto = out.File
