@@ -55,6 +55,7 @@ type Iterator interface {
 type Batch interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes [start, end). An empty end means no upper bound.
 	DeleteRange(start, end []byte)
 	// Commit makes the batch visible, but not yet durable, and releases it. It may block.
 	Commit()
