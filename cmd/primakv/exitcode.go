@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/primakv/primakv"
+)
+
+const (
+	exitFailure        = 1
+	exitUsage          = 2
+	exitNotFound       = 3
+	exitUnavailable    = 4
+	exitConflict       = 5
+	exitOutcomeUnknown = 6
+	exitInterrupted    = 130
+)
+
+const exitCodeDescription = `Exit codes:
+  0    success
+  1    any other failure, a failed verification, or a cluster that needs attention (status)
+  2    invalid command line or input; nothing was changed
+  3    key not found
+  4    cluster or shard unavailable, or --timeout reached; a write did not commit
+  5    the transaction conflicted or was aborted, or an abort found it committed
+  6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID"
+  130  interrupted by a signal`
+
+var errInterrupted = errors.New("interrupted")
+
+// usageError marks an invalid command line or invalid input.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+// getExitCode classifies a non-nil err. The order of the cases matters: an unknown outcome can wrap
+// the timeout that caused it, and a timeout can wrap the conflict of the last attempt.
+func getExitCode(err error) int {
+	switch {
+	case errors.Is(err, primakv.ErrOutcomeUnknown):
+		return exitOutcomeUnknown
+	case errors.Is(err, errInterrupted):
+		return exitInterrupted
+	case errors.As(err, &usageError{}), errors.Is(err, primakv.ErrTooLarge):
+		return exitUsage
+	case errors.Is(err, primakv.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, primakv.ErrConflict), errors.Is(err, primakv.ErrTxnAborted), errors.Is(err, primakv.ErrTxnCommitted):
+		return exitConflict
+	case errors.Is(err, primakv.ErrUnavailable), errors.Is(err, primakv.ErrOverloaded),
+		errors.Is(err, primakv.ErrCleanupPending), errors.Is(err, context.DeadlineExceeded):
+		return exitUnavailable
+	default:
+		return exitFailure
+	}
+}

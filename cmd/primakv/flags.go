@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+const environmentPrefix = "PRIMAKV_"
+
+// applyEnvironment sets each flag that the command line left unset from its environment variable.
+func applyEnvironment(flagSets ...*pflag.FlagSet) error {
+	var err error
+	for _, flags := range flagSets {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			// Deployment scripts commonly use PRIMAKV_VERSION for the release to install.
+			if flag.Changed || flag.Name == "help" || flag.Name == "version" {
+				return
+			}
+			variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+			if value := os.Getenv(variable); value != "" {
+				if setErr := flags.Set(flag.Name, value); setErr != nil {
+					err = errors.Join(err, fmt.Errorf("environment variable %s: %w", variable, setErr))
+				}
+			}
+		})
+	}
+	return err
+}
+
+func addJSONFlag(flags *pflag.FlagSet, target *bool) {
+	flags.BoolVar(target, "json", false, "print results as JSON, one object per line")
+}
+
+func addCertificateDirectoryFlag(flags *pflag.FlagSet, target *string) {
+	flags.StringVar(target, "cert-dir", "", "`directory` with the certificates for mutual TLS; see \"primakv cert\"")
+}
+
+// validateAddresses checks that each value of the flag flagName has the form host:port.
+func validateAddresses(flagName string, addresses ...string) error {
+	for _, address := range addresses {
+		_, port, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = strconv.ParseUint(port, 10, 16)
+		}
+		if err != nil {
+			return newUsageError("%s %q is not of the form host:port, such as %s", flagName, address, defaultAddress)
+		}
+	}
+	return nil
+}
