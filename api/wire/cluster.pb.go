@@ -70,6 +70,60 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+type InitPhase int32
+
+const (
+	InitPhase_PHASE_EMPTY InitPhase = 0
+	// The node is in the first map of a cluster that may never be activated.
+	InitPhase_PHASE_PREPARED InitPhase = 1
+	// The cluster exists, and the node is creating its first voters.
+	InitPhase_PHASE_BOOTSTRAPPING InitPhase = 2
+	InitPhase_PHASE_INITIALIZED   InitPhase = 3
+)
+
+// Enum value maps for InitPhase.
+var (
+	InitPhase_name = map[int32]string{
+		0: "PHASE_EMPTY",
+		1: "PHASE_PREPARED",
+		2: "PHASE_BOOTSTRAPPING",
+		3: "PHASE_INITIALIZED",
+	}
+	InitPhase_value = map[string]int32{
+		"PHASE_EMPTY":         0,
+		"PHASE_PREPARED":      1,
+		"PHASE_BOOTSTRAPPING": 2,
+		"PHASE_INITIALIZED":   3,
+	}
+)
+
+func (x InitPhase) Enum() *InitPhase {
+	p := new(InitPhase)
+	*p = x
+	return p
+}
+
+func (x InitPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InitPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (InitPhase) Type() protoreflect.EnumType {
+	return &file_wire_cluster_proto_enumTypes[1]
+}
+
+func (x InitPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InitPhase.Descriptor instead.
+func (InitPhase) EnumDescriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 type GetTimestampsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of timestamps; at least 1.
@@ -525,7 +579,20 @@ func (x *Placement) GetLeaderNodeId() uint32 {
 }
 
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*AdminRequest_Probe
+	//	*AdminRequest_PrepareCluster
+	//	*AdminRequest_ActivateCluster
+	//	*AdminRequest_GetNodeReport
+	//	*AdminRequest_Recover
+	//	*AdminRequest_GetChecksum
+	//	*AdminRequest_Report
+	//	*AdminRequest_RegisterNode
+	//	*AdminRequest_SetNodeState
+	//	*AdminRequest_GetClusterStatus
+	Body          isAdminRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,8 +627,181 @@ func (*AdminRequest) Descriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *AdminRequest) GetBody() isAdminRequest_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetProbe() *ProbeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetPrepareCluster() *PrepareClusterRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_PrepareCluster); ok {
+			return x.PrepareCluster
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetActivateCluster() *ActivateClusterRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_ActivateCluster); ok {
+			return x.ActivateCluster
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetGetNodeReport() *GetNodeReportRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_GetNodeReport); ok {
+			return x.GetNodeReport
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetRecover() *RecoverRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetGetChecksum() *GetChecksumRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_GetChecksum); ok {
+			return x.GetChecksum
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetReport() *NodeReport {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetRegisterNode() *RegisterNodeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_RegisterNode); ok {
+			return x.RegisterNode
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetSetNodeState() *SetNodeStateRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_SetNodeState); ok {
+			return x.SetNodeState
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetGetClusterStatus() *GetClusterStatusRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_GetClusterStatus); ok {
+			return x.GetClusterStatus
+		}
+	}
+	return nil
+}
+
+type isAdminRequest_Body interface {
+	isAdminRequest_Body()
+}
+
+type AdminRequest_Probe struct {
+	// Served by the node that receives it.
+	Probe *ProbeRequest `protobuf:"bytes,1,opt,name=probe,proto3,oneof"`
+}
+
+type AdminRequest_PrepareCluster struct {
+	PrepareCluster *PrepareClusterRequest `protobuf:"bytes,2,opt,name=prepare_cluster,json=prepareCluster,proto3,oneof"`
+}
+
+type AdminRequest_ActivateCluster struct {
+	ActivateCluster *ActivateClusterRequest `protobuf:"bytes,3,opt,name=activate_cluster,json=activateCluster,proto3,oneof"`
+}
+
+type AdminRequest_GetNodeReport struct {
+	GetNodeReport *GetNodeReportRequest `protobuf:"bytes,4,opt,name=get_node_report,json=getNodeReport,proto3,oneof"`
+}
+
+type AdminRequest_Recover struct {
+	Recover *RecoverRequest `protobuf:"bytes,5,opt,name=recover,proto3,oneof"`
+}
+
+type AdminRequest_GetChecksum struct {
+	GetChecksum *GetChecksumRequest `protobuf:"bytes,6,opt,name=get_checksum,json=getChecksum,proto3,oneof"`
+}
+
+type AdminRequest_Report struct {
+	// Served by the metadata group's leader.
+	Report *NodeReport `protobuf:"bytes,7,opt,name=report,proto3,oneof"`
+}
+
+type AdminRequest_RegisterNode struct {
+	RegisterNode *RegisterNodeRequest `protobuf:"bytes,8,opt,name=register_node,json=registerNode,proto3,oneof"`
+}
+
+type AdminRequest_SetNodeState struct {
+	SetNodeState *SetNodeStateRequest `protobuf:"bytes,9,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
+}
+
+type AdminRequest_GetClusterStatus struct {
+	GetClusterStatus *GetClusterStatusRequest `protobuf:"bytes,10,opt,name=get_cluster_status,json=getClusterStatus,proto3,oneof"`
+}
+
+func (*AdminRequest_Probe) isAdminRequest_Body() {}
+
+func (*AdminRequest_PrepareCluster) isAdminRequest_Body() {}
+
+func (*AdminRequest_ActivateCluster) isAdminRequest_Body() {}
+
+func (*AdminRequest_GetNodeReport) isAdminRequest_Body() {}
+
+func (*AdminRequest_Recover) isAdminRequest_Body() {}
+
+func (*AdminRequest_GetChecksum) isAdminRequest_Body() {}
+
+func (*AdminRequest_Report) isAdminRequest_Body() {}
+
+func (*AdminRequest_RegisterNode) isAdminRequest_Body() {}
+
+func (*AdminRequest_SetNodeState) isAdminRequest_Body() {}
+
+func (*AdminRequest_GetClusterStatus) isAdminRequest_Body() {}
+
 type AdminResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*AdminResponse_Probe
+	//	*AdminResponse_NodeReport
+	//	*AdminResponse_Recover
+	//	*AdminResponse_Checksum
+	//	*AdminResponse_Report
+	//	*AdminResponse_ClusterMap
+	//	*AdminResponse_ClusterStatus
+	Body          isAdminResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,11 +836,1687 @@ func (*AdminResponse) Descriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *AdminResponse) GetBody() isAdminResponse_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetProbe() *ProbeResponse {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetNodeReport() *NodeReport {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetRecover() *RecoverResponse {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetChecksum() *ChecksumPage {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_Checksum); ok {
+			return x.Checksum
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetReport() *ReportResponse {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetClusterMap() *ClusterMap {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_ClusterMap); ok {
+			return x.ClusterMap
+		}
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetClusterStatus() *ClusterStatus {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_ClusterStatus); ok {
+			return x.ClusterStatus
+		}
+	}
+	return nil
+}
+
+type isAdminResponse_Body interface {
+	isAdminResponse_Body()
+}
+
+type AdminResponse_Probe struct {
+	Probe *ProbeResponse `protobuf:"bytes,1,opt,name=probe,proto3,oneof"`
+}
+
+type AdminResponse_NodeReport struct {
+	NodeReport *NodeReport `protobuf:"bytes,2,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
+type AdminResponse_Recover struct {
+	Recover *RecoverResponse `protobuf:"bytes,3,opt,name=recover,proto3,oneof"`
+}
+
+type AdminResponse_Checksum struct {
+	Checksum *ChecksumPage `protobuf:"bytes,4,opt,name=checksum,proto3,oneof"`
+}
+
+type AdminResponse_Report struct {
+	Report *ReportResponse `protobuf:"bytes,5,opt,name=report,proto3,oneof"`
+}
+
+type AdminResponse_ClusterMap struct {
+	// Answers RegisterNodeRequest and SetNodeStateRequest.
+	ClusterMap *ClusterMap `protobuf:"bytes,6,opt,name=cluster_map,json=clusterMap,proto3,oneof"`
+}
+
+type AdminResponse_ClusterStatus struct {
+	ClusterStatus *ClusterStatus `protobuf:"bytes,7,opt,name=cluster_status,json=clusterStatus,proto3,oneof"`
+}
+
+func (*AdminResponse_Probe) isAdminResponse_Body() {}
+
+func (*AdminResponse_NodeReport) isAdminResponse_Body() {}
+
+func (*AdminResponse_Recover) isAdminResponse_Body() {}
+
+func (*AdminResponse_Checksum) isAdminResponse_Body() {}
+
+func (*AdminResponse_Report) isAdminResponse_Body() {}
+
+func (*AdminResponse_ClusterMap) isAdminResponse_Body() {}
+
+func (*AdminResponse_ClusterStatus) isAdminResponse_Body() {}
+
+// ProbeRequest asks a node whether it belongs to a cluster.
+type ProbeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's advertised address. Empty if the sender is not a node.
+	SenderAddress string `protobuf:"bytes,1,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProbeRequest) GetSenderAddress() string {
+	if x != nil {
+		return x.SenderAddress
+	}
+	return ""
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The advertised address.
+	Address string    `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string    `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Phase   InitPhase `protobuf:"varint,3,opt,name=phase,proto3,enum=primakv.wire.InitPhase" json:"phase,omitempty"`
+	// Empty in PHASE_EMPTY.
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The nodes that probed this one or that it joins. Set until PHASE_INITIALIZED, and only for a
+	// sender that is not a node.
+	PeerAddresses []string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_wire_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProbeResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetPhase() InitPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return InitPhase_PHASE_EMPTY
+}
+
+func (x *ProbeResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetPeerAddresses() []string {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
+}
+
+// PrepareClusterRequest is the first step of init. It replaces an earlier preparation.
+type PrepareClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterMap    *ClusterMap            `protobuf:"bytes,1,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareClusterRequest) Reset() {
+	*x = PrepareClusterRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareClusterRequest) ProtoMessage() {}
+
+func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
+func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+// ActivateClusterRequest is sent once all nodes of the first map are prepared.
+type ActivateClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateClusterRequest) Reset() {
+	*x = ActivateClusterRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateClusterRequest) ProtoMessage() {}
+
+func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
+func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ActivateClusterRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+// NodeIdentity is a node's durable record in engine.NodeSpace.
+type NodeIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Phase         InitPhase              `protobuf:"varint,2,opt,name=phase,proto3,enum=primakv.wire.InitPhase" json:"phase,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The newest map that the node has received.
+	ClusterMap    *ClusterMap `protobuf:"bytes,4,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeIdentity) Reset() {
+	*x = NodeIdentity{}
+	mi := &file_wire_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeIdentity) ProtoMessage() {}
+
+func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
+func (*NodeIdentity) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NodeIdentity) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetPhase() InitPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return InitPhase_PHASE_EMPTY
+}
+
+func (x *NodeIdentity) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+type GetNodeReportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeReportRequest) Reset() {
+	*x = GetNodeReportRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeReportRequest) ProtoMessage() {}
+
+func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
+func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+// NodeReport describes one node and its replicas.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 until the node is initialized.
+	NodeId     uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Zone       string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// In ascending order of group.
+	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_wire_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NodeReport) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeReport) GetReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// Absent for the metadata group and for a replica that has no state yet.
+	Shard         *ShardReport `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReport) Reset() {
+	*x = ReplicaReport{}
+	mi := &file_wire_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport) ProtoMessage() {}
+
+func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
+func (*ReplicaReport) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReplicaReport) GetStatus() *ReplicaStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetShard() *ShardReport {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+// ShardReport is shard.Report, which documents the fields.
+type ShardReport struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	RecordFloor         uint64                 `protobuf:"varint,1,opt,name=record_floor,json=recordFloor,proto3" json:"record_floor,omitempty"`
+	LockCount           uint64                 `protobuf:"varint,2,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	OldestLockAgeMs     uint64                 `protobuf:"varint,3,opt,name=oldest_lock_age_ms,json=oldestLockAgeMs,proto3" json:"oldest_lock_age_ms,omitempty"`
+	AppliedCommands     uint64                 `protobuf:"varint,4,opt,name=applied_commands,json=appliedCommands,proto3" json:"applied_commands,omitempty"`
+	Commits             uint64                 `protobuf:"varint,5,opt,name=commits,proto3" json:"commits,omitempty"`
+	Aborts              uint64                 `protobuf:"varint,6,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	Reads               uint64                 `protobuf:"varint,7,opt,name=reads,proto3" json:"reads,omitempty"`
+	Scans               uint64                 `protobuf:"varint,8,opt,name=scans,proto3" json:"scans,omitempty"`
+	Conflicts           uint64                 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	LockWaits           uint64                 `protobuf:"varint,10,opt,name=lock_waits,json=lockWaits,proto3" json:"lock_waits,omitempty"`
+	Turns               uint64                 `protobuf:"varint,11,opt,name=turns,proto3" json:"turns,omitempty"`
+	ExpiredTxns         uint64                 `protobuf:"varint,12,opt,name=expired_txns,json=expiredTxns,proto3" json:"expired_txns,omitempty"`
+	Overloads           uint64                 `protobuf:"varint,13,opt,name=overloads,proto3" json:"overloads,omitempty"`
+	InvariantViolations uint64                 `protobuf:"varint,14,opt,name=invariant_violations,json=invariantViolations,proto3" json:"invariant_violations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_wire_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ShardReport) GetRecordFloor() uint64 {
+	if x != nil {
+		return x.RecordFloor
+	}
+	return 0
+}
+
+func (x *ShardReport) GetLockCount() uint64 {
+	if x != nil {
+		return x.LockCount
+	}
+	return 0
+}
+
+func (x *ShardReport) GetOldestLockAgeMs() uint64 {
+	if x != nil {
+		return x.OldestLockAgeMs
+	}
+	return 0
+}
+
+func (x *ShardReport) GetAppliedCommands() uint64 {
+	if x != nil {
+		return x.AppliedCommands
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *ShardReport) GetAborts() uint64 {
+	if x != nil {
+		return x.Aborts
+	}
+	return 0
+}
+
+func (x *ShardReport) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *ShardReport) GetScans() uint64 {
+	if x != nil {
+		return x.Scans
+	}
+	return 0
+}
+
+func (x *ShardReport) GetConflicts() uint64 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return 0
+}
+
+func (x *ShardReport) GetLockWaits() uint64 {
+	if x != nil {
+		return x.LockWaits
+	}
+	return 0
+}
+
+func (x *ShardReport) GetTurns() uint64 {
+	if x != nil {
+		return x.Turns
+	}
+	return 0
+}
+
+func (x *ShardReport) GetExpiredTxns() uint64 {
+	if x != nil {
+		return x.ExpiredTxns
+	}
+	return 0
+}
+
+func (x *ShardReport) GetOverloads() uint64 {
+	if x != nil {
+		return x.Overloads
+	}
+	return 0
+}
+
+func (x *ShardReport) GetInvariantViolations() uint64 {
+	if x != nil {
+		return x.InvariantViolations
+	}
+	return 0
+}
+
+type ReportResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Watermarks *Watermarks            `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// Set only if it is newer than the report's map_version.
+	ClusterMap    *ClusterMap `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_wire_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReportResponse) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+// RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
+type RegisterNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterNodeRequest) Reset() {
+	*x = RegisterNodeRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterNodeRequest) ProtoMessage() {}
+
+func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
+func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RegisterNodeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RegisterNodeRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// SetNodeStateRequest is refused for REMOVED while the node holds a replica.
+type SetNodeStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=primakv.wire.NodeState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeStateRequest) Reset() {
+	*x = SetNodeStateRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeStateRequest) ProtoMessage() {}
+
+func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
+func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetNodeStateRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SetNodeStateRequest) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_ACTIVE
+}
+
+// RecoverRequest vouches for the disk of the node that receives it.
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Changes nothing.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecoverRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type RecoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replicas that no leader had confirmed when the request arrived.
+	Replicas []*ReplicaStatus `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// What could be lost, one sentence per replica.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverResponse) Reset() {
+	*x = RecoverResponse{}
+	mi := &file_wire_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverResponse) ProtoMessage() {}
+
+func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
+func (*RecoverResponse) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+type GetChecksumRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Empty, or the next of the previous page.
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChecksumRequest) Reset() {
+	*x = GetChecksumRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChecksumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChecksumRequest) ProtoMessage() {}
+
+func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
+func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetChecksumRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GetChecksumRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+type ChecksumPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sum   uint64                 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// Empty after the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumPage) Reset() {
+	*x = ChecksumPage{}
+	mi := &file_wire_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumPage) ProtoMessage() {}
+
+func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
+func (*ChecksumPage) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ChecksumPage) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *ChecksumPage) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type GetClusterStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterStatusRequest) Reset() {
+	*x = GetClusterStatusRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterStatusRequest) ProtoMessage() {}
+
+func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+type ClusterStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Every group has a serving leader and all its replicas.
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The nodes that are not REMOVED, in ascending order of ID.
+	Nodes    []*NodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Metadata *GroupStatus  `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// In ascending order of group, from 1.
+	Shards []*GroupStatus `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Absent if the metadata group has no leader.
+	Watermarks    *Watermarks `protobuf:"bytes,7,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Problems      []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_wire_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ClusterStatus) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetMetadata() *GroupStatus {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShards() []*GroupStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+type NodeStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	State   NodeState              `protobuf:"varint,4,opt,name=state,proto3,enum=primakv.wire.NodeState" json:"state,omitempty"`
+	// The node has reported recently.
+	Live bool `protobuf:"varint,5,opt,name=live,proto3" json:"live,omitempty"`
+	// The shards that have or should have a replica on the node.
+	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The shards that the node leads.
+	LeaderCount uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// The metadata group has or should have a replica on the node.
+	HoldsMetadata bool `protobuf:"varint,8,opt,name=holds_metadata,json=holdsMetadata,proto3" json:"holds_metadata,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_wire_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *NodeStatus) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_ACTIVE
+}
+
+func (x *NodeStatus) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *NodeStatus) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLeaderCount() uint32 {
+	if x != nil {
+		return x.LeaderCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHoldsMetadata() bool {
+	if x != nil {
+		return x.HoldsMetadata
+	}
+	return false
+}
+
+type GroupStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// 0 and empty if the group has no serving leader.
+	LeaderNodeId  uint32 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderAddress string `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// The nodes that should hold a replica. The first is the preferred leader.
+	NodeIds []uint32 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The replicas on live nodes, in ascending order of node ID.
+	Replicas []*ReplicaStatus `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The group has a serving leader, and its voters are node_ids, all live and confirmed.
+	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The leader's lock count and counters. Absent for the metadata group and without a leader.
+	Report        *ShardReport `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupStatus) Reset() {
+	*x = GroupStatus{}
+	mi := &file_wire_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStatus) ProtoMessage() {}
+
+func (x *GroupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
+func (*GroupStatus) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GroupStatus) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetReplicas() []*ReplicaStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *GroupStatus) GetReport() *ShardReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is wrong.
+	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	// What to do.
+	Action        string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_wire_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Problem) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Problem) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+// MetadataState is the replicated state of the metadata group, and also the payload of an entry
+// in its log, where the absent fields are unchanged.
+type MetadataState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterMap    *ClusterMap            `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	// Every issued timestamp is below oracle_limit, which only rises.
+	OracleLimit   uint64          `protobuf:"varint,3,opt,name=oracle_limit,json=oracleLimit,proto3" json:"oracle_limit,omitempty"`
+	Retention     *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataState) Reset() {
+	*x = MetadataState{}
+	mi := &file_wire_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataState) ProtoMessage() {}
+
+func (x *MetadataState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
+func (*MetadataState) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MetadataState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *MetadataState) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+func (x *MetadataState) GetOracleLimit() uint64 {
+	if x != nil {
+		return x.OracleLimit
+	}
+	return 0
+}
+
+func (x *MetadataState) GetRetention() *RetentionState {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// RetentionState is what the next leader needs to keep advancing the watermarks.
+type RetentionState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Watermarks *Watermarks            `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// The sum of the leaders' terms of office, each on its own monotonic clock. It never runs faster
+	// than real time.
+	ClockNs int64 `protobuf:"varint,2,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// Past positions of the oracle, which give the age of a pin.
+	OracleSamples []*TimestampSample `protobuf:"bytes,3,rep,name=oracle_samples,json=oracleSamples,proto3" json:"oracle_samples,omitempty"`
+	// Past horizons, which become outcome horizons.
+	HorizonSamples []*TimestampSample `protobuf:"bytes,4,rep,name=horizon_samples,json=horizonSamples,proto3" json:"horizon_samples,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetentionState) Reset() {
+	*x = RetentionState{}
+	mi := &file_wire_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionState) ProtoMessage() {}
+
+func (x *RetentionState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
+func (*RetentionState) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RetentionState) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *RetentionState) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *RetentionState) GetOracleSamples() []*TimestampSample {
+	if x != nil {
+		return x.OracleSamples
+	}
+	return nil
+}
+
+func (x *RetentionState) GetHorizonSamples() []*TimestampSample {
+	if x != nil {
+		return x.HorizonSamples
+	}
+	return nil
+}
+
+type TimestampSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockNs       int64                  `protobuf:"varint,1,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimestampSample) Reset() {
+	*x = TimestampSample{}
+	mi := &file_wire_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimestampSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimestampSample) ProtoMessage() {}
+
+func (x *TimestampSample) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
+func (*TimestampSample) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *TimestampSample) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *TimestampSample) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
 var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\"B\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"B\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\"-\n" +
@@ -632,14 +2548,166 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"L\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x0e\n" +
-	"\fAdminRequest\"\x0f\n" +
-	"\rAdminResponse*2\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xdc\x05\n" +
+	"\fAdminRequest\x122\n" +
+	"\x05probe\x18\x01 \x01(\v2\x1a.primakv.wire.ProbeRequestH\x00R\x05probe\x12N\n" +
+	"\x0fprepare_cluster\x18\x02 \x01(\v2#.primakv.wire.PrepareClusterRequestH\x00R\x0eprepareCluster\x12Q\n" +
+	"\x10activate_cluster\x18\x03 \x01(\v2$.primakv.wire.ActivateClusterRequestH\x00R\x0factivateCluster\x12L\n" +
+	"\x0fget_node_report\x18\x04 \x01(\v2\".primakv.wire.GetNodeReportRequestH\x00R\rgetNodeReport\x128\n" +
+	"\arecover\x18\x05 \x01(\v2\x1c.primakv.wire.RecoverRequestH\x00R\arecover\x12E\n" +
+	"\fget_checksum\x18\x06 \x01(\v2 .primakv.wire.GetChecksumRequestH\x00R\vgetChecksum\x122\n" +
+	"\x06report\x18\a \x01(\v2\x18.primakv.wire.NodeReportH\x00R\x06report\x12H\n" +
+	"\rregister_node\x18\b \x01(\v2!.primakv.wire.RegisterNodeRequestH\x00R\fregisterNode\x12I\n" +
+	"\x0eset_node_state\x18\t \x01(\v2!.primakv.wire.SetNodeStateRequestH\x00R\fsetNodeState\x12U\n" +
+	"\x12get_cluster_status\x18\n" +
+	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatusB\x06\n" +
+	"\x04body\"\xb9\x03\n" +
+	"\rAdminResponse\x123\n" +
+	"\x05probe\x18\x01 \x01(\v2\x1b.primakv.wire.ProbeResponseH\x00R\x05probe\x12;\n" +
+	"\vnode_report\x18\x02 \x01(\v2\x18.primakv.wire.NodeReportH\x00R\n" +
+	"nodeReport\x129\n" +
+	"\arecover\x18\x03 \x01(\v2\x1d.primakv.wire.RecoverResponseH\x00R\arecover\x128\n" +
+	"\bchecksum\x18\x04 \x01(\v2\x1a.primakv.wire.ChecksumPageH\x00R\bchecksum\x126\n" +
+	"\x06report\x18\x05 \x01(\v2\x1c.primakv.wire.ReportResponseH\x00R\x06report\x12;\n" +
+	"\vcluster_map\x18\x06 \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
+	"clusterMap\x12D\n" +
+	"\x0ecluster_status\x18\a \x01(\v2\x1b.primakv.wire.ClusterStatusH\x00R\rclusterStatusB\x06\n" +
+	"\x04body\"5\n" +
+	"\fProbeRequest\x12%\n" +
+	"\x0esender_address\x18\x01 \x01(\tR\rsenderAddress\"\xb2\x01\n" +
+	"\rProbeResponse\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12-\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12%\n" +
+	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\"R\n" +
+	"\x15PrepareClusterRequest\x129\n" +
+	"\vcluster_map\x18\x01 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\"7\n" +
+	"\x16ActivateClusterRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb8\x01\n" +
+	"\fNodeIdentity\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
+	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\"\x16\n" +
+	"\x14GetNodeReportRequest\"\x93\x01\n" +
+	"\n" +
+	"NodeReport\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x127\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\"u\n" +
+	"\rReplicaReport\x123\n" +
+	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xcc\x03\n" +
+	"\vShardReport\x12!\n" +
+	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
+	"\n" +
+	"lock_count\x18\x02 \x01(\x04R\tlockCount\x12+\n" +
+	"\x12oldest_lock_age_ms\x18\x03 \x01(\x04R\x0foldestLockAgeMs\x12)\n" +
+	"\x10applied_commands\x18\x04 \x01(\x04R\x0fappliedCommands\x12\x18\n" +
+	"\acommits\x18\x05 \x01(\x04R\acommits\x12\x16\n" +
+	"\x06aborts\x18\x06 \x01(\x04R\x06aborts\x12\x14\n" +
+	"\x05reads\x18\a \x01(\x04R\x05reads\x12\x14\n" +
+	"\x05scans\x18\b \x01(\x04R\x05scans\x12\x1c\n" +
+	"\tconflicts\x18\t \x01(\x04R\tconflicts\x12\x1d\n" +
+	"\n" +
+	"lock_waits\x18\n" +
+	" \x01(\x04R\tlockWaits\x12\x14\n" +
+	"\x05turns\x18\v \x01(\x04R\x05turns\x12!\n" +
+	"\fexpired_txns\x18\f \x01(\x04R\vexpiredTxns\x12\x1c\n" +
+	"\toverloads\x18\r \x01(\x04R\toverloads\x121\n" +
+	"\x14invariant_violations\x18\x0e \x01(\x04R\x13invariantViolations\"\x85\x01\n" +
+	"\x0eReportResponse\x128\n" +
+	"\n" +
+	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
+	"watermarks\x129\n" +
+	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\"C\n" +
+	"\x13RegisterNodeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +
+	"\x13SetNodeStateRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\")\n" +
+	"\x0eRecoverRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"f\n" +
+	"\x0fRecoverResponse\x127\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1b.primakv.wire.ReplicaStatusR\breplicas\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"@\n" +
+	"\x12GetChecksumRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\"4\n" +
+	"\fChecksumPage\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x19\n" +
+	"\x17GetClusterStatusRequest\"\xec\x02\n" +
+	"\rClusterStatus\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12.\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x18.primakv.wire.NodeStatusR\x05nodes\x125\n" +
+	"\bmetadata\x18\x05 \x01(\v2\x19.primakv.wire.GroupStatusR\bmetadata\x121\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.primakv.wire.GroupStatusR\x06shards\x128\n" +
+	"\n" +
+	"watermarks\x18\a \x01(\v2\x18.primakv.wire.WatermarksR\n" +
+	"watermarks\x121\n" +
+	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\"\xfc\x01\n" +
+	"\n" +
+	"NodeStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12-\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\x12\x12\n" +
+	"\x04live\x18\x05 \x01(\bR\x04live\x12#\n" +
+	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
+	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12%\n" +
+	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\"\xa1\x02\n" +
+	"\vGroupStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12%\n" +
+	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x127\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1b.primakv.wire.ReplicaStatusR\breplicas\x12\x14\n" +
+	"\x05ready\x18\a \x01(\bR\x05ready\x121\n" +
+	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
+	"\aProblem\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xd0\x01\n" +
+	"\rMetadataState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
+	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\x12!\n" +
+	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
+	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\"\xf3\x01\n" +
+	"\x0eRetentionState\x128\n" +
+	"\n" +
+	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
+	"watermarks\x12\x19\n" +
+	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12D\n" +
+	"\x0eoracle_samples\x18\x03 \x03(\v2\x1d.primakv.wire.TimestampSampleR\roracleSamples\x12F\n" +
+	"\x0fhorizon_samples\x18\x04 \x03(\v2\x1d.primakv.wire.TimestampSampleR\x0ehorizonSamples\"<\n" +
+	"\x0fTimestampSample\x12\x19\n" +
+	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x0e\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts*2\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\aREMOVED\x10\x02*`\n" +
+	"\tInitPhase\x12\x0f\n" +
+	"\vPHASE_EMPTY\x10\x00\x12\x12\n" +
+	"\x0ePHASE_PREPARED\x10\x01\x12\x17\n" +
+	"\x13PHASE_BOOTSTRAPPING\x10\x02\x12\x15\n" +
+	"\x11PHASE_INITIALIZED\x10\x03B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_cluster_proto_rawDescOnce sync.Once
@@ -653,30 +2721,97 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 	return file_wire_cluster_proto_rawDescData
 }
 
-var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_cluster_proto_goTypes = []any{
-	(NodeState)(0),                // 0: primakv.wire.NodeState
-	(*GetTimestampsRequest)(nil),  // 1: primakv.wire.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil), // 2: primakv.wire.GetTimestampsResponse
-	(*PinRequest)(nil),            // 3: primakv.wire.PinRequest
-	(*Watermarks)(nil),            // 4: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),  // 5: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),            // 6: primakv.wire.ClusterMap
-	(*Node)(nil),                  // 7: primakv.wire.Node
-	(*Placement)(nil),             // 8: primakv.wire.Placement
-	(*AdminRequest)(nil),          // 9: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),         // 10: primakv.wire.AdminResponse
+	(NodeState)(0),                  // 0: primakv.wire.NodeState
+	(InitPhase)(0),                  // 1: primakv.wire.InitPhase
+	(*GetTimestampsRequest)(nil),    // 2: primakv.wire.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),   // 3: primakv.wire.GetTimestampsResponse
+	(*PinRequest)(nil),              // 4: primakv.wire.PinRequest
+	(*Watermarks)(nil),              // 5: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),    // 6: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),              // 7: primakv.wire.ClusterMap
+	(*Node)(nil),                    // 8: primakv.wire.Node
+	(*Placement)(nil),               // 9: primakv.wire.Placement
+	(*AdminRequest)(nil),            // 10: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),           // 11: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),            // 12: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),           // 13: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),   // 14: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),  // 15: primakv.wire.ActivateClusterRequest
+	(*NodeIdentity)(nil),            // 16: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),    // 17: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),              // 18: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),           // 19: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),             // 20: primakv.wire.ShardReport
+	(*ReportResponse)(nil),          // 21: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),     // 22: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),     // 23: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),          // 24: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),         // 25: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),      // 26: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),            // 27: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil), // 28: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 29: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),              // 30: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),             // 31: primakv.wire.GroupStatus
+	(*Problem)(nil),                 // 32: primakv.wire.Problem
+	(*MetadataState)(nil),           // 33: primakv.wire.MetadataState
+	(*RetentionState)(nil),          // 34: primakv.wire.RetentionState
+	(*TimestampSample)(nil),         // 35: primakv.wire.TimestampSample
+	(*ReplicaStatus)(nil),           // 36: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	7, // 0: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	8, // 1: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	0, // 2: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8,  // 0: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	9,  // 1: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	0,  // 2: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	12, // 3: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	14, // 4: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	15, // 5: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	17, // 6: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	24, // 7: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	26, // 8: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	18, // 9: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	22, // 10: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	23, // 11: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	28, // 12: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	13, // 13: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	18, // 14: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	25, // 15: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	27, // 16: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	21, // 17: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	7,  // 18: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	29, // 19: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	1,  // 20: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	7,  // 21: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 22: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	7,  // 23: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	19, // 24: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	36, // 25: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	20, // 26: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	5,  // 27: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	7,  // 28: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	0,  // 29: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	36, // 30: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	30, // 31: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	31, // 32: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	31, // 33: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	5,  // 34: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	32, // 35: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	0,  // 36: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	36, // 37: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	20, // 38: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	7,  // 39: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	34, // 40: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	5,  // 41: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	35, // 42: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	35, // 43: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -684,13 +2819,35 @@ func file_wire_cluster_proto_init() {
 	if File_wire_cluster_proto != nil {
 		return
 	}
+	file_wire_raft_proto_init()
+	file_wire_cluster_proto_msgTypes[8].OneofWrappers = []any{
+		(*AdminRequest_Probe)(nil),
+		(*AdminRequest_PrepareCluster)(nil),
+		(*AdminRequest_ActivateCluster)(nil),
+		(*AdminRequest_GetNodeReport)(nil),
+		(*AdminRequest_Recover)(nil),
+		(*AdminRequest_GetChecksum)(nil),
+		(*AdminRequest_Report)(nil),
+		(*AdminRequest_RegisterNode)(nil),
+		(*AdminRequest_SetNodeState)(nil),
+		(*AdminRequest_GetClusterStatus)(nil),
+	}
+	file_wire_cluster_proto_msgTypes[9].OneofWrappers = []any{
+		(*AdminResponse_Probe)(nil),
+		(*AdminResponse_NodeReport)(nil),
+		(*AdminResponse_Recover)(nil),
+		(*AdminResponse_Checksum)(nil),
+		(*AdminResponse_Report)(nil),
+		(*AdminResponse_ClusterMap)(nil),
+		(*AdminResponse_ClusterStatus)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   10,
+			NumEnums:      2,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
