@@ -201,6 +201,7 @@ type Request struct {
 	//	*Request_ListLocks
 	//	*Request_GetTimestamps
 	//	*Request_Pin
+	//	*Request_Ping
 	//	*Request_GetClusterMap
 	//	*Request_Admin
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -403,6 +404,15 @@ func (x *Request) GetPin() *PinRequest {
 	return nil
 }
 
+func (x *Request) GetPing() *PingRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetClusterMap() *GetClusterMapRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetClusterMap); ok {
@@ -491,6 +501,11 @@ type Request_Pin struct {
 	Pin *PinRequest `protobuf:"bytes,18,opt,name=pin,proto3,oneof"`
 }
 
+type Request_Ping struct {
+	// Served by any group's leader.
+	Ping *PingRequest `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
+}
+
 type Request_GetClusterMap struct {
 	// Served by any node.
 	GetClusterMap *GetClusterMapRequest `protobuf:"bytes,19,opt,name=get_cluster_map,json=getClusterMap,proto3,oneof"`
@@ -533,9 +548,49 @@ func (*Request_GetTimestamps) isRequest_Body() {}
 
 func (*Request_Pin) isRequest_Body() {}
 
+func (*Request_Ping) isRequest_Body() {}
+
 func (*Request_GetClusterMap) isRequest_Body() {}
 
 func (*Request_Admin) isRequest_Body() {}
+
+// PingRequest finds a group's leader, which replies at once. Any response other than NOT_LEADER or
+// UNAVAILABLE identifies its sender as the leader.
+type PingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingRequest) Reset() {
+	*x = PingRequest{}
+	mi := &file_wire_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingRequest) ProtoMessage() {}
+
+func (x *PingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
+func (*PingRequest) Descriptor() ([]byte, []int) {
+	return file_wire_frame_proto_rawDescGZIP(), []int{2}
+}
 
 // Response has an error, a body, or neither if the request has no result. A refused commit or
 // abort has both: the body is the outcome that was decided instead.
@@ -559,7 +614,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_wire_frame_proto_msgTypes[2]
+	mi := &file_wire_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +626,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[2]
+	mi := &file_wire_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +639,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{2}
+	return file_wire_frame_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Response) GetId() uint64 {
@@ -731,7 +786,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_wire_frame_proto_msgTypes[3]
+	mi := &file_wire_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +798,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[3]
+	mi := &file_wire_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +811,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{3}
+	return file_wire_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -795,7 +850,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
-	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\"\xae\t\n" +
+	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\"\xdf\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12/\n" +
@@ -817,10 +872,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
-	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12L\n" +
+	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12/\n" +
+	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x12L\n" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
-	"\x04body\"\xd6\x03\n" +
+	"\x04body\"\r\n" +
+	"\vPingRequest\"\xd6\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x120\n" +
@@ -875,76 +932,78 @@ func file_wire_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_frame_proto_goTypes = []any{
 	(ErrorCode)(0),                     // 0: primakv.wire.ErrorCode
 	(*Frame)(nil),                      // 1: primakv.wire.Frame
 	(*Request)(nil),                    // 2: primakv.wire.Request
-	(*Response)(nil),                   // 3: primakv.wire.Response
-	(*Error)(nil),                      // 4: primakv.wire.Error
-	(*RaftMessage)(nil),                // 5: primakv.wire.RaftMessage
-	(*ReadRequest)(nil),                // 6: primakv.wire.ReadRequest
-	(*ScanRequest)(nil),                // 7: primakv.wire.ScanRequest
-	(*PrewriteRequest)(nil),            // 8: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 9: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 10: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil),            // 11: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),               // 12: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 13: primakv.wire.GetStatusRequest
-	(*InspectLockRequest)(nil),         // 14: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 15: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 16: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 17: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 18: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 19: primakv.wire.ListLocksRequest
-	(*GetTimestampsRequest)(nil),       // 20: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 21: primakv.wire.PinRequest
-	(*GetClusterMapRequest)(nil),       // 22: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 23: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 24: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 25: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 26: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 27: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 28: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 29: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 30: primakv.wire.AdminResponse
+	(*PingRequest)(nil),                // 3: primakv.wire.PingRequest
+	(*Response)(nil),                   // 4: primakv.wire.Response
+	(*Error)(nil),                      // 5: primakv.wire.Error
+	(*RaftMessage)(nil),                // 6: primakv.wire.RaftMessage
+	(*ReadRequest)(nil),                // 7: primakv.wire.ReadRequest
+	(*ScanRequest)(nil),                // 8: primakv.wire.ScanRequest
+	(*PrewriteRequest)(nil),            // 9: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 10: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 11: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil),            // 12: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),               // 13: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 14: primakv.wire.GetStatusRequest
+	(*InspectLockRequest)(nil),         // 15: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 16: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 17: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 18: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 19: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 20: primakv.wire.ListLocksRequest
+	(*GetTimestampsRequest)(nil),       // 21: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 22: primakv.wire.PinRequest
+	(*GetClusterMapRequest)(nil),       // 23: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 24: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 25: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 26: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 27: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 28: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 29: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 30: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 31: primakv.wire.AdminResponse
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	2,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
-	3,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
-	5,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
-	6,  // 3: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
-	7,  // 4: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
-	8,  // 5: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
-	9,  // 6: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
-	10, // 7: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
-	11, // 8: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
-	12, // 9: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
-	13, // 10: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
-	14, // 11: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
-	15, // 12: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	16, // 13: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
-	17, // 14: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	18, // 15: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	19, // 16: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	20, // 17: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	21, // 18: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	22, // 19: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	23, // 20: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	4,  // 21: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	24, // 22: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	25, // 23: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	26, // 24: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	27, // 25: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	28, // 26: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	29, // 27: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	30, // 28: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	0,  // 29: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
+	6,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
+	7,  // 3: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
+	8,  // 4: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
+	9,  // 5: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
+	10, // 6: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
+	11, // 7: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
+	12, // 8: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
+	13, // 9: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
+	14, // 10: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
+	15, // 11: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
+	16, // 12: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
+	17, // 13: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
+	18, // 14: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
+	19, // 15: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	20, // 16: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	21, // 17: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	22, // 18: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	3,  // 19: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	23, // 20: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	24, // 21: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	5,  // 22: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	25, // 23: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	26, // 24: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	27, // 25: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	28, // 26: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	29, // 27: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	30, // 28: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	31, // 29: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	0,  // 30: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -972,10 +1031,11 @@ func file_wire_frame_proto_init() {
 		(*Request_ListLocks)(nil),
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
+		(*Request_Ping)(nil),
 		(*Request_GetClusterMap)(nil),
 		(*Request_Admin)(nil),
 	}
-	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
+	file_wire_frame_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Read)(nil),
 		(*Response_Scan)(nil),
 		(*Response_Status)(nil),
@@ -990,7 +1050,7 @@ func file_wire_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_frame_proto_rawDesc), len(file_wire_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,145 @@
+package router
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// minResendDelay exceeds the time for which a healthy leader holds a request.
+	minResendDelay = rpc.MaxWait + 100*time.Millisecond
+	// resendDelayPerByte allows for the replication of a large request at 5 MB/s.
+	resendDelayPerByte = 200 * time.Nanosecond
+	// maxResendDoublings limits the exponential backoff of resends.
+	maxResendDoublings = 3
+)
+
+// call is a request that awaits its response. All copies of the request have the same ID.
+type call struct {
+	id      uint64
+	request *wire.Request
+	done    func(*wire.Response)
+	route   *route // Nil for CallNode.
+	address string // The destination of the latest copy. Empty while the call waits for a leader.
+
+	timeout     time.Duration
+	startedAt   time.Duration // Restarted by BLOCKED.
+	sentAt      time.Duration
+	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
+	resendCount int
+}
+
+// addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.
+func (r *Router) addCall(request *wire.Request, timeout time.Duration, done func(*wire.Response)) *call {
+	if r.calls.count() == maxCalls {
+		r.failLater(done, rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d requests are already pending", maxCalls))
+		return nil
+	}
+	if r.calls.sequence == 0 {
+		r.calls.randomizeSequence(r.loop.Rand())
+	}
+	call := r.calls.add(request)
+	call.done, call.timeout, call.startedAt = done, timeout, r.loop.Now()
+	r.startTicking()
+	return call
+}
+
+// removeCall ends call and returns its callback.
+func (r *Router) removeCall(call *call) func(*wire.Response) {
+	done := call.done
+	if call.route != nil {
+		call.route.callCount--
+	}
+	r.calls.remove(call)
+	return done
+}
+
+// dispatch sends call to the leader of its group, or leaves it waiting until one is found.
+func (r *Router) dispatch(call *call) {
+	route := call.route
+	if route.leader == "" {
+		call.address = ""
+		r.startSearch(route)
+		return
+	}
+	r.transmit(call, route.leader)
+	route.expectAnswer(call.sentAt)
+}
+
+func (r *Router) transmit(call *call, address string) {
+	call.address, call.sentAt, call.resendAt = address, r.loop.Now(), 0
+	r.sender.SendRequest(address, call.request)
+}
+
+func (r *Router) handleGroupResponse(call *call, address string, response *wire.Response) {
+	route, now := call.route, r.loop.Now()
+	isCurrentCopy := address == call.address
+	switch {
+	case !isFromLeader(response):
+		if isCurrentCopy {
+			if route.leader == address {
+				route.leader = ""
+				route.recordRefusal(address, response.Error)
+			}
+			r.dispatch(call)
+		}
+	case response.Error.GetCode() == wire.ErrorCode_BLOCKED:
+		if isCurrentCopy {
+			route.recordAnswer(address, call.sentAt, now)
+			call.startedAt, call.resendCount = now, 0
+			r.dispatch(call)
+		}
+	default:
+		sentAt := call.sentAt
+		done := r.removeCall(call)
+		if isCurrentCopy {
+			route.recordAnswer(address, sentAt, now)
+		}
+		done(response)
+	}
+}
+
+// isFromLeader reports whether the sender of response served the request as its group's leader.
+func isFromLeader(response *wire.Response) bool {
+	code := response.Error.GetCode()
+	return code != wire.ErrorCode_NOT_LEADER && code != wire.ErrorCode_UNAVAILABLE
+}
+
+// checkCalls fails the calls that timed out and resends those that appear lost.
+func (r *Router) checkCalls(now time.Duration) {
+	for call := range r.calls.all {
+		switch {
+		case now-call.startedAt >= call.timeout:
+			failure := r.describeTimeout(call)
+			r.failLater(r.removeCall(call), failure)
+		case call.route != nil && call.address != "":
+			r.resendIfLost(call, now)
+		}
+	}
+}
+
+// resendIfLost resends call only after the leader has answered a later request or ping. Until then
+// the call may be in transit or queued, and another copy would only add load.
+func (r *Router) resendIfLost(call *call, now time.Duration) {
+	switch {
+	case call.resendAt == 0:
+		if call.route.latestAnsweredSend > call.sentAt {
+			call.resendAt = now + minResendDelay<<min(call.resendCount, maxResendDoublings)
+		}
+	case now >= call.resendAt:
+		allowance := 2*call.route.peakLatency + time.Duration(call.request.SizeVT())*resendDelayPerByte
+		if now >= call.resendAt+allowance {
+			call.resendCount++
+			r.dispatch(call)
+		}
+	}
+}
+
+func (r *Router) describeTimeout(call *call) *wire.Error {
+	if call.route == nil {
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: no response within %v", call.address, call.timeout)
+	}
+	return call.route.describeTimeout(call.timeout)
+}

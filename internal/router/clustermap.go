@@ -1,0 +1,151 @@
+package router
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	mapRequestTimeout = time.Second
+	// The least delays from the end of one map request to the next, before jitter.
+	firstMapRetryDelay = 20 * time.Millisecond
+	mapRefreshDelay    = 500 * time.Millisecond
+)
+
+// mapCache is the cluster map and the state of its refresh.
+type mapCache struct {
+	current       *wire.ClusterMap
+	nodeAddresses []string // Of the nodes in current that are not removed.
+	waiters       []mapWaiter
+
+	isRequesting  bool
+	requestCount  int
+	nextRequestAt time.Duration
+	lastCause     string
+}
+
+type mapWaiter struct {
+	startedAt, timeout time.Duration
+	done               func(*wire.ClusterMap, *wire.Error)
+}
+
+// ClusterMap returns the latest cluster map, which must not be modified, or nil if none is known.
+// Call and WaitForClusterMap fetch the first one from the seeds.
+func (r *Router) ClusterMap() *wire.ClusterMap { return r.maps.current }
+
+// WaitForClusterMap passes the cluster map to done as soon as one is known, or UNAVAILABLE after timeout.
+func (r *Router) WaitForClusterMap(timeout time.Duration, done func(*wire.ClusterMap, *wire.Error)) {
+	if current := r.maps.current; current != nil {
+		r.loop.Defer(func() { done(current, nil) })
+		return
+	}
+	r.maps.waiters = append(r.maps.waiters, mapWaiter{r.loop.Now(), timeout, done})
+	r.startTicking()
+	r.refreshMap()
+}
+
+// SetClusterMap installs clusterMap, unless it is empty, older than the current map or from another
+// cluster. The caller must not modify it afterward.
+func (r *Router) SetClusterMap(clusterMap *wire.ClusterMap) {
+	current := r.maps.current
+	if len(clusterMap.GetGroups()) == 0 ||
+		current != nil && (clusterMap.ClusterId != current.ClusterId || clusterMap.Version < current.Version) {
+		return
+	}
+	r.maps.current, r.maps.nodeAddresses = clusterMap, nil
+	addressByID := make(map[uint32]string, len(clusterMap.Nodes))
+	for _, node := range clusterMap.Nodes {
+		if node.State != wire.NodeState_REMOVED {
+			addressByID[node.Id] = node.Address
+			r.maps.nodeAddresses = append(r.maps.nodeAddresses, node.Address)
+		}
+	}
+	r.growRoutes(len(clusterMap.Groups))
+	for group, placement := range clusterMap.Groups {
+		r.routes[group].setPlacement(placement, addressByID)
+	}
+	for _, waiter := range r.maps.waiters {
+		r.loop.Defer(func() { waiter.done(clusterMap, nil) })
+	}
+	r.maps.waiters = nil
+}
+
+// setPlacement uses the map's leader only if it changed, since the map may lag behind redirects.
+func (rt *route) setPlacement(placement *wire.Placement, addressByID map[uint32]string) {
+	rt.addresses = make([]string, 0, len(placement.NodeIds))
+	for _, id := range placement.NodeIds {
+		if address, ok := addressByID[id]; ok {
+			rt.addresses = append(rt.addresses, address)
+		}
+	}
+	mapLeader := addressByID[placement.LeaderNodeId]
+	if mapLeader == "" && rt.mapLeader == "" && len(rt.addresses) > 0 {
+		mapLeader = rt.addresses[0]
+	}
+	if mapLeader == "" || mapLeader == rt.mapLeader {
+		return
+	}
+	rt.mapLeader = mapLeader
+	switch {
+	case rt.isSearching:
+		rt.redirect = mapLeader
+	case rt.callCount == 0:
+		rt.leader = mapLeader
+	}
+}
+
+// refreshMap requests the map, unless a request is pending or ended recently.
+func (r *Router) refreshMap() {
+	if r.maps.isRequesting || r.loop.Now() < r.maps.nextRequestAt {
+		return
+	}
+	address := r.chooseMapSource()
+	if address == "" {
+		return
+	}
+	r.maps.isRequesting = true
+	r.maps.requestCount++
+	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: &wire.GetClusterMapRequest{}}}
+	r.CallNode(address, request, mapRequestTimeout, func(response *wire.Response) {
+		r.SetClusterMap(response.GetClusterMap())
+		delay := mapRefreshDelay
+		if r.maps.current == nil {
+			delay, r.maps.lastCause = firstMapRetryDelay, response.Error.GetMessage()
+		}
+		r.maps.isRequesting, r.maps.nextRequestAt = false, r.loop.Now()+r.addJitter(delay)
+	})
+}
+
+// chooseMapSource returns the seeds in order until a map is known, and then alternates between a
+// random node and a random seed. It returns "" if there is neither.
+func (r *Router) chooseMapSource() string {
+	addresses := r.maps.nodeAddresses
+	switch {
+	case len(addresses) == 0 && len(r.seeds) == 0:
+		return ""
+	case len(addresses) == 0:
+		return r.seeds[r.maps.requestCount%len(r.seeds)]
+	case len(r.seeds) > 0 && r.maps.requestCount%2 == 0:
+		addresses = r.seeds
+	}
+	return addresses[r.loop.Rand().IntN(len(addresses))]
+}
+
+func (r *Router) expireMapWaiters(now time.Duration) {
+	r.maps.waiters = slices.DeleteFunc(r.maps.waiters, func(waiter mapWaiter) bool {
+		if now-waiter.startedAt < waiter.timeout {
+			return false
+		}
+		failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "none of the nodes %s returned the cluster map within %v",
+			strings.Join(r.seeds, ", "), waiter.timeout)
+		if r.maps.lastCause != "" {
+			failure.Message += ": " + r.maps.lastCause
+		}
+		r.loop.Defer(func() { waiter.done(nil, failure) })
+		return true
+	})
+}

@@ -1,0 +1,113 @@
+package router
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// unreachableAfter is how long a search must fail before its group counts as unreachable.
+const unreachableAfter = time.Second
+
+// route is the router's knowledge of one group.
+type route struct {
+	group     keyspace.GroupID
+	addresses []string // The group's nodes according to the map, or else the seeds.
+	mapLeader string   // The leader according to the map.
+	leader    string   // Where requests go. While it is empty, they wait.
+	callCount int
+
+	isAwaited          bool          // A leader's answer has been due since silentSince.
+	silentSince        time.Duration // Meaningful if isAwaited.
+	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
+	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
+	lastCause          string        // The latest failure since a leader answered.
+
+	isSearching bool   // Invariant: implies isAwaited.
+	redirect    string // The presumed leader, which is pinged next.
+	pingCount   int    // The rounds of the current search.
+	nextAddress int    // An index in addresses, modulo its length.
+	nextPingAt  time.Duration
+}
+
+// IsUnreachable reports whether no leader of group has answered for a second despite attempts.
+// The router keeps pinging such a group, so the result becomes false without further calls.
+func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
+	if int(group) >= len(r.routes) {
+		return false
+	}
+	route := r.routes[group]
+	return route.isSearching && r.loop.Now()-route.silentSince >= unreachableAfter
+}
+
+// findRoute returns the route of group, or nil if the cluster map has no such group.
+func (r *Router) findRoute(group keyspace.GroupID) *route {
+	if int(group) >= len(r.routes) {
+		if r.maps.current != nil {
+			return nil
+		}
+		r.growRoutes(int(group) + 1)
+	}
+	return r.routes[group]
+}
+
+func (r *Router) growRoutes(groupCount int) {
+	for len(r.routes) < groupCount {
+		r.routes = append(r.routes, &route{group: keyspace.GroupID(len(r.routes)), addresses: r.seeds})
+	}
+}
+
+func (rt *route) expectAnswer(now time.Duration) {
+	if !rt.isAwaited {
+		rt.isAwaited, rt.silentSince = true, now
+	}
+}
+
+// recordAnswer records that address served a request that was sent at sentAt. If address is the
+// current leader, this ends the search.
+func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
+	if address != rt.leader {
+		return
+	}
+	rt.isAwaited, rt.silentSince = rt.callCount > 0, now
+	rt.latestAnsweredSend = max(rt.latestAnsweredSend, sentAt)
+	rt.peakLatency = max(rt.peakLatency, now-sentAt)
+	if rt.isSearching {
+		rt.isSearching, rt.redirect, rt.lastCause = false, "", ""
+	}
+}
+
+// recordRefusal records that a request to address ended with NOT_LEADER or UNAVAILABLE.
+func (rt *route) recordRefusal(address string, failure *wire.Error) {
+	rt.lastCause = failure.Message
+	if failure.Code == wire.ErrorCode_NOT_LEADER {
+		rt.lastCause = fmt.Sprintf("node %s is not the leader", address)
+		if failure.Message != "" {
+			rt.lastCause += ": " + failure.Message
+		}
+	}
+	if failure.LeaderAddress != "" && failure.LeaderAddress != address {
+		rt.redirect = failure.LeaderAddress
+	}
+}
+
+func (rt *route) describeTimeout(timeout time.Duration) *wire.Error {
+	name := fmt.Sprintf("shard %d", rt.group)
+	if rt.group == keyspace.MetadataGroup {
+		name = "the metadata group"
+	}
+	cause := rt.lastCause
+	switch {
+	case cause != "":
+	case rt.leader != "":
+		cause = fmt.Sprintf("node %s did not respond", rt.leader)
+	default:
+		cause = "no node responded"
+	}
+	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "no leader of %s (nodes %s) answered within %v: %s",
+		name, strings.Join(rt.addresses, ", "), timeout, cause)
+}

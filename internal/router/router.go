@@ -1,0 +1,171 @@
+// Package router delivers requests to the leaders of their Raft groups, for clients and for nodes.
+//
+// It performs no I/O and is deterministic under eventloop.Scheduler. Every method except New is
+// called on the router's loop, and every done callback runs there exactly once, in a later callback.
+//
+// A request goes to the cached leader of its group. When that node redirects, disconnects or falls
+// silent, the router searches for the leader with pings, at a rate that does not depend on the
+// number of pending requests, and sends those requests again once a leader has answered.
+package router
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// tickInterval is the shortest period of the only timer. Jitter makes a period up to twice as long,
+// which is the precision of timeouts.
+const tickInterval = 10 * time.Millisecond
+
+// Config configures a Router.
+type Config struct {
+	Loop   eventloop.Loop
+	Sender rpc.Sender
+	// Seeds are the addresses to ask while the cluster map is unknown or out of date.
+	Seeds []string
+	// IDPrefix is the top byte of every request ID, so that several routers can share one Sender.
+	IDPrefix uint8
+}
+
+// Router implements rpc.Caller.
+type Router struct {
+	loop   eventloop.Loop
+	sender rpc.Sender
+	seeds  []string
+
+	calls      callTable
+	routes     []*route // Indexed by group; grown on demand.
+	maps       mapCache
+	timestamps timestampBatcher
+	isTicking  bool
+}
+
+var _ rpc.Caller = (*Router)(nil)
+
+// New returns a router that sends nothing until it is first used.
+func New(config Config) *Router {
+	return &Router{
+		loop:   config.Loop,
+		sender: config.Sender,
+		seeds:  config.Seeds,
+		calls:  callTable{prefix: config.IDPrefix},
+	}
+}
+
+// IDPrefixOf returns the Config.IDPrefix of the router that expects response.
+func IDPrefixOf(response *wire.Response) uint8 { return uint8(response.Id >> prefixShift) }
+
+// Call implements rpc.Caller. Each BLOCKED response restarts timeout, so a call behind a lock lasts
+// until it is served or passed to Cancel.
+func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	route := r.findRoute(request.Group)
+	if route == nil {
+		r.failLater(done, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist", request.Group))
+		return
+	}
+	if call := r.addCall(request, timeout, done); call != nil {
+		call.route = route
+		route.callCount++
+		r.dispatch(call)
+	}
+}
+
+// CallNode sends request once to address and passes any response to done, redirects included. The
+// response has UNAVAILABLE if the connection fails or timeout elapses. It takes ownership of request.
+func (r *Router) CallNode(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	if call := r.addCall(request, timeout, done); call != nil {
+		r.transmit(call, address)
+	}
+}
+
+// Send sends request once, with ID 0, to the presumed leader of its group. While no leader is
+// known, the request is dropped.
+func (r *Router) Send(request *wire.Request) {
+	route := r.findRoute(request.Group)
+	if route == nil {
+		return
+	}
+	if route.leader == "" {
+		r.startSearch(route)
+		return
+	}
+	request.Id = 0
+	r.sender.SendRequest(route.leader, request)
+}
+
+// Cancel ends the call that owns request with UNAVAILABLE. The request may still take effect.
+// Cancel does nothing if the call has already ended.
+func (r *Router) Cancel(request *wire.Request) {
+	if call := r.calls.find(request.Id); call != nil && call.request == request {
+		failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the request to group %d was cancelled", request.Group)
+		r.failLater(r.removeCall(call), failure)
+	}
+}
+
+// HandleResponses handles responses from address. It ignores those that belong to no pending call.
+func (r *Router) HandleResponses(address string, responses []*wire.Response) {
+	for _, response := range responses {
+		switch call := r.calls.find(response.Id); {
+		case call == nil:
+		case call.route == nil:
+			r.removeCall(call)(response)
+		default:
+			r.handleGroupResponse(call, address, response)
+		}
+	}
+}
+
+// HandleDisconnect handles the loss of the connection to address, with all messages in transit.
+func (r *Router) HandleDisconnect(address string, cause error) {
+	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: %v", address, cause)
+	for _, route := range r.routes {
+		if route.leader == address {
+			route.leader, route.lastCause = "", failure.Message
+		}
+	}
+	for call := range r.calls.all {
+		switch {
+		case call.address != address:
+		case call.route == nil:
+			r.failLater(r.removeCall(call), failure)
+		default:
+			r.dispatch(call)
+		}
+	}
+}
+
+func (r *Router) failLater(done func(*wire.Response), failure *wire.Error) {
+	r.loop.Defer(func() { done(&wire.Response{Error: failure}) })
+}
+
+// startTicking arms the timer. It stops by itself when nothing is pending.
+func (r *Router) startTicking() {
+	if !r.isTicking {
+		r.isTicking = true
+		r.loop.After(r.addJitter(tickInterval), r.tick)
+	}
+}
+
+func (r *Router) tick() {
+	r.isTicking = false
+	now := r.loop.Now()
+	r.checkCalls(now)
+	r.expireTimestampWaiters(now)
+	r.expireMapWaiters(now)
+	isBusy := r.checkRoutes(now)
+	if len(r.maps.waiters) > 0 {
+		r.refreshMap()
+		isBusy = true
+	}
+	if isBusy || r.calls.count() > 0 {
+		r.startTicking()
+	}
+}
+
+// addJitter returns a random duration in [interval, 2*interval).
+func (r *Router) addJitter(interval time.Duration) time.Duration {
+	return interval + time.Duration(r.loop.Rand().Int64N(int64(interval)))
+}

@@ -1,0 +1,115 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// maxTimestampRequests limits the requests in flight, and so the oracle's load per router.
+	maxTimestampRequests = 2
+	// maxTimestampBatch limits the count of one request.
+	maxTimestampBatch = 1 << 14
+)
+
+// timestampBatcher combines GetTimestamp callers into requests.
+type timestampBatcher struct {
+	queued []timestampWaiter // The callers that no request covers yet.
+	// Invariant: no waiter joins a batch in flight, because the oracle may already have issued its
+	// timestamps, which would then precede a commit that the waiter has seen.
+	inFlight        []*timestampBatch
+	isFlushDeferred bool
+}
+
+type timestampBatch struct {
+	waiters []timestampWaiter
+}
+
+type timestampWaiter struct {
+	above              keyspace.Timestamp
+	startedAt, timeout time.Duration
+	done               func(keyspace.Timestamp, *wire.Error)
+}
+
+// GetTimestamp implements rpc.Caller.
+func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	if len(r.timestamps.queued) == maxCalls {
+		failure := rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d callers are already waiting for a timestamp", maxCalls)
+		r.loop.Defer(func() { done(0, failure) })
+		return
+	}
+	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done})
+	r.deferTimestampFlush()
+}
+
+func (r *Router) deferTimestampFlush() {
+	if batcher := &r.timestamps; !batcher.isFlushDeferred && batcher.canFlush() {
+		batcher.isFlushDeferred = true
+		r.loop.Defer(r.flushTimestamps)
+	}
+}
+
+func (b *timestampBatcher) canFlush() bool {
+	return len(b.queued) > 0 && len(b.inFlight) < maxTimestampRequests
+}
+
+func (r *Router) flushTimestamps() {
+	batcher := &r.timestamps
+	batcher.isFlushDeferred = false
+	for batcher.canFlush() {
+		count := min(len(batcher.queued), maxTimestampBatch)
+		batch := &timestampBatch{waiters: slices.Clone(batcher.queued[:count])}
+		batcher.queued = slices.Delete(batcher.queued, 0, count)
+		batcher.inFlight = append(batcher.inFlight, batch)
+		r.requestTimestamps(batch)
+	}
+}
+
+func (r *Router) requestTimestamps(batch *timestampBatch) {
+	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters))}
+	var timeout time.Duration
+	for _, waiter := range batch.waiters {
+		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
+	}
+	request := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: body}}
+	r.Call(request, timeout, func(response *wire.Response) {
+		index := slices.Index(r.timestamps.inFlight, batch)
+		r.timestamps.inFlight = slices.Delete(r.timestamps.inFlight, index, index+1)
+		r.deferTimestampFlush()
+		batch.complete(response, body.Above)
+	})
+}
+
+func (b *timestampBatch) complete(response *wire.Response, above keyspace.Timestamp) {
+	first, failure := response.GetTimestamps().GetFirst(), response.Error
+	if failure == nil && first <= above {
+		failure = rpc.Errorf(wire.ErrorCode_INVARIANT_VIOLATION, "the oracle returned timestamp %d, which does not exceed %d", first, above)
+	}
+	for index, waiter := range b.waiters {
+		if failure != nil {
+			waiter.done(0, failure)
+		} else {
+			waiter.done(first+keyspace.Timestamp(index)*keyspace.TimestampStep, nil)
+		}
+	}
+}
+
+// expireTimestampWaiters applies each caller's own timeout, which may be shorter than its batch's.
+func (r *Router) expireTimestampWaiters(now time.Duration) {
+	expire := func(waiter timestampWaiter) bool {
+		if now-waiter.startedAt < waiter.timeout {
+			return false
+		}
+		failure := r.findRoute(keyspace.MetadataGroup).describeTimeout(waiter.timeout)
+		r.loop.Defer(func() { waiter.done(0, failure) })
+		return true
+	}
+	for _, batch := range r.timestamps.inFlight {
+		batch.waiters = slices.DeleteFunc(batch.waiters, expire)
+	}
+	r.timestamps.queued = slices.DeleteFunc(r.timestamps.queued, expire)
+}
