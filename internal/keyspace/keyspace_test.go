@@ -3,6 +3,7 @@ package keyspace
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,7 @@ func TestLocateRangeAgreesWithLocateKey(t *testing.T) {
 	checkedCount := 0
 	for range 200_000 {
 		prefix := generateKey()
-		start, end, key := append(bytes.Clone(prefix), generateKey()...), append(bytes.Clone(prefix), generateKey()...), append(prefix, generateKey()...)
+		start, end, key := slices.Concat(prefix, generateKey()), slices.Concat(prefix, generateKey()), slices.Concat(prefix, generateKey())
 		if shard, ok := LocateRange(start, end, 128); ok && bytes.Compare(start, key) <= 0 && bytes.Compare(key, end) < 0 {
 			require.Equal(t, shard, LocateKey(key, 128), "key %q in [%q, %q)", key, start, end)
 			checkedCount++

@@ -1,0 +1,122 @@
+// Package history checks the store's promises against what clients sent and received. It knows
+// nothing of the implementation.
+//
+// Check needs no timestamps: it infers dependencies from lists that transactions append to.
+// CheckReplay covers every kind of operation, but needs each commit timestamp. CheckLinearizable
+// searches for a serial order by itself, which is feasible for small histories only.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+// OperationKind is the type of an Operation.
+type OperationKind int
+
+// The kinds of operations.
+const (
+	Read   OperationKind = iota // Key had Value, or was absent unless Found.
+	Scan                        // [Key, End) held exactly Entries, in ascending order.
+	Put                         // Key is set to Value.
+	Append                      // A Put of a Value from AppendElement. Key is written in no other way.
+	Delete                      // Key is removed.
+	Add                         // Delta is added to Key.
+)
+
+// Operation is one step of a transaction, with its result.
+type Operation struct {
+	Kind     OperationKind
+	Key, End string
+	Value    string
+	Found    bool
+	Delta    int64
+	Entries  []Entry
+}
+
+// Entry is a key and value that a scan returned.
+type Entry struct{ Key, Value string }
+
+func (o Operation) isWrite() bool { return o.Kind != Read && o.Kind != Scan }
+
+// AppendElement returns list, which the transaction has read, followed by a unique element.
+func AppendElement(list string, element uint64) string { return fmt.Sprintf("%s%d,", list, element) }
+
+func dropLastElement(list string) string {
+	return list[:strings.LastIndexByte(list[:len(list)-1], ',')+1]
+}
+
+// State is what a client was told of a transaction's outcome.
+type State int
+
+// The states. Pending is an answer, whereas Unknown is the lack of one.
+const (
+	Unknown State = iota
+	Pending
+	Committed
+	Aborted
+)
+
+func (s State) String() string { return [...]string{"unknown", "pending", "committed", "aborted"}[s] }
+
+// Txn is one attempt of a transaction. All times in a history are on one monotonic clock.
+type Txn struct {
+	StartTS    uint64        // Identifies the transaction.
+	Invoked    time.Duration // Before the transaction began.
+	IsSnapshot bool          // It ran under snapshot isolation.
+	Operations []Operation   // Those that succeeded, in order.
+	// Completed is after the last operation. A Report tells when a writer's outcome became known.
+	Completed time.Duration
+}
+
+func (t *Txn) hasWrites() bool {
+	for _, operation := range t.Operations {
+		if operation.isWrite() {
+			return true
+		}
+	}
+	return false
+}
+
+// Report is the answer to one commit, rollback, abort, resolve or status request. A writer with no
+// Committed or Aborted report may have either outcome.
+type Report struct {
+	StartTS           uint64
+	Invoked, Returned time.Duration
+	State             State
+	CommitTS          uint64 // 0 if the answer had none.
+}
+
+// History is the record of all clients. Its Record methods are safe for concurrent use.
+type History struct {
+	mutex   sync.Mutex
+	Txns    []Txn
+	Reports []Report
+}
+
+// RecordTxn adds txn. Every attempt that may have sent a write must be recorded.
+func (h *History) RecordTxn(txn Txn) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Txns = append(h.Txns, txn)
+}
+
+// RecordReport adds report.
+func (h *History) RecordReport(report Report) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Reports = append(h.Reports, report)
+}
+
+// Check verifies that each transaction has one outcome, that the reads of appended keys are
+// strictly serializable and atomic, and that counters hold neither too few nor too many adds.
+func (h *History) Check() error {
+	outcomes, err := h.mergeReports()
+	if err != nil {
+		return err
+	}
+	return errors.Join(checkLists(h.Txns, outcomes), checkCounters(h.Txns, outcomes))
+}

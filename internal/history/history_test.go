@@ -1,0 +1,120 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// attempt describes a transaction whose timestamps are also its times, unless invoked is set.
+type attempt struct {
+	start, end uint64
+	invoked    time.Duration
+	state      State
+	isSnapshot bool
+	operations []Operation
+}
+
+func buildHistory(attempts ...attempt) *History {
+	h := new(History)
+	for _, a := range attempts {
+		invoked := max(a.invoked, time.Duration(a.start))
+		completed := max(invoked, time.Duration(a.end))
+		h.RecordTxn(Txn{StartTS: a.start, Invoked: invoked, Completed: completed, IsSnapshot: a.isSnapshot, Operations: a.operations})
+		report := Report{StartTS: a.start, Invoked: completed, Returned: completed, State: a.state}
+		if a.state == Committed {
+			report.CommitTS = a.end
+		}
+		h.RecordReport(report)
+	}
+	return h
+}
+
+func readKey(key, value string) Operation {
+	return Operation{Kind: Read, Key: key, Value: value, Found: value != ""}
+}
+
+func appendTo(key, list string, element uint64) []Operation {
+	return []Operation{readKey(key, list), {Kind: Append, Key: key, Value: AppendElement(list, element)}}
+}
+
+func newWriter(start, end uint64, state State, operations ...Operation) attempt {
+	return attempt{start: start, end: end, state: state, operations: operations}
+}
+
+func newReader(start uint64, operations ...Operation) attempt {
+	return attempt{start: start, end: start, operations: operations}
+}
+
+var (
+	appendToBoth = append(appendTo("x", "", 1), appendTo("y", "", 1)...)
+	addOne       = Operation{Kind: Add, Key: "c", Delta: 1}
+	emptyScan    = Operation{Kind: Scan, Key: "a", End: "z"}
+	writeSkew    = []attempt{
+		newWriter(1, 3, Committed, append(appendTo("x", "", 1), readKey("y", ""))...),
+		newWriter(2, 4, Committed, append(appendTo("y", "", 2), readKey("x", ""))...),
+	}
+)
+
+func TestInjectedBugsAreDetected(t *testing.T) {
+	for name, attempts := range map[string][]attempt{
+		"aborted read":       {newWriter(1, 2, Aborted, appendTo("x", "", 1)...), newReader(3, readKey("x", "1,"))},
+		"intermediate read":  {newWriter(1, 3, Committed, append(appendTo("x", "", 1), appendTo("x", "1,", 2)...)...), newReader(2, readKey("x", "1,"))},
+		"fabricated read":    {newWriter(1, 2, Committed, appendTo("x", "", 1)...), newReader(3, readKey("x", "9,"))},
+		"lost append":        {newWriter(1, 3, Committed, appendTo("x", "", 1)...), newWriter(2, 4, Committed, appendTo("x", "", 2)...)},
+		"lost commit":        {newWriter(1, 2, Committed, appendTo("x", "", 1)...), newReader(3, readKey("x", ""))},
+		"stale timestamp":    {newWriter(2, 3, Committed, appendTo("x", "", 1)...), {start: 1, invoked: 4, operations: []Operation{readKey("x", "")}}},
+		"partial commit":     {newWriter(1, 3, Committed, appendToBoth...), newReader(2, readKey("x", "1,"), readKey("y", ""))},
+		"write skew":         writeSkew,
+		"phantom":            {newWriter(1, 3, Committed, append([]Operation{emptyScan}, appendTo("x", "", 1)...)...), newWriter(2, 4, Committed, append([]Operation{emptyScan}, appendTo("y", "", 2)...)...)},
+		"own write not seen": {newWriter(1, 2, Committed, append(appendTo("x", "", 1), readKey("x", ""))...)},
+		"lost add":           {newWriter(1, 2, Committed, addOne), newReader(3, readKey("c", ""))},
+		"repeated add":       {newWriter(1, 2, Committed, addOne), newReader(3, readKey("c", "\x02\x00\x00\x00\x00\x00\x00\x00"))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := buildHistory(attempts...)
+			for _, err := range []error{h.Check(), h.CheckReplay(), h.CheckLinearizable(time.Minute)} {
+				require.Error(t, err)
+				require.NotErrorIs(t, err, ErrUnsettled)
+			}
+		})
+	}
+}
+
+func TestValidHistoriesPass(t *testing.T) {
+	snapshotSkew := []attempt{writeSkew[0], writeSkew[1]}
+	snapshotSkew[0].isSnapshot, snapshotSkew[1].isSnapshot = true, true
+	for _, attempts := range [][]attempt{
+		{newWriter(1, 3, Committed, appendToBoth...), newReader(2, emptyScan), newReader(4, readKey("x", "1,"), readKey("y", "1,"))},
+		{newWriter(1, 3, Committed, addOne), newWriter(2, 3, Aborted, addOne), newReader(4, readKey("c", "\x01\x00\x00\x00\x00\x00\x00\x00"))},
+		snapshotSkew,
+	} {
+		h := buildHistory(attempts...)
+		require.NoError(t, h.Check())
+		require.NoError(t, h.CheckReplay())
+		require.NoError(t, h.CheckLinearizable(time.Minute))
+	}
+}
+
+func TestUnknownOutcomeHasEitherResultButOnlyOne(t *testing.T) {
+	writer := newWriter(1, 2, Unknown, appendToBoth...)
+	for _, test := range []struct {
+		first, second string
+		isValid       bool
+	}{{"", "", true}, {"1,", "1,", true}, {"", "1,", true}, {"1,", "", false}} {
+		h := buildHistory(writer, newReader(3, readKey("x", test.first)), newReader(4, readKey("y", test.second)))
+		require.Equal(t, test.isValid, h.Check() == nil, "%+v", test)
+		require.Equal(t, test.isValid, h.CheckLinearizable(time.Minute) == nil, "%+v", test)
+		require.ErrorIs(t, h.CheckReplay(), ErrUnsettled)
+	}
+}
+
+func TestContradictoryReportsAreDetected(t *testing.T) {
+	for _, report := range []Report{{State: Aborted}, {State: Committed, CommitTS: 9}, {State: Pending}} {
+		h := buildHistory(newWriter(1, 2, Committed, appendToBoth...))
+		report.StartTS, report.Invoked, report.Returned = 1, 5, 6
+		h.RecordReport(report)
+		require.Error(t, h.Check(), "%+v", report)
+	}
+}

@@ -1,0 +1,82 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrUnsettled reports that CheckReplay lacks the outcome or commit timestamp of a writer.
+var ErrUnsettled = errors.New("a transaction's outcome is not known")
+
+// replayEvent is a transaction's snapshot or commit.
+type replayEvent struct {
+	ts       uint64
+	isCommit bool
+	txn      *Txn
+}
+
+// CheckReplay takes the timestamps as the claimed serial order and verifies the claim: on an
+// initially empty store, every read matches at its start timestamp, a serializable writer's reads
+// match again at its commit timestamp, and the order agrees with real time.
+func (h *History) CheckReplay() error {
+	outcomes, err := h.mergeReports()
+	if err != nil {
+		return err
+	}
+	var events []replayEvent
+	for index := range h.Txns {
+		txn := &h.Txns[index]
+		events = append(events, replayEvent{txn.StartTS, false, txn})
+		switch known := outcomes[txn.StartTS]; {
+		case !txn.hasWrites() || known.state == Aborted:
+		case known.commitTS == 0:
+			return fmt.Errorf("txn %d: %w", txn.StartTS, ErrUnsettled)
+		default:
+			events = append(events, replayEvent{known.commitTS, true, txn})
+		}
+	}
+	slices.SortStableFunc(events, func(a, b replayEvent) int { return cmp.Compare(a.ts, b.ts) })
+	return errors.Join(checkRealTimeOrder(events, outcomes), replayEvents(events))
+}
+
+// checkRealTimeOrder requires that no snapshot is below a transaction that completed before it.
+func checkRealTimeOrder(events []replayEvent, outcomes outcomeTable) error {
+	var earliest replayEvent // The first to complete among the later events.
+	earliestCompletion := never
+	for _, event := range slices.Backward(events) {
+		if !event.isCommit && earliestCompletion < event.txn.Invoked {
+			return fmt.Errorf("txn %d began after txn %d completed with timestamp %d", event.txn.StartTS, earliest.txn.StartTS, earliest.ts)
+		}
+		if completion := outcomes.getCompletion(event.txn); completion < earliestCompletion {
+			earliest, earliestCompletion = event, completion
+		}
+	}
+	return nil
+}
+
+func replayEvents(events []replayEvent) error {
+	state, lastCommitTS := newModel(), map[string]uint64{}
+	for _, event := range events {
+		after, err := state.execute(event.txn)
+		if err != nil && (!event.isCommit || !event.txn.IsSnapshot) {
+			return fmt.Errorf("at timestamp %d: %w", event.ts, err)
+		}
+		if !event.isCommit {
+			continue
+		}
+		for _, operation := range event.txn.Operations {
+			if other := lastCommitTS[operation.Key]; operation.isWrite() && operation.Kind != Add && other > event.txn.StartTS {
+				return fmt.Errorf("txn %d overwrote the version of %q at %d, which it did not see", event.txn.StartTS, operation.Key, other)
+			}
+		}
+		for _, operation := range event.txn.Operations {
+			if operation.isWrite() {
+				lastCommitTS[operation.Key] = event.ts
+			}
+		}
+		state = after
+	}
+	return nil
+}
