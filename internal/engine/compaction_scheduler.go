@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// compactionScheduler enforces the database's own concurrency limit, as Pebble's default scheduler
+// does, but on events alone: the default one also wakes an idle process every 100 ms.
+//
+// It implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
+type compactionScheduler struct {
+	db           pebble.DBForCompaction
+	runningCount atomic.Int64
+	wakeup       chan struct{}
+	stop         chan struct{}
+	granter      sync.WaitGroup
+}
+
+func newCompactionScheduler() *compactionScheduler {
+	return &compactionScheduler{wakeup: make(chan struct{}, 1), stop: make(chan struct{})}
+}
+
+func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.db = db
+	s.granter.Go(func() {
+		for {
+			select {
+			case <-s.wakeup:
+				s.grantWaitingCompactions()
+			case <-s.stop:
+				return
+			}
+		}
+	})
+}
+
+func (s *compactionScheduler) Unregister() {
+	close(s.stop)
+	s.granter.Wait()
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.tryAcquire() {
+		return false, nil
+	}
+	return true, s
+}
+
+func (s *compactionScheduler) tryAcquire() bool {
+	limit := int64(s.db.GetAllowedWithoutPermission())
+	for count := s.runningCount.Load(); count < limit; count = s.runningCount.Load() {
+		if s.runningCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// grantWaitingCompactions asks again after a declined grant, because TrySchedule may have been
+// refused while that grant was outstanding.
+func (s *compactionScheduler) grantWaitingCompactions() {
+	for {
+		if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.tryAcquire() {
+			return
+		}
+		if !s.db.Schedule(s) {
+			s.Done()
+			return
+		}
+	}
+}
+
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *compactionScheduler) Done() {
+	s.runningCount.Add(-1)
+	s.UpdateGetAllowedWithoutPermission()
+}
+
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/primakv/primakv/internal/durable"
+)
+
+// Pebble takes any damaged manifest record for a torn tail: it opens at an earlier state and deletes
+// the later tables. To detect that, each Flush stores its ordinal in the database and then in a file.
+// Invariant: the durable count in the database is at least the count in the file.
+const (
+	flushCountFileName = "FLUSH_COUNT"
+	flushCountVersion  = 1
+	flushCountSize     = 1 + 8 + 4 // Version, count, checksum.
+)
+
+// flushCountKey sorts below the keys of all spaces.
+var flushCountKey = []byte{0}
+
+func encodeFlushCount(count uint64) []byte {
+	encoded := binary.LittleEndian.AppendUint64([]byte{flushCountVersion}, count)
+	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+func decodeFlushCount(encoded []byte) (uint64, error) {
+	if len(encoded) == flushCountSize {
+		if count := binary.LittleEndian.Uint64(encoded[1:]); string(encoded) == string(encodeFlushCount(count)) {
+			return count, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: invalid flush count %x", ErrCorrupt, encoded)
+}
+
+func (p *Pebble) getFlushCountPath() string {
+	return p.config.fileSystem.PathJoin(p.config.Directory, flushCountFileName)
+}
+
+func (p *Pebble) readFlushCountFile() (uint64, error) {
+	encoded, err := durable.ReadFile(p.config.fileSystem, p.getFlushCountPath())
+	if err != nil {
+		return 0, err
+	}
+	return decodeFlushCount(encoded)
+}
+
+func (p *Pebble) writeFlushCountFile() error {
+	return durable.WriteFile(p.config.fileSystem, p.getFlushCountPath(), encodeFlushCount(p.flushCount))
+}
+
+// verifyFlushCount opens the database read-only, so that a damaged one keeps all of its files.
+func (p *Pebble) verifyFlushCount() error {
+	options := p.buildOptions()
+	options.ReadOnly = true
+	options.DisableTableStats = true
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // Get returns it.
+	db, err := pebble.Open(p.config.Directory, options)
+	if err != nil {
+		return err
+	}
+	storedCount, err := getStoredFlushCount(db)
+	if err == nil && storedCount < p.flushCount {
+		err = fmt.Errorf("%w: the manifest ends at flush %d of %d", ErrCorrupt, storedCount, p.flushCount)
+	}
+	return errors.Join(err, db.Close())
+}
+
+func getStoredFlushCount(db *pebble.DB) (uint64, error) {
+	encoded, closer, err := db.Get(flushCountKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	return decodeFlushCount(encoded)
+}

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	mebibyte = 1 << 20
+
+	minMemoryLimit  = 16 * mebibyte
+	maxMemTableSize = 128 * mebibyte
+	// maxMemTableCount memtables, of an eighth of the limit each, leave half of it to the block cache.
+	maxMemTableCount = 4
+	bloomBitsPerKey  = 10
+)
+
+func (p *Pebble) buildOptions() *pebble.Options {
+	memoryLimit := max(p.config.MemoryLimit, minMemoryLimit)
+	memTableSize := min(memoryLimit/8, maxMemTableSize)
+	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	options := &pebble.Options{
+		// An explicit FS also leaves out the disk health checks and their timers.
+		FS:                 p.config.fileSystem,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+
+		CacheSize:                   memoryLimit, // Pebble charges the memtables to the cache.
+		MemTableSize:                uint64(memTableSize),
+		MemTableStopWritesThreshold: maxMemTableCount,
+		MaxOpenFiles:                4096,
+
+		// Every flush spans all spaces, so it overlaps the whole base level. Collecting several
+		// flushes and allowing a large base level reduces how often that level is rewritten.
+		L0CompactionThreshold:      4,
+		L0StopWritesThreshold:      40,
+		LBaseMaxBytes:              512 * mebibyte,
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+
+		Logger: pebbleLogger{p},
+		// By default, Pebble logs a failed flush or compaction and retries it without limit.
+		EventListener: &pebble.EventListener{
+			BackgroundError: p.check,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				p.check(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				p.config.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
+			},
+		},
+	}
+	// Each further level doubles the file size.
+	options.TargetFileSizes[0] = 8 * mebibyte
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].IndexBlockSize = 256 << 10 // Most tables need only a single-level index.
+	for level := 1; level < len(options.Levels); level++ {
+		options.Levels[level] = options.Levels[0]
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	return options
+}
+
+// pebbleLogger implements pebble.Logger. Pebble reports a failed manifest write through Fatalf.
+type pebbleLogger struct{ engine *Pebble }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.engine.config.Logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.engine.config.Logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.engine.check(fmt.Errorf(format, arguments...))
+}

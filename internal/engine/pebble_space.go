@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A stored key is the big-endian SpaceID, a zero byte and the key. The same ID followed by a one
+// is the upper bound of the space.
+const prefixSize = 5
+
+func appendKey(buffer []byte, id SpaceID, key []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32(buffer, uint32(id)), 0), key...)
+}
+
+func encodeKey(id SpaceID, key []byte) []byte {
+	return appendKey(make([]byte, 0, prefixSize+len(key)), id, key)
+}
+
+// encodeEnd encodes an exclusive upper bound, for which an empty end means the end of the space.
+func encodeEnd(id SpaceID, end []byte) []byte {
+	encoded := encodeKey(id, end)
+	if len(end) == 0 {
+		encoded[prefixSize-1] = 1
+	}
+	return encoded
+}
+
+func decodeSpaceID(storedKey []byte) SpaceID { return SpaceID(binary.BigEndian.Uint32(storedKey)) }
+
+var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+type pebbleSpace struct {
+	engine *Pebble
+	id     SpaceID
+}
+
+func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
+	storedKey := keyBufferPool.Get().(*[]byte)
+	defer keyBufferPool.Put(storedKey)
+	*storedKey = appendKey((*storedKey)[:0], s.id, key)
+	value, closer, err := s.engine.db.Get(*storedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return buffer, false
+	}
+	s.engine.check(err)
+	buffer = append(buffer, value...)
+	s.engine.check(closer.Close())
+	return buffer, true
+}
+
+func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
+	options := pebble.IterOptions{LowerBound: encodeKey(s.id, start), UpperBound: encodeEnd(s.id, end)}
+	if bytes.Compare(options.LowerBound, options.UpperBound) > 0 {
+		options.UpperBound = options.LowerBound
+	}
+	iterator, err := s.engine.db.NewIter(&options)
+	s.engine.check(err)
+	return &pebbleIterator{space: s, iterator: iterator}
+}
+
+func (s *pebbleSpace) NewBatch() Batch { return &pebbleBatch{space: s, batch: s.engine.db.NewBatch()} }
+
+type pebbleIterator struct {
+	space    *pebbleSpace
+	iterator *pebble.Iterator
+	seekKey  []byte
+}
+
+func (i *pebbleIterator) First() bool { return i.checkMove(i.iterator.First()) }
+func (i *pebbleIterator) Last() bool  { return i.checkMove(i.iterator.Last()) }
+func (i *pebbleIterator) Next() bool  { return i.checkMove(i.iterator.Next()) }
+func (i *pebbleIterator) Prev() bool  { return i.checkMove(i.iterator.Prev()) }
+func (i *pebbleIterator) Key() []byte { return i.iterator.Key()[prefixSize:] }
+func (i *pebbleIterator) Close()      { i.space.engine.check(i.iterator.Close()) }
+
+func (i *pebbleIterator) SeekGE(key []byte) bool {
+	i.seekKey = appendKey(i.seekKey[:0], i.space.id, key)
+	return i.checkMove(i.iterator.SeekGE(i.seekKey))
+}
+
+func (i *pebbleIterator) SeekLT(key []byte) bool {
+	i.seekKey = appendKey(i.seekKey[:0], i.space.id, key)
+	return i.checkMove(i.iterator.SeekLT(i.seekKey))
+}
+
+func (i *pebbleIterator) Value() []byte {
+	value, err := i.iterator.ValueAndErr()
+	i.space.engine.check(err)
+	return value
+}
+
+// checkMove keeps a failed read from looking like the end of the range.
+func (i *pebbleIterator) checkMove(found bool) bool {
+	if !found {
+		i.space.engine.check(i.iterator.Error())
+	}
+	return found
+}
+
+type pebbleBatch struct {
+	space *pebbleSpace
+	batch *pebble.Batch
+}
+
+func (b *pebbleBatch) Set(key, value []byte) {
+	operation := b.batch.SetDeferred(prefixSize+len(key), len(value))
+	appendKey(operation.Key[:0], b.space.id, key)
+	copy(operation.Value, value)
+	b.space.engine.check(operation.Finish())
+}
+
+func (b *pebbleBatch) Delete(key []byte) {
+	operation := b.batch.DeleteDeferred(prefixSize + len(key))
+	appendKey(operation.Key[:0], b.space.id, key)
+	b.space.engine.check(operation.Finish())
+}
+
+func (b *pebbleBatch) DeleteRange(start, end []byte) {
+	start, end = encodeKey(b.space.id, start), encodeEnd(b.space.id, end)
+	if bytes.Compare(start, end) < 0 {
+		b.space.engine.check(b.batch.DeleteRange(start, end, nil))
+	}
+}
+
+func (b *pebbleBatch) Commit() {
+	b.space.engine.check(b.batch.Commit(pebble.NoSync))
+	b.space.engine.check(b.batch.Close())
+	b.batch = nil // Pebble reuses it.
+}

@@ -1,0 +1,225 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt matches the errors that report damaged or missing synced data.
+var ErrCorrupt = errors.New("write-ahead log is corrupt")
+
+const (
+	defaultSegmentSize = 32 << 20
+	// writeThreshold is the number of queued bytes that are written without waiting for a Sync.
+	writeThreshold = 1 << 20
+)
+
+// Config configures Open.
+type Config struct {
+	Directory string
+	// MustExist makes a Directory without a log an ErrCorrupt instead of creating one.
+	MustExist bool
+	// OnFailure receives each failed read, write or sync, on any goroutine, and must not return.
+	// The log cannot be closed afterward.
+	OnFailure func(error)
+
+	// Tests replace these.
+	fileSystem  vfs.FS
+	segmentSize Position // A segment ends with the first write that reaches this size.
+}
+
+// FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
+// sync, and another recycles released segments.
+//
+// Append never blocks, so its callers bound the queue, by limiting the data that awaits a Sync.
+type FileLog struct {
+	config Config
+	codec  frameCodec
+
+	mutex     sync.Mutex // Guards this group. Never held during I/O.
+	queue     []byte     // The frames that end at position end and that the writer has not taken.
+	waiters   []func()
+	end       Position
+	recordEnd Position // The end of the last record. Only sync markers follow it.
+	durable   Position
+	released  Position   // The segments that end at or below it can be recycled.
+	segments  []*segment // In position order, never empty. All but the last are completely durable.
+	spares    []*segment // Released segments that await reuse.
+	isClosing bool
+
+	manifestMutex sync.Mutex // Guards this group.
+	manifest      manifest
+	manifestFile  vfs.File
+
+	writerWakeup   chan struct{}
+	recyclerWakeup chan struct{}
+	goroutines     sync.WaitGroup
+}
+
+// Open verifies the log in config.Directory and discards its torn tail, or creates an empty log.
+// It changes no file of a log that it reports as corrupt.
+func Open(config Config) (*FileLog, error) {
+	if config.fileSystem == nil {
+		config.fileSystem = vfs.Default
+	}
+	if config.segmentSize == 0 {
+		config.segmentSize = defaultSegmentSize
+	}
+	l := &FileLog{config: config, writerWakeup: make(chan struct{}, 1), recyclerWakeup: make(chan struct{}, 1)}
+	if err := l.recoverFiles(); err != nil {
+		return nil, l.describeError(errors.Join(err, l.closeFiles()))
+	}
+	l.goroutines.Go(l.runWriter)
+	l.goroutines.Go(l.runRecycler)
+	return l, nil
+}
+
+// Close makes all records durable and releases the log. Later calls of Sync never complete.
+func (l *FileLog) Close() error {
+	l.mutex.Lock()
+	l.isClosing = true
+	l.mutex.Unlock()
+	wake(l.writerWakeup)
+	l.goroutines.Wait()
+	if err := l.closeFiles(); err != nil {
+		return l.describeError(err)
+	}
+	return nil
+}
+
+func (l *FileLog) closeFiles() error {
+	var err error
+	for _, segment := range slices.Concat(l.segments, l.spares) {
+		err = errors.Join(err, segment.file.Close())
+	}
+	if l.manifestFile != nil {
+		err = errors.Join(err, l.manifestFile.Close())
+	}
+	return err
+}
+
+// Replay implements Log.
+func (l *FileLog) Replay(visit func(position Position, record []byte)) {
+	l.mutex.Lock()
+	segments, end := slices.Clone(l.segments), l.durable
+	for _, segment := range segments {
+		segment.readers.Add(1)
+	}
+	l.mutex.Unlock()
+	for index, segment := range segments {
+		segmentEnd := end
+		if index+1 < len(segments) {
+			segmentEnd = segments[index+1].start
+		}
+		l.check(segment.visitRecords(l.codec, segmentEnd, visit))
+		segment.readers.Done()
+	}
+}
+
+// Append implements Log. It panics on a record above MaxRecordSize.
+func (l *FileLog) Append(parts ...[]byte) Position {
+	header := describePayload(parts...)
+	if header.payloadSize > MaxRecordSize {
+		panic(fmt.Sprintf("wal: record of %d bytes exceeds the limit of %d", header.payloadSize, MaxRecordSize))
+	}
+	l.mutex.Lock()
+	header.position = l.end
+	l.queue = l.codec.appendFrame(l.queue, header, parts...)
+	l.end += Position(header.getFrameSize())
+	l.recordEnd = l.end
+	shouldWrite := len(l.queue) >= writeThreshold
+	l.mutex.Unlock()
+	if shouldWrite {
+		wake(l.writerWakeup)
+	}
+	return header.position
+}
+
+// Sync implements Log.
+func (l *FileLog) Sync(done func()) {
+	l.mutex.Lock()
+	l.waiters = append(l.waiters, done)
+	l.mutex.Unlock()
+	wake(l.writerWakeup)
+}
+
+// Read implements Log. It panics if position is not durable or its segment is released.
+func (l *FileLog) Read(position Position) []byte {
+	segment := l.acquireSegment(position)
+	defer segment.readers.Done()
+	record, err := segment.readRecord(l.codec, position)
+	l.check(err)
+	return record
+}
+
+func (l *FileLog) acquireSegment(position Position) *segment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if first := l.segments[0].start; position < first || position >= l.durable {
+		panic(fmt.Sprintf("wal: Read of position %d outside [retained %d, durable %d)", position, first, l.durable))
+	}
+	segment := l.segments[l.findSegment(position)]
+	segment.readers.Add(1)
+	return segment
+}
+
+// findSegment returns the index of the segment that holds position, or 0 if position is below all.
+func (l *FileLog) findSegment(position Position) int {
+	return sort.Search(len(l.segments)-1, func(index int) bool { return l.segments[index+1].start > position })
+}
+
+// Release implements Log. It discards whole segments, and only once the records appended before
+// this call, which may supersede them, are durable.
+func (l *FileLog) Release(position Position) {
+	l.mutex.Lock()
+	freesSegment := l.findSegment(position) > 0
+	l.mutex.Unlock()
+	if !freesSegment {
+		return
+	}
+	l.Sync(func() {
+		l.mutex.Lock()
+		l.released = max(l.released, position)
+		l.mutex.Unlock()
+		wake(l.recyclerWakeup)
+	})
+}
+
+// End implements Log.
+func (l *FileLog) End() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+func wake(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (l *FileLog) getPath(name string) string {
+	return l.config.fileSystem.PathJoin(l.config.Directory, name)
+}
+
+// check returns only if err is nil.
+func (l *FileLog) check(err error) {
+	if err == nil {
+		return
+	}
+	err = l.describeError(err)
+	if l.config.OnFailure != nil {
+		l.config.OnFailure(err)
+	}
+	panic(err)
+}
+
+func (l *FileLog) describeError(err error) error {
+	return fmt.Errorf("log %s: %w", l.config.Directory, err)
+}

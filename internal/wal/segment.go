@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".wal"
+
+	// A sync that extends a file also commits file system metadata, and takes nearly twice as long.
+	// So a small write that extends a segment appends zeros for the following ones to overwrite.
+	maxPaddedWriteSize = 32 << 10
+	paddingSize        = 256 << 10
+)
+
+var padding [paddingSize]byte
+
+// segment is a file that holds whole frames, from position start to the start of the next segment.
+// Zeros or stale frames may follow them.
+type segment struct {
+	start    Position
+	file     vfs.File
+	fileSize int64          // Only the writer uses it.
+	readers  sync.WaitGroup // Calls of Read, which delay recycling.
+}
+
+func formatSegmentName(start Position) string {
+	return fmt.Sprintf("%016x%s", uint64(start), segmentSuffix)
+}
+
+func parseSegmentName(name string) (Position, bool) {
+	start, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	return Position(start), err == nil && name == formatSegmentName(Position(start))
+}
+
+func (l *FileLog) getSegmentPath(start Position) string {
+	return l.getPath(formatSegmentName(start))
+}
+
+// openSegment creates the file if it does not exist.
+func (l *FileLog) openSegment(start Position) (*segment, error) {
+	file, err := l.config.fileSystem.OpenReadWrite(l.getSegmentPath(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &segment{start: start, file: file, fileSize: info.Size()}, nil
+}
+
+func (s *segment) write(data []byte, position Position) error {
+	offset := int64(position - s.start)
+	if _, err := s.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	end := offset + int64(len(data))
+	if end <= s.fileSize {
+		return nil
+	}
+	s.fileSize = end
+	if len(data) > maxPaddedWriteSize {
+		return nil
+	}
+	s.fileSize += paddingSize
+	_, err := s.file.WriteAt(padding[:], end)
+	return err
+}
+
+func (s *segment) read(position Position, size int) ([]byte, error) {
+	data := make([]byte, size)
+	count, err := s.file.ReadAt(data, int64(position-s.start))
+	switch {
+	case count == size:
+		return data, nil
+	case err == nil || errors.Is(err, io.EOF):
+		return nil, s.describeDamage(position + Position(count))
+	}
+	return nil, err
+}
+
+func (s *segment) readRecord(codec frameCodec, position Position) ([]byte, error) {
+	encodedHeader, err := s.read(position, headerSize)
+	if err != nil {
+		return nil, err
+	}
+	header, isValid := codec.decodeHeader(encodedHeader, position)
+	if !isValid || header.isMarker {
+		return nil, s.describeDamage(position)
+	}
+	payload, err := s.read(position+headerSize, header.payloadSize)
+	if err == nil && !header.matchesPayload(payload) {
+		return nil, s.describeDamage(position)
+	}
+	return payload, err
+}
+
+// visitRecords visits the records below end, all of which must be valid.
+func (s *segment) visitRecords(codec frameCodec, end Position, visit func(Position, []byte)) error {
+	data, err := s.read(s.start, int(min(end-s.start, Position(s.fileSize))))
+	if err != nil {
+		return err
+	}
+	if validEnd := codec.visitRecords(data, s.start, visit); validEnd != end {
+		return s.describeDamage(validEnd)
+	}
+	return nil
+}
+
+func (s *segment) describeDamage(position Position) error {
+	return fmt.Errorf("%w: synced data is damaged or missing at offset %d of segment %s",
+		ErrCorrupt, position-s.start, formatSegmentName(s.start))
+}

@@ -1,0 +1,138 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/durable"
+)
+
+const (
+	// maxRetainedQueueSize bounds the buffer that is kept after a burst.
+	maxRetainedQueueSize = 4 << 20
+	maxSpareCount        = 8
+)
+
+// writeGroup is the work that the writer takes from the queue at once.
+type writeGroup struct {
+	frames    []byte
+	start     Position
+	waiters   []func()
+	segment   *segment
+	needsSync bool
+	isFinal   bool
+}
+
+func (l *FileLog) runWriter() {
+	var group writeGroup
+	for !group.isFinal {
+		<-l.writerWakeup
+		l.takeGroup(&group)
+		l.commitGroup(&group)
+	}
+	l.updateManifest(func(m *manifest) { m.durable = l.durable })
+	close(l.recyclerWakeup)
+}
+
+// takeGroup exchanges the buffers of group, which is committed, for the queued ones.
+func (l *FileLog) takeGroup(group *writeGroup) {
+	if cap(group.frames) > maxRetainedQueueSize {
+		group.frames = nil
+	}
+	clear(group.waiters)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	group.frames, l.queue = l.queue, group.frames[:0]
+	group.waiters, l.waiters = l.waiters, group.waiters[:0]
+	group.start = l.end - Position(len(group.frames))
+	group.segment = l.segments[len(l.segments)-1]
+	group.isFinal = l.isClosing
+	group.needsSync = l.recordEnd > l.durable && (len(group.waiters) > 0 || group.isFinal)
+}
+
+func (l *FileLog) commitGroup(group *writeGroup) {
+	if len(group.frames) > 0 {
+		l.check(group.segment.write(group.frames, group.start))
+	}
+	end := group.start + Position(len(group.frames))
+	isSegmentFull := end-group.segment.start >= l.config.segmentSize
+	if group.needsSync || isSegmentFull {
+		l.check(group.segment.file.SyncData())
+		l.markDurable(end)
+	}
+	for _, done := range group.waiters {
+		done()
+	}
+	if isSegmentFull {
+		l.startSegment(end)
+	}
+}
+
+// markDurable queues a sync marker. The marker is written at once, so that it survives the end of
+// the process, but needs no sync of its own.
+func (l *FileLog) markDurable(end Position) {
+	l.mutex.Lock()
+	l.durable = end
+	l.queue = l.codec.appendMarker(l.queue, l.end, end)
+	l.end += headerSize + markerPayloadSize
+	l.mutex.Unlock()
+	wake(l.writerWakeup)
+}
+
+// startSegment requires that the log is durable up to start. The manifest names the segment only
+// once it exists, and before it holds a frame.
+func (l *FileLog) startSegment(start Position) {
+	fileSystem := l.config.fileSystem
+	if spare := l.takeSpare(); spare != nil {
+		l.check(spare.file.Close())
+		l.check(fileSystem.Rename(l.getSegmentPath(spare.start), l.getSegmentPath(start)))
+	}
+	next, err := l.openSegment(start)
+	l.check(err)
+	l.check(durable.SyncDirectory(fileSystem, l.config.Directory))
+	l.updateManifest(func(m *manifest) { m.lastStart, m.durable = start, start })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = append(l.segments, next)
+}
+
+func (l *FileLog) takeSpare() *segment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.spares) == 0 {
+		return nil
+	}
+	spare := l.spares[0]
+	l.spares = slices.Delete(l.spares, 0, 1)
+	return spare
+}
+
+// runRecycler keeps the deletion of files, which takes milliseconds, off the writer's path.
+func (l *FileLog) runRecycler() {
+	for range l.recyclerWakeup {
+		l.mutex.Lock()
+		count := l.findSegment(l.released)
+		released, firstStart := slices.Clone(l.segments[:count]), l.segments[count].start
+		l.segments = slices.Delete(l.segments, 0, count)
+		l.mutex.Unlock()
+		if count > 0 {
+			l.updateManifest(func(m *manifest) { m.firstStart = firstStart })
+		}
+		for _, segment := range released {
+			segment.readers.Wait()
+			if !l.tryKeepSpare(segment) {
+				l.check(segment.file.Close())
+				l.check(l.config.fileSystem.Remove(l.getSegmentPath(segment.start)))
+			}
+		}
+	}
+}
+
+func (l *FileLog) tryKeepSpare(spare *segment) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.spares) == maxSpareCount {
+		return false
+	}
+	l.spares = append(l.spares, spare)
+	return true
+}
