@@ -1,0 +1,83 @@
+// Package transport implements the contracts of package rpc on TCP, with or without TLS.
+//
+// A connection starts as an HTTP/1.1 Upgrade of a request for Path, so it shares a node's only
+// listener with the HTTP endpoints. After that, each direction carries frames: a 4-byte big-endian
+// length and an encoded wire.Frame. A Pool sends requests and Raft messages; a Server sends responses.
+//
+// Sending never blocks. Any failure closes only the affected connection and drops its queued
+// messages, and a Pool reports this to its Receiver after the last message that it dropped.
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// MaxFrameSize is the limit on the encoded size of a wire.Frame, and so of one message.
+const MaxFrameSize = 32 << 20
+
+const frameHeaderSize = 4
+
+// The field numbers of wire.Frame.
+const (
+	requestField     protowire.Number = 1
+	responseField    protowire.Number = 2
+	raftMessageField protowire.Number = 3
+)
+
+var (
+	errProtocol = errors.New("protocol violation")
+	errTooLarge = errors.New("message too large")
+)
+
+// message is an element of one of the repeated fields of wire.Frame.
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// appendMessage adds body, whose encoding has size bytes, to frame, which starts with a header, and
+// updates that header. This is valid because a protobuf message is the concatenation of its fields.
+func appendMessage(frame []byte, field protowire.Number, body message, size int) []byte {
+	frame = protowire.AppendTag(frame, field, protowire.BytesType)
+	frame = protowire.AppendVarint(frame, uint64(size))
+	start := len(frame)
+	frame = slices.Grow(frame, size)[:start+size]
+	if written, err := body.MarshalToSizedBufferVT(frame[start:]); err != nil || written != size {
+		panic(fmt.Sprintf("encoded %d bytes of %T, expected %d: %v", written, body, size, err))
+	}
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	return frame
+}
+
+// readFrame decodes one frame into a new buffer, which the messages alias. It returns io.EOF only
+// at a frame boundary.
+func readFrame(reader io.Reader) (*wire.Frame, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > MaxFrameSize {
+		return nil, fmt.Errorf("%w: frame has %d bytes, the limit is %d", errProtocol, size, MaxFrameSize)
+	}
+	buffer := make([]byte, size)
+	if _, err := io.ReadFull(reader, buffer); err != nil {
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+	}
+	frame := &wire.Frame{}
+	if err := frame.UnmarshalVTUnsafe(buffer); err != nil {
+		return nil, fmt.Errorf("%w: malformed frame of %d bytes: %w", errProtocol, size, err)
+	}
+	return frame, nil
+}

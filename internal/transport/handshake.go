@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// Path is where a node's HTTP listener serves the Server.
+const Path = "/primakv/transport"
+
+const (
+	// protocol is the value of the Upgrade header. It carries the version of the wire format.
+	protocol        = "primakv/1"
+	clusterIDHeader = "Primakv-Cluster-Id"
+
+	handshakeTimeout = 5 * time.Second
+	maxRefusalSize   = 1024
+)
+
+// requestUpgrade performs the connecting side's handshake and returns the peer's cluster ID.
+func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, clusterID string) (string, error) {
+	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header = newUpgradeHeader(clusterID)
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return "", err
+	}
+	if err := request.Write(socket); err != nil {
+		return "", err
+	}
+	response, err := http.ReadResponse(reader, request) //nolint:bodyclose // The connection owns the socket.
+	if err != nil {
+		return "", err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // A partial reason is still useful.
+		return "", fmt.Errorf("refused with HTTP status %s: %s", response.Status, bytes.TrimSpace(reason))
+	}
+	if err := checkProtocol(response.Header); err != nil {
+		return "", err
+	}
+	return response.Header.Get(clusterIDHeader), socket.SetDeadline(time.Time{})
+}
+
+// checkUpgrade returns the HTTP status and the reason with which request must be refused, if any.
+func checkUpgrade(request *http.Request, clusterID string) (status int, err error) {
+	if origin, ok := request.Header["Origin"]; ok {
+		return http.StatusForbidden, fmt.Errorf("requests from web pages are refused (Origin %q)", origin)
+	}
+	if request.Method != http.MethodGet {
+		return http.StatusMethodNotAllowed, fmt.Errorf("method is %s, expected GET", request.Method)
+	}
+	if err := checkProtocol(request.Header); err != nil {
+		return http.StatusUpgradeRequired, err
+	}
+	return http.StatusConflict, checkClusterID(clusterID, request.Header.Get(clusterIDHeader))
+}
+
+// acceptUpgrade completes the accepting side's handshake on a hijacked socket.
+func acceptUpgrade(socket net.Conn, buffered *bufio.ReadWriter, clusterID string) error {
+	if count := buffered.Reader.Buffered(); count > 0 {
+		return fmt.Errorf("%w: received %d bytes before the end of the handshake", errProtocol, count)
+	}
+	response := http.Response{
+		StatusCode: http.StatusSwitchingProtocols,
+		ProtoMajor: 1,
+		ProtoMinor: 1,
+		Header:     newUpgradeHeader(clusterID),
+	}
+	return errors.Join(response.Write(buffered), buffered.Flush(), socket.SetDeadline(time.Time{}))
+}
+
+func newUpgradeHeader(clusterID string) http.Header {
+	return http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {clusterID}}
+}
+
+func checkProtocol(header http.Header) error {
+	if offered := header.Get("Upgrade"); offered != protocol {
+		return fmt.Errorf("protocol is %q, expected %q", offered, protocol)
+	}
+	return nil
+}
+
+// checkClusterID accepts an unknown ID on either side.
+func checkClusterID(localID, peerID string) error {
+	if localID != "" && peerID != "" && localID != peerID {
+		return fmt.Errorf("cluster ID mismatch: %s and %s are different clusters", localID, peerID)
+	}
+	return nil
+}
+
+// guardClusterID returns handleFrame preceded by a check of peerID, for the case that the local
+// cluster ID becomes known only after the handshake.
+func guardClusterID(getLocalID func() string, peerID string, handleFrame func(*wire.Frame) error) func(*wire.Frame) error {
+	isChecked := peerID == ""
+	return func(frame *wire.Frame) error {
+		if !isChecked {
+			localID := getLocalID()
+			if err := checkClusterID(localID, peerID); err != nil {
+				return fmt.Errorf("%w: %w", errProtocol, err)
+			}
+			isChecked = localID != ""
+		}
+		return handleFrame(frame)
+	}
+}
+
+// orUnknownClusterID returns getID, or a function that returns "" if getID is nil.
+func orUnknownClusterID(getID func() string) func() string {
+	if getID == nil {
+		return func() string { return "" }
+	}
+	return getID
+}

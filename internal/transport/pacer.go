@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// The measurements behind these values are in journal/transport-batching.md.
+const (
+	// A write costs 15 to 30 µs of CPU, so writesPerCPU per second is a tenth of a CPU.
+	writesPerCPU    = 5_000
+	maxTargetWrites = 30_000
+
+	minLinger = 20 * time.Microsecond
+	maxLinger = 1500 * time.Microsecond
+	// lingerPerWriter limits the linger of a process with few active connections.
+	lingerPerWriter = 33 * time.Microsecond
+
+	pacingWindow = 5 * time.Millisecond
+	// fullWriteSize is the size from which a write's fixed cost is too small to linger for.
+	fullWriteSize = 32 << 10
+)
+
+// processPacer is shared by all pools and servers, because they share the CPUs.
+var processPacer = newPacer(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTargetWrites))
+
+// pacer keeps the write rate of a process near a target. Above the target, writers linger after
+// each write while their next frame accumulates. A message on an idle connection never waits.
+type pacer struct {
+	targetRate int // Writes per second.
+	sleeper    preciseSleeper
+
+	mutex       sync.Mutex
+	duration    time.Duration // The current linger: 0, or in [minLinger, maxLinger].
+	windowStart time.Time
+	writeCount  int           // In the current window.
+	writerCount int           // In the current window.
+	lingerEnd   chan struct{} // Closed by the writer that uses sleeper. Nil if there is none.
+}
+
+// writerPacing is the pacer's state for one writer.
+type writerPacing struct {
+	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
+}
+
+func newPacer(targetRate int) *pacer { return &pacer{targetRate: targetRate} }
+
+// linger counts a write and then waits for the current linger at most. All lingering writers share
+// one timer and resume together.
+func (p *pacer) linger(writer *writerPacing) {
+	now := time.Now()
+	p.mutex.Lock()
+	p.countWrite(writer, now)
+	duration, lingerEnd := p.duration, p.lingerEnd
+	if duration == 0 || lingerEnd != nil {
+		p.mutex.Unlock()
+		if duration > 0 {
+			<-lingerEnd
+		}
+		return
+	}
+	lingerEnd = make(chan struct{})
+	p.lingerEnd = lingerEnd
+	p.mutex.Unlock()
+
+	p.sleeper.sleep(duration)
+
+	p.mutex.Lock()
+	p.lingerEnd = nil
+	p.mutex.Unlock()
+	close(lingerEnd)
+}
+
+// countWrite adjusts p.duration at the end of each window. While writers linger, the write rate is
+// inversely proportional to the duration, so one proportional step nearly reaches the target.
+func (p *pacer) countWrite(writer *writerPacing, now time.Time) {
+	if elapsed := now.Sub(p.windowStart); elapsed >= pacingWindow {
+		ratio := float64(p.writeCount) / elapsed.Seconds() / float64(p.targetRate)
+		scaled := time.Duration(float64(max(p.duration, minLinger)) * min(ratio, 2))
+		p.duration = min(scaled, time.Duration(p.writerCount)*lingerPerWriter, maxLinger)
+		if p.duration < minLinger {
+			p.duration = 0
+		}
+		p.windowStart, p.writeCount, p.writerCount = now, 0, 0
+	}
+	p.writeCount++
+	if !writer.countedWindow.Equal(p.windowStart) {
+		writer.countedWindow = p.windowStart
+		p.writerCount++
+	}
+}

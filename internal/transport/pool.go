@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// dialTimeout allows one retransmission of the SYN, before the kernel's backoff grows long.
+	dialTimeout = 2 * time.Second
+	// redialDelay is the least time between the starts of two dials. Jitter doubles it at most.
+	redialDelay = 100 * time.Millisecond
+)
+
+// PoolConfig configures a Pool.
+type PoolConfig struct {
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Receiver must not block, and may be called from within SendRequest.
+	Receiver rpc.Receiver
+	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
+	ClusterID func() string
+}
+
+// Pool implements rpc.Sender with one connection per address, opened on demand. Messages wait for
+// the connection and keep their order on it.
+type Pool struct {
+	config     PoolConfig
+	ctx        context.Context
+	abortAll   context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	mutex       sync.RWMutex
+	connections map[string]*connection
+	nextDialAt  map[string]time.Time // For the addresses whose latest connection has ended.
+	isClosed    bool
+}
+
+var _ rpc.Sender = (*Pool)(nil)
+
+// NewPool returns a pool without connections.
+func NewPool(config PoolConfig) *Pool {
+	config.ClusterID = orUnknownClusterID(config.ClusterID)
+	ctx, abortAll := context.WithCancelCause(context.Background())
+	return &Pool{
+		config:      config,
+		ctx:         ctx,
+		abortAll:    abortAll,
+		connections: map[string]*connection{},
+		nextDialAt:  map[string]time.Time{},
+	}
+}
+
+// SendRequest implements rpc.Sender. A request above MaxFrameSize is answered with TOO_LARGE.
+func (p *Pool) SendRequest(address string, request *wire.Request) {
+	connection := p.getConnection(address)
+	if connection == nil {
+		return
+	}
+	if err := connection.send(requestField, request); err != nil && request.Id != 0 {
+		failure := rpc.Errorf(wire.ErrorCode_TOO_LARGE, "send request: %v", err)
+		p.config.Receiver.ReceiveResponses(address, []*wire.Response{{Id: request.Id, Error: failure}})
+	}
+}
+
+// SendRaft implements rpc.Sender. A message above MaxFrameSize is reported as a disconnect.
+func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
+	connection := p.getConnection(address)
+	if connection == nil {
+		return
+	}
+	if err := connection.send(raftMessageField, message); err != nil {
+		connection.abort(fmt.Errorf("send Raft message: %w", err))
+	}
+}
+
+// Close sends the queued messages, for closeTimeout at most, and closes the connections. Afterward
+// the pool drops all messages and does not call its Receiver.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	for _, connection := range p.connections {
+		connection.queue.close()
+	}
+	clear(p.connections)
+	p.mutex.Unlock()
+	waitForShutdown(&p.goroutines, p.abortAll)
+}
+
+// getConnection returns the connection to address, which it starts if needed, or nil after Close.
+func (p *Pool) getConnection(address string) *connection {
+	p.mutex.RLock()
+	existing := p.connections[address]
+	p.mutex.RUnlock()
+	if existing != nil {
+		return existing
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections[address] == nil && !p.isClosed {
+		started, delay := newConnection(p.ctx), max(time.Until(p.nextDialAt[address]), 0)
+		p.connections[address] = started
+		delete(p.nextDialAt, address)
+		p.goroutines.Go(func() { p.runConnection(started, address, delay) })
+	}
+	return p.connections[address]
+}
+
+func (p *Pool) runConnection(connection *connection, address string, delay time.Duration) {
+	time.Sleep(delay)
+	nextDialAt := time.Now().Add(redialDelay + rand.N(redialDelay))
+	connection.abort(p.dialAndRun(connection, address))
+
+	p.mutex.Lock()
+	delete(p.connections, address)
+	p.nextDialAt[address] = nextDialAt
+	isClosed := p.isClosed
+	p.mutex.Unlock()
+	if !isClosed {
+		p.config.Receiver.ReceiveDisconnect(address, context.Cause(connection.ctx))
+	}
+}
+
+// dialAndRun returns the cause of the connection's end.
+func (p *Pool) dialAndRun(connection *connection, address string) error {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	socket, err := dialer.DialContext(connection.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	if err := connection.attach(socket); err != nil {
+		return err
+	}
+	if p.config.TLS != nil {
+		socket = tls.Client(socket, p.newTLSConfig(address))
+	}
+	reader := bufio.NewReaderSize(socket, readBufferSize)
+	peerID, err := requestUpgrade(socket, reader, address, p.config.ClusterID())
+	if err != nil {
+		return fmt.Errorf("handshake: %w", err)
+	}
+	return connection.run(socket, reader, guardClusterID(p.config.ClusterID, peerID, func(frame *wire.Frame) error {
+		if count := len(frame.Requests) + len(frame.RaftMessages); count > 0 {
+			return fmt.Errorf("%w: received %d messages that are not responses", errProtocol, count)
+		}
+		p.config.Receiver.ReceiveResponses(address, frame.Responses)
+		return nil
+	}))
+}
+
+func (p *Pool) newTLSConfig(address string) *tls.Config {
+	config := p.config.TLS.Clone()
+	config.NextProtos = nil // HTTP/2 has no Upgrade.
+	config.DynamicRecordSizingDisabled = true
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has already parsed address.
+	}
+	return config
+}

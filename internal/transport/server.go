@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/security"
+)
+
+// refusalLogInterval limits the log of refused handshakes, which each peer repeats several times a second.
+const refusalLogInterval = time.Second
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	// Handler is called from one goroutine per connection, which reads nothing while it runs.
+	Handler rpc.Handler
+	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
+	ClusterID func() string
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Server accepts the connections of pools. It is the http.Handler for Path.
+type Server struct {
+	config     ServerConfig
+	ctx        context.Context
+	abortAll   context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	mutex            sync.Mutex
+	connections      map[*connection]struct{}
+	nextRefusalLogAt time.Time
+	isClosed         bool
+}
+
+// NewServer returns a server without connections.
+func NewServer(config ServerConfig) *Server {
+	config.ClusterID = orUnknownClusterID(config.ClusterID)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	ctx, abortAll := context.WithCancelCause(context.Background())
+	return &Server{config: config, ctx: ctx, abortAll: abortAll, connections: map[*connection]struct{}{}}
+}
+
+// ServeHTTP takes over the request's connection, or refuses it with a reason in the response body.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if status, err := checkUpgrade(request, s.config.ClusterID()); err != nil {
+		s.refuse(writer, request, status, err)
+		return
+	}
+	role, err := authenticate(request.TLS)
+	if err != nil {
+		s.refuse(writer, request, http.StatusForbidden, err)
+		return
+	}
+	socket, buffered, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		s.refuse(writer, request, http.StatusHTTPVersionNotSupported, fmt.Errorf("the upgrade needs HTTP/1.1: %w", err))
+		return
+	}
+	accepted := &acceptedConnection{connection: newConnection(s.ctx), role: role, peerID: request.Header.Get(clusterIDHeader)}
+	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
+		accepted.abort(err)
+		s.logDisconnect(socket, err)
+		return
+	}
+	s.startConnection(accepted, socket)
+}
+
+// Close sends the queued responses, for closeTimeout at most, and closes the connections. Afterward
+// the server does not call its Handler.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	for connection := range s.connections {
+		connection.queue.close()
+	}
+	s.mutex.Unlock()
+	waitForShutdown(&s.goroutines, s.abortAll)
+}
+
+// startConnection serves accepted on a new goroutine, so that the HTTP server's buffers can be freed.
+func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		accepted.abort(errClosed)
+		return
+	}
+	s.connections[accepted.connection] = struct{}{}
+	s.goroutines.Go(func() {
+		handleFrame := guardClusterID(s.config.ClusterID, accepted.peerID, func(frame *wire.Frame) error {
+			return s.handleFrame(frame, accepted)
+		})
+		s.logDisconnect(socket, accepted.run(socket, bufio.NewReaderSize(socket, readBufferSize), handleFrame))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, accepted.connection)
+	})
+}
+
+func (s *Server) handleFrame(frame *wire.Frame, accepted *acceptedConnection) error {
+	if count := len(frame.Responses); count > 0 {
+		return fmt.Errorf("%w: received %d responses, expected requests or Raft messages", errProtocol, count)
+	}
+	if err := authorizeFrame(frame, accepted.role, accepted); err != nil {
+		return err
+	}
+	if len(frame.Requests)+len(frame.RaftMessages) > 0 {
+		s.config.Handler.HandleFrame(frame, accepted)
+	}
+	return nil
+}
+
+func (s *Server) refuse(writer http.ResponseWriter, request *http.Request, status int, reason error) {
+	http.Error(writer, reason.Error(), status)
+	now := time.Now()
+	s.mutex.Lock()
+	isDue := now.After(s.nextRefusalLogAt)
+	if isDue {
+		s.nextRefusalLogAt = now.Add(refusalLogInterval)
+	}
+	s.mutex.Unlock()
+	if isDue {
+		s.config.Logger.Warn("refused a connection", "peer", request.RemoteAddr, "reason", reason)
+	}
+}
+
+func (s *Server) logDisconnect(socket net.Conn, cause error) {
+	level := slog.LevelDebug
+	if errors.Is(cause, errProtocol) || errors.Is(cause, errQueueFull) {
+		level = slog.LevelWarn
+	}
+	s.config.Logger.Log(context.Background(), level, "closed a connection", "peer", socket.RemoteAddr().String(), "cause", cause)
+}
+
+// acceptedConnection implements rpc.Responder.
+type acceptedConnection struct {
+	*connection
+	role   security.Role
+	peerID string // The peer's cluster ID at the time of the handshake.
+}
+
+// Respond replaces a response above MaxFrameSize with TOO_LARGE.
+func (c *acceptedConnection) Respond(response *wire.Response) {
+	if err := c.send(responseField, response); err != nil {
+		c.Respond(&wire.Response{Id: response.Id, Error: rpc.Errorf(wire.ErrorCode_TOO_LARGE, "send response: %v", err)})
+	}
+}
