@@ -1,0 +1,199 @@
+package mvcc
+
+import (
+	"iter"
+	"unsafe"
+)
+
+// itemAddress is a segment ID and an offset in units of itemAlignment. It is never 0.
+type itemAddress uint32
+
+const itemOffsetBits = 12 // log2(maxBlockSize / itemAlignment)
+
+// slotID identifies a cached key, whose item may move.
+type slotID uint32
+
+// segment is a pointer-free sequence of items. Its memory is never reused, so a checkpoint may
+// read it after the store is closed.
+type segment struct {
+	id          uint32
+	queue       *segmentQueue
+	data        []byte
+	dirtyBytes  int
+	maxCommitTS Timestamp // Over the items as they were allocated.
+	isFrozen    bool      // A checkpoint is reading it.
+}
+
+func (s *segment) getItem(offset int) *item { return (*item)(unsafe.Pointer(&s.data[offset])) }
+
+// iterateItems yields the items that are not released.
+func (s *segment) iterateItems() iter.Seq[*item] {
+	return func(yield func(*item) bool) {
+		for offset := 0; offset < len(s.data); {
+			current := s.getItem(offset)
+			offset += int(current.size)
+			if current.status != statusReleased && !yield(current) {
+				return
+			}
+		}
+	}
+}
+
+// segmentQueue holds segments in allocation order.
+type segmentQueue struct {
+	segments  []*segment
+	open      *segment // If not nil, the member that receives new items.
+	bytes     int
+	usedBytes int // Of the items that are not released.
+}
+
+func (q *segmentQueue) push(added *segment) {
+	q.segments = append(q.segments, added)
+	q.bytes += cap(added.data)
+}
+
+func (q *segmentQueue) pop() *segment {
+	oldest := q.segments[0]
+	q.segments[0] = nil
+	q.segments = q.segments[1:]
+	q.bytes -= cap(oldest.data)
+	if oldest == q.open {
+		q.open = nil
+	}
+	return oldest
+}
+
+// arena allocates items sequentially in segments, and frees only whole segments.
+type arena struct {
+	segmentSize int
+	segments    []*segment // By ID. ID 0 is unused.
+	freeIDs     []uint32
+	// New tombstones have their own queue, whose segments therefore expire as a whole.
+	values, tombstones segmentQueue
+
+	addresses []itemAddress // By slot.
+	freeSlots []slotID
+
+	dirtyBytes int
+	// deferredReleases are replaced items of frozen segments.
+	deferredReleases []itemAddress
+}
+
+func (a *arena) getSegment(address itemAddress) *segment { return a.segments[address>>itemOffsetBits] }
+
+func (a *arena) getItem(address itemAddress) *item {
+	return a.getSegment(address).getItem(int(address&(1<<itemOffsetBits-1)) * itemAlignment)
+}
+
+func (a *arena) getSlotItem(slot slotID) *item { return a.getItem(a.addresses[slot]) }
+
+func (a *arena) getItemCount() int { return len(a.addresses) - len(a.freeSlots) }
+
+func (a *arena) getTotalBytes() int { return a.values.bytes + a.tombstones.bytes }
+
+func (a *arena) allocateSlot() slotID {
+	if last := len(a.freeSlots) - 1; last >= 0 {
+		slot := a.freeSlots[last]
+		a.freeSlots = a.freeSlots[:last]
+		return slot
+	}
+	a.addresses = append(a.addresses, 0)
+	return slotID(len(a.addresses) - 1)
+}
+
+// allocate creates a clean item in queue and points slot to it.
+func (a *arena) allocate(queue *segmentQueue, slot slotID, key []byte, state keyState) *item {
+	size := getItemSize(key, state.value)
+	target := queue.open
+	if size > a.segmentSize/4 {
+		target = a.addSegment(queue, size)
+	} else if target == nil || size > cap(target.data)-len(target.data) {
+		target = a.addSegment(queue, a.segmentSize)
+		queue.open = target
+	}
+	offset := len(target.data)
+	target.data = target.data[:offset+size]
+	target.maxCommitTS = max(target.maxCommitTS, state.commitTS)
+	queue.usedBytes += size
+	a.addresses[slot] = itemAddress(target.id<<itemOffsetBits | uint32(offset/itemAlignment))
+
+	created := target.getItem(offset)
+	created.slot, created.size, created.keyLength = slot, uint32(size), uint32(len(key))
+	copy(created.key(), key)
+	created.setState(state)
+	return created
+}
+
+func (a *arena) addSegment(queue *segmentQueue, size int) *segment {
+	added := &segment{queue: queue, data: make([]byte, 0, size)}
+	if last := len(a.freeIDs) - 1; last >= 0 {
+		added.id, a.freeIDs = a.freeIDs[last], a.freeIDs[:last]
+		a.segments[added.id] = added
+	} else {
+		added.id = uint32(len(a.segments))
+		a.segments = append(a.segments, added)
+	}
+	queue.push(added)
+	return added
+}
+
+// freeSegment frees a segment that is in no queue and holds only released items.
+func (a *arena) freeSegment(freed *segment) {
+	a.segments[freed.id] = nil
+	a.freeIDs = append(a.freeIDs, freed.id)
+}
+
+// markDirty requires that the segment of current is not frozen.
+func (a *arena) markDirty(current *item) {
+	if current.status == statusClean {
+		current.status = statusDirty
+		a.addDirtyBytes(a.getSegment(a.addresses[current.slot]), int(current.size))
+	}
+}
+
+func (a *arena) addDirtyBytes(target *segment, delta int) {
+	target.dirtyBytes += delta
+	a.dirtyBytes += delta
+}
+
+func (a *arena) release(address itemAddress) {
+	owner := a.getSegment(address)
+	if owner.isFrozen {
+		a.deferredReleases = append(a.deferredReleases, address)
+		return
+	}
+	released := a.getItem(address)
+	if released.status == statusDirty {
+		a.addDirtyBytes(owner, -int(released.size))
+	}
+	released.status = statusReleased
+	owner.queue.usedBytes -= int(released.size)
+}
+
+// freeze freezes and returns the segments that have dirty items: those of values and then those of
+// tombstones, each oldest first.
+func (a *arena) freeze() []*segment {
+	var frozen []*segment
+	for _, queue := range []*segmentQueue{&a.values, &a.tombstones} {
+		queue.open = nil
+		for _, member := range queue.segments {
+			if member.dirtyBytes > 0 {
+				member.isFrozen = true
+				frozen = append(frozen, member)
+			}
+		}
+	}
+	return frozen
+}
+
+// unfreeze ends a checkpoint that made cleanedBytes[i] of frozen[i] clean.
+func (a *arena) unfreeze(frozen []*segment, cleanedBytes []int) {
+	for index, member := range frozen {
+		member.isFrozen = false
+		a.addDirtyBytes(member, -cleanedBytes[index])
+	}
+	for _, address := range a.deferredReleases {
+		a.release(address)
+	}
+	a.deferredReleases = nil
+}

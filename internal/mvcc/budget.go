@@ -1,0 +1,35 @@
+package mvcc
+
+import "sync/atomic"
+
+const (
+	minBlockSize = 256
+	maxBlockSize = 32 << 10
+	// minBlocksPerBudget keeps the allocation granularity small relative to a small limit.
+	minBlocksPerBudget = 1024
+)
+
+// Budget limits the memory of all stores of a node. A store may exceed its equal share while the
+// total is within the limit. It is safe for concurrent use.
+type Budget struct {
+	limit int64
+	// blockSize is the size of cache segments, undo chunks and the blocks of a checkpoint.
+	blockSize  int
+	usage      atomic.Int64
+	storeCount atomic.Int64
+}
+
+// NewBudget returns a budget of limit bytes. Usage exceeds the limit temporarily when writes
+// outpace checkpoints, until Store.IsFull stops them.
+func NewBudget(limit int64) *Budget {
+	blockSize := min(max(limit/minBlocksPerBudget, minBlockSize), maxBlockSize)
+	return &Budget{limit: limit, blockSize: alignItemSize(int(blockSize))}
+}
+
+// Usage returns the estimated number of bytes that the open stores hold.
+func (b *Budget) Usage() int64 { return b.usage.Load() }
+
+func (b *Budget) isExceeded() bool { return b.usage.Load() > b.limit }
+
+// getShare returns the number of bytes that every store may hold.
+func (b *Budget) getShare() int { return int(b.limit / max(b.storeCount.Load(), 1)) }

@@ -1,0 +1,123 @@
+package mvcc
+
+import (
+	"fmt"
+
+	"github.com/primakv/primakv/internal/engine"
+)
+
+const (
+	// maxPendingBytes is the amount of unstored data at which a store requests a checkpoint.
+	maxPendingBytes = 80 << 20
+	// maxCarriedBytes limits the dirty items that a checkpoint does not write back, all of which
+	// Open has to load.
+	maxCarriedBytes = 24 << 20
+)
+
+// getPendingBytes returns the memory that only a checkpoint or a higher safe point can release.
+func (s *Store) getPendingBytes() int {
+	return s.cache.dirtyBytes + s.undo.unstoredBytes + s.primaryOutcomes.getPendingBytes() + s.secondaryOutcomes.getPendingBytes()
+}
+
+// NeedsCheckpoint reports that a checkpoint should begin, to release memory or to limit its size.
+func (s *Store) NeedsCheckpoint() bool {
+	pendingBytes := s.getPendingBytes()
+	return !s.isCheckpointing && (pendingBytes > maxPendingBytes || s.budget.isExceeded() && pendingBytes > s.budget.getShare()/2)
+}
+
+// IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
+// unless one is in progress.
+func (s *Store) IsFull() bool {
+	pendingBytes := s.getPendingBytes()
+	return pendingBytes > 2*maxPendingBytes || s.budget.isExceeded() && pendingBytes > s.budget.getShare()
+}
+
+// BeginCheckpoint captures the store and state, which the caller must not modify afterward. write
+// may run concurrently with calls to the Store. The caller commits its batch and then calls end,
+// like a method of the Store. At most one checkpoint is in progress.
+func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end func()) {
+	s.isCheckpointing = true
+	s.checkpointCount++
+	undo := s.undo.beginCheckpoint(s.safePoint)
+	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
+	items := &itemWriter{
+		space:            s.space,
+		blockSize:        s.budget.blockSize,
+		checkpointNumber: s.checkpointCount,
+		safePoint:        s.safePoint,
+		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
+		carryAllowance:   min(maxCarriedBytes, s.budget.getShare()/4),
+		segments:         s.cache.freeze(),
+	}
+	manifest := s.encodeManifest()
+
+	write = func(batch engine.Batch) {
+		items.write(batch)
+		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
+		primary.write(batch)
+		secondary.write(batch)
+		undo.write(batch)
+	}
+	end = func() {
+		s.isCheckpointing = false
+		s.cache.unfreeze(items.segments, items.cleanedBytes)
+		s.undo.endCheckpoint()
+		s.primaryOutcomes.endCheckpoint()
+		s.secondaryOutcomes.endCheckpoint()
+		s.reclaimCredit += s.budget.blockSize
+		s.reclaimMemory()
+	}
+	return write, end
+}
+
+func (s *Store) encodeManifest() []byte {
+	manifest := appendUvarints([]byte{formatVersion}, s.checkpointCount, s.safePoint, s.maxCommitTS)
+	manifest = s.undo.appendManifest(manifest)
+	manifest = s.primaryOutcomes.appendManifest(manifest)
+	return s.secondaryOutcomes.appendManifest(manifest)
+}
+
+// restoreCheckpoint initializes a new store from its space and returns the caller's state.
+func (s *Store) restoreCheckpoint() (state []byte) {
+	iterator := newDataIterator(s.space, keyRange{})
+	if !iterator.First() {
+		position := s.cache.ordered.seek(nil)
+		position.setGapSince(0)
+	}
+	iterator.Close()
+
+	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
+	if !found {
+		return nil
+	}
+	input := decoder(manifest)
+	if version := input.readByte(); version != formatVersion {
+		panic(fmt.Sprintf("mvcc: the stored format version is %d, but this build reads only version %d", version, formatVersion))
+	}
+	s.checkpointCount, s.safePoint, s.maxCommitTS = input.readUvarint(), input.readUvarint(), input.readUvarint()
+	s.maxUncachedTS = s.maxCommitTS
+	s.undo.restoreManifest(&input)
+	s.primaryOutcomes.restoreManifest(&input)
+	s.secondaryOutcomes.restoreManifest(&input)
+	s.restoreCarriedItems()
+	return input
+}
+
+func (s *Store) restoreCarriedItems() {
+	iterator := s.space.NewIterator(makeKey(carriedPrefix), makeKey(carriedPrefix+1))
+	defer iterator.Close()
+	for ok := iterator.Last(); ok; ok = iterator.Prev() {
+		for input := decoder(iterator.Value()); len(input) > 0; {
+			key, state := input.readBytes(), input.readKeyState()
+			position := s.cache.ordered.seek(key)
+			restored := s.cache.insert(&position, key, state, statusDirty)
+			restored.mayBeStored, restored.blindWrite = input.readByte() != 0, undoAddress(input.readUvarint())
+		}
+	}
+}
+
+// appendCarriedItem encodes current for restoreCarriedItems.
+func appendCarriedItem(block []byte, current *item) []byte {
+	block = appendKeyState(appendBytes(block, current.key()), current.state())
+	return appendUvarints(append(block, encodeFlag(current.mayBeStored, 1)), uint64(current.blindWrite))
+}

@@ -1,0 +1,132 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// formatVersion is the first byte of the manifest and covers all keys of the space.
+const formatVersion = 1
+
+// The first byte of each engine key. Integers in keys are big-endian.
+const (
+	carriedPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
+	dataPrefix     = 'd' // + key: a keyState.
+	manifestPrefix = 'm' // The counters of the store and the caller's state.
+	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
+	primaryOutcomePrefix   = 'o'
+	secondaryOutcomePrefix = 'q'
+	purgePrefix            = 't' // + highest commitTS, checkpoint, index: keys of stored tombstones.
+	undoPrefix             = 'u' // + address: a chunk. + address, 0: the base of a blind write.
+)
+
+func appendDataKey(buffer, key []byte) []byte {
+	return append(append(buffer, dataPrefix), key...)
+}
+
+func makeKey(prefix byte, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 2+8*len(numbers)), prefix)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func makeBaseKey(address undoAddress) []byte {
+	return append(makeKey(undoPrefix, uint64(address)), 0)
+}
+
+const (
+	// never is above every read timestamp: a range that is empty since never may hold any key.
+	never     Timestamp = math.MaxUint64
+	maxReadTS           = never - 1
+)
+
+// keyState is the result of a prefix of the writes to one key. The zero value is an absent key.
+type keyState struct {
+	// commitTS is the highest timestamp of those writes. It may be 0 instead of a timestamp at or
+	// below the safe point.
+	commitTS Timestamp
+	undo     undoAddress // The record of the last write. Invariant: 0 if and only if commitTS is 0.
+	isLive   bool
+	value    []byte
+}
+
+// trim returns the state without the history that no read at or above safePoint needs.
+func (k keyState) trim(safePoint Timestamp) keyState {
+	if k.commitTS <= safePoint {
+		k.commitTS, k.undo = 0, 0
+	}
+	return k
+}
+
+const (
+	stateIsLive = 1 << iota
+	stateHasHistory
+
+	maxStateHeaderSize = 1 + 3*binary.MaxVarintLen64
+)
+
+func appendKeyState(buffer []byte, state keyState) []byte {
+	buffer = append(buffer, encodeFlag(state.isLive, stateIsLive)|encodeFlag(state.commitTS > 0, stateHasHistory))
+	if state.commitTS > 0 {
+		buffer = appendUvarints(buffer, state.commitTS, uint64(state.undo))
+	}
+	return appendBytes(buffer, state.value)
+}
+
+func decodeKeyState(record []byte) keyState {
+	input := decoder(record)
+	return input.readKeyState()
+}
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendUvarints(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer
+}
+
+func appendBytes(buffer, data []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+}
+
+// decoder is the unread part of a record. The engine verifies checksums, so a malformed record is
+// a bug, on which the methods panic.
+type decoder []byte
+
+func (d *decoder) take(length int) []byte {
+	data := (*d)[:length:length]
+	*d = (*d)[length:]
+	return data
+}
+
+func (d *decoder) readByte() byte     { return d.take(1)[0] }
+func (d *decoder) readUint64() uint64 { return binary.LittleEndian.Uint64(d.take(8)) }
+func (d *decoder) readBytes() []byte  { return d.take(int(d.readUvarint())) }
+
+func (d *decoder) readUvarint() uint64 {
+	number, length := binary.Uvarint(*d)
+	if length <= 0 {
+		panic("mvcc: malformed varint in a stored record")
+	}
+	*d = (*d)[length:]
+	return number
+}
+
+func (d *decoder) readKeyState() keyState {
+	flags := d.readByte()
+	state := keyState{isLive: flags&stateIsLive != 0}
+	if flags&stateHasHistory != 0 {
+		state.commitTS, state.undo = d.readUvarint(), undoAddress(d.readUvarint())
+	}
+	state.value = d.readBytes()
+	return state
+}

@@ -1,0 +1,80 @@
+package mvcc
+
+import "encoding/binary"
+
+// Outcome is the record of a decided transaction on one shard.
+type Outcome struct {
+	StartTS, CommitTS    Timestamp
+	Committed, IsPrimary bool
+	PrimaryHash, Digest  uint64
+	Participants         []uint32
+}
+
+// PutOutcome copies outcome into the store. The caller puts each StartTS at most once.
+func (s *Store) PutOutcome(outcome Outcome) {
+	if outcome.IsPrimary {
+		s.primaryOutcomes.put(&outcome)
+	} else {
+		s.secondaryOutcomes.put(&outcome)
+	}
+	s.reclaimCredit += reclaimRate * typicalOutcomeSize
+	s.reclaimMemory()
+}
+
+// GetOutcome returns the outcome of startTS, which belongs to the caller. It does not read the
+// engine for a recent startTS.
+func (s *Store) GetOutcome(startTS Timestamp) (Outcome, bool) {
+	record := s.secondaryOutcomes.find(startTS)
+	isPrimary := record == nil
+	if isPrimary {
+		if record = s.primaryOutcomes.find(startTS); record == nil {
+			return Outcome{}, false
+		}
+	}
+	outcome := decodeOutcome(record, startTS)
+	outcome.IsPrimary = isPrimary
+	return outcome, true
+}
+
+// DropOutcomes removes the secondary outcomes with a StartTS below secondaryBelow and the primary
+// ones below primaryBelow, including any that are put later. It ignores a decrease of either bound.
+func (s *Store) DropOutcomes(secondaryBelow, primaryBelow Timestamp) {
+	s.secondaryOutcomes.dropBelow(secondaryBelow)
+	s.primaryOutcomes.dropBelow(primaryBelow)
+	// Below secondaryBelow, only retries of finished transactions ask for a primary outcome.
+	s.primaryOutcomes.evictStored(0, secondaryBelow)
+	s.reportUsage()
+}
+
+const (
+	outcomeIsCommitted = 1 << iota
+	outcomeHasCommitTS
+)
+
+// appendOutcome encodes all fields but StartTS and IsPrimary.
+func appendOutcome(buffer []byte, outcome *Outcome) []byte {
+	hasCommitTS := outcome.CommitTS != 0
+	buffer = append(buffer, encodeFlag(outcome.Committed, outcomeIsCommitted)|encodeFlag(hasCommitTS, outcomeHasCommitTS))
+	if hasCommitTS {
+		buffer = binary.AppendUvarint(buffer, outcome.CommitTS-outcome.StartTS)
+	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, outcome.PrimaryHash)
+	buffer = binary.LittleEndian.AppendUint64(buffer, outcome.Digest)
+	for _, participant := range outcome.Participants {
+		buffer = binary.AppendUvarint(buffer, uint64(participant))
+	}
+	return buffer
+}
+
+func decodeOutcome(input decoder, startTS Timestamp) Outcome {
+	flags := input.readByte()
+	outcome := Outcome{StartTS: startTS, Committed: flags&outcomeIsCommitted != 0}
+	if flags&outcomeHasCommitTS != 0 {
+		outcome.CommitTS = startTS + input.readUvarint()
+	}
+	outcome.PrimaryHash, outcome.Digest = input.readUint64(), input.readUint64()
+	for len(input) > 0 {
+		outcome.Participants = append(outcome.Participants, uint32(input.readUvarint()))
+	}
+	return outcome
+}

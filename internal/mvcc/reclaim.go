@@ -1,0 +1,99 @@
+package mvcc
+
+const (
+	// reclaimRate is the number of cache bytes that may be examined for each allocated byte. It
+	// spreads the work evenly over the calls, and bounds it when little can be evicted.
+	reclaimRate = 4
+	// idleReclaimSegments is the number of segments that SetSafePoint may examine.
+	idleReclaimSegments = 4
+
+	// Under memory pressure, the stored parts of the undo log and of each outcome table are evicted
+	// down to these fractions of the store's share.
+	undoShareDivisor    = 8
+	outcomeShareDivisor = 16
+)
+
+func (s *Store) addReclaimCredit(payloadBytes int) {
+	s.reclaimCredit += reclaimRate * (payloadBytes + itemHeaderSize + indexBytesPerItem)
+}
+
+// reclaimMemory spends the credit. It invalidates all items and cursors.
+func (s *Store) reclaimMemory() {
+	if s.reclaimCredit < s.budget.blockSize {
+		return
+	}
+	for s.reportUsage(); s.reclaimCredit > 0; s.reportUsage() {
+		examinedBytes := s.reclaimSegment()
+		if examinedBytes == 0 {
+			s.reclaimCredit = 0
+			return
+		}
+		s.reclaimCredit -= examinedBytes
+	}
+}
+
+func (s *Store) reportUsage() {
+	usage := int64(s.cache.getUsage() + s.undo.getUsage() + s.primaryOutcomes.getUsage() + s.secondaryOutcomes.getUsage())
+	if usage != s.reportedBytes {
+		s.budget.usage.Add(usage - s.reportedBytes)
+		s.reportedBytes = usage
+	}
+}
+
+func (s *Store) isUnderPressure() bool {
+	return s.budget.isExceeded() && s.reportedBytes > int64(s.budget.getShare())
+}
+
+// reclaimSegment processes the segment that is most worth it, and returns its size or 0.
+func (s *Store) reclaimSegment() (examinedBytes int) {
+	if s.isUnderPressure() {
+		share := s.budget.getShare()
+		s.undo.evictStored(share / undoShareDivisor)
+		s.primaryOutcomes.evictStored(share/outcomeShareDivisor, never)
+		s.secondaryOutcomes.evictStored(share/outcomeShareDivisor, never)
+		s.reportUsage()
+	}
+	values, tombstones := &s.cache.values, &s.cache.tombstones
+	var oldestTombstones *segment
+	if len(tombstones.segments) > 0 && !tombstones.segments[0].isFrozen {
+		oldestTombstones = tombstones.segments[0]
+	}
+	isUnderPressure := s.isUnderPressure()
+	switch {
+	case oldestTombstones != nil && oldestTombstones.maxCommitTS <= s.safePoint:
+		return s.sweepSegment(tombstones.pop(), false)
+	case isUnderPressure && oldestTombstones != nil && oldestTombstones.dirtyBytes == 0:
+		return s.sweepSegment(tombstones.pop(), true)
+	case isUnderPressure || s.hasExcessGarbage():
+		oldest := values.pop()
+		if oldest.isFrozen || 4*oldest.dirtyBytes > 3*cap(oldest.data) {
+			values.push(oldest)
+			return cap(oldest.data) / 8 // Requeueing is much cheaper than sweeping.
+		}
+		return s.sweepSegment(oldest, isUnderPressure)
+	}
+	return 0
+}
+
+// hasExcessGarbage reports that more than a third of the segments of values is unused.
+func (s *Store) hasExcessGarbage() bool {
+	return 2*s.cache.values.bytes > 3*s.cache.values.usedBytes+8*s.budget.blockSize
+}
+
+// sweepSegment removes or relocates each item of victim and frees it. If shouldEvict is true, it
+// also removes the clean items that were not used since the previous pass.
+func (s *Store) sweepSegment(victim *segment, shouldEvict bool) (examinedBytes int) {
+	for current := range victim.iterateItems() {
+		isClean := current.status == statusClean
+		isEvictable := shouldEvict && isClean && !current.isReferenced
+		isObsolete := current.isExpired(s.safePoint) && (isClean || !current.mayBeStored)
+		if current.keyLength > 0 && (isEvictable || isObsolete) && s.cache.remove(current, !isEvictable) {
+			s.maxUncachedTS = max(s.maxUncachedTS, current.commitTS)
+			continue
+		}
+		current.isReferenced = current.isReferenced && !shouldEvict
+		s.cache.relocate(current)
+	}
+	s.cache.freeSegment(victim)
+	return cap(victim.data)
+}

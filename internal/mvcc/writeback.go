@@ -1,0 +1,135 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/primakv/primakv/internal/engine"
+)
+
+// minPurgedKeys is how many more stored tombstones a checkpoint may remove than it can add.
+const minPurgedKeys = 1 << 16
+
+// itemWriter writes the dirty items of a checkpoint, outside the loop.
+//
+// An item that has changed above the safe point is likely to change again or to be deleted, so it
+// is carried: it is packed into a block, which costs far less than an engine key, and stays dirty.
+// The other items, and those beyond carryAllowance, are written back to their data keys.
+type itemWriter struct {
+	space            engine.Space
+	blockSize        int
+	checkpointNumber uint64
+	safePoint        Timestamp
+	firstUndo        undoAddress // All earlier records have expired.
+	carryAllowance   int
+	segments         []*segment
+	cleanedBytes     []int // The result, by index in segments.
+
+	keyBuffer, recordBuffer []byte
+}
+
+func (w *itemWriter) write(batch engine.Batch) {
+	uncarried := w.carryItems(batch)
+	slices.SortFunc(uncarried, func(a, b *item) int { return bytes.Compare(a.key(), b.key()) })
+	// The purge comes first, because a later operation on a key overrides an earlier one.
+	w.purgeTombstones(batch, minPurgedKeys+len(uncarried))
+	for _, current := range uncarried {
+		w.writeBack(batch, current)
+	}
+	w.writePurgeLists(batch, uncarried)
+}
+
+// carryItems replaces the carried blocks, with preference for tombstones and then for new items.
+// It marks the other dirty items clean and returns those that change the engine.
+func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
+	batch.DeleteRange(makeKey(carriedPrefix, w.checkpointNumber-1), makeKey(carriedPrefix, w.checkpointNumber))
+	var block []byte
+	var blockCount uint64
+	flushBlock := func() {
+		batch.Set(makeKey(carriedPrefix, w.checkpointNumber, blockCount), block)
+		block, blockCount = block[:0], blockCount+1
+	}
+	w.cleanedBytes = make([]int, len(w.segments))
+	for index, frozen := range slices.Backward(w.segments) {
+		for current := range frozen.iterateItems() {
+			switch {
+			case current.status == statusClean:
+			case current.commitTS > w.safePoint && int(current.size) <= w.carryAllowance:
+				w.carryAllowance -= int(current.size)
+				if block = appendCarriedItem(block, current); len(block) >= w.blockSize {
+					flushBlock()
+				}
+			default:
+				current.status = statusClean
+				w.cleanedBytes[index] += int(current.size)
+				if current.mayBeStored || !current.isExpired(w.safePoint) {
+					uncarried = append(uncarried, current)
+				}
+			}
+		}
+	}
+	if len(block) > 0 {
+		flushBlock()
+	}
+	return uncarried
+}
+
+func (w *itemWriter) writeBack(batch engine.Batch, current *item) {
+	w.keyBuffer = appendDataKey(w.keyBuffer[:0], current.key())
+	current.mayBeStored = !current.isExpired(w.safePoint)
+	if !current.mayBeStored {
+		// Most blind writes create their key, and a failed lookup costs less than a deletion.
+		if current.blindWrite == 0 || w.readRecord() {
+			batch.Delete(w.keyBuffer)
+		}
+		return
+	}
+	needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo
+	if needsBase && w.readRecord() && decodeKeyState(w.recordBuffer).undo < current.blindWrite {
+		batch.Set(makeBaseKey(current.blindWrite), w.recordBuffer)
+	}
+	w.recordBuffer = appendKeyState(w.recordBuffer[:0], current.state().trim(w.safePoint))
+	batch.Set(w.keyBuffer, w.recordBuffer)
+}
+
+// readRecord reads the value of keyBuffer, as of the previous checkpoint, into recordBuffer.
+func (w *itemWriter) readRecord() bool {
+	record, found := w.space.Get(w.keyBuffer, w.recordBuffer[:0])
+	if found {
+		w.recordBuffer = record
+	}
+	return found
+}
+
+// writePurgeLists records which of the written items are stored tombstones.
+func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
+	var list []byte
+	var expiresAt Timestamp
+	for index, current := range written {
+		if !current.isLive && current.mayBeStored {
+			list, expiresAt = appendBytes(list, current.key()), max(expiresAt, current.commitTS)
+		}
+		if len(list) >= w.blockSize || len(list) > 0 && index == len(written)-1 {
+			batch.Set(makeKey(purgePrefix, expiresAt, w.checkpointNumber, uint64(index)), list)
+			list, expiresAt = list[:0], 0
+		}
+	}
+}
+
+// purgeTombstones deletes the expired tombstones among about keyLimit keys of expired purge lists.
+func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
+	lists := w.space.NewIterator(makeKey(purgePrefix), makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
+	defer lists.Close()
+	for ok := lists.First(); ok && keyLimit > 0; ok = lists.Next() {
+		for input := decoder(lists.Value()); len(input) > 0; keyLimit-- {
+			w.keyBuffer = appendDataKey(w.keyBuffer[:0], input.readBytes())
+			if !w.readRecord() {
+				continue
+			}
+			if state := decodeKeyState(w.recordBuffer); !state.isLive && state.commitTS <= w.safePoint {
+				batch.Delete(w.keyBuffer)
+			}
+		}
+		batch.Delete(lists.Key())
+	}
+}
