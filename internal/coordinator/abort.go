@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// This file ends a commit that failed or was cancelled.
+
+// Cancel implements Task.
+func (m *commit) Cancel(cause error) { m.loop.Post(func() { m.cancel(cause) }) }
+
+func (m *commit) cancel(cause error) {
+	switch {
+	case m.done == nil:
+	case !m.isCommitSent && !m.isShared:
+		m.abortAlone(fmt.Errorf("commit txn %v: %w", m.prepared.ID, cause))
+	case !m.isCommitSent && !m.ownsRecord && !m.isStopped:
+		m.stopInDoubt(cause)
+	default:
+		// The response to the Commit or Abort in flight still finalizes the secondaries.
+		if !m.isCommitSent && !m.isStopped {
+			m.abortShared(cause)
+		}
+		m.report(stateInDoubt, newOutcomeUnknownError(m.prepared.ID, cause))
+	}
+}
+
+// fail handles the first error before Commit was sent.
+func (m *commit) fail(cause error) {
+	switch {
+	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
+		// The record belongs to another commit, which an Abort would destroy.
+		m.stop(stateInDoubt, cause)
+	case !m.isShared:
+		m.abortAlone(cause)
+	case !m.ownsRecord && (errors.Is(cause, ErrUnavailable) || !m.hasSentPrewrite()):
+		// The primary has not said whose record it holds.
+		m.stopInDoubt(cause)
+	default:
+		m.abortShared(cause)
+	}
+}
+
+func (m *commit) hasSentPrewrite() bool {
+	for index := range m.participants {
+		if m.participants[index].isSent {
+			return true
+		}
+	}
+	return false
+}
+
+// cancelPrewrites keeps the router from repeating prewrites that can no longer help.
+func (m *commit) cancelPrewrites() {
+	for index := range m.participants {
+		m.router.Cancel(&m.participants[index].request)
+	}
+}
+
+// abortAlone ends a commit that nobody else can complete. It waits for no response, so that an
+// unreachable primary delays neither the caller nor the other shards. It addresses all participants,
+// because a duplicate of a refused prewrite can still succeed.
+func (m *commit) abortAlone(cause error) {
+	if m.hasSentPrewrite() {
+		m.cancelPrewrites()
+		// After the TTL, the primary's leader aborts the transaction by itself.
+		deadline := m.loop.Now() + m.ttl
+		isCancelled := func() bool { return m.isClosed || m.loop.Now() > deadline }
+		m.abortCount++
+		m.callUntilAnswered(m.newAbortRequest(m.prepared.ID, m.prepared.Participants), isCancelled, func(*wire.Response) {
+			m.abortCount--
+			m.checkDrained()
+		})
+		m.finalizeSecondaries(presumeAborted(m.prepared.ID))
+	}
+	m.stop(stateAborted, cause)
+}
+
+// abortShared lets the primary decide, because another coordinator may have committed: cause may
+// even be a conflict with that commit.
+func (m *commit) abortShared(cause error) {
+	m.isStopped = true
+	m.cancelPrewrites()
+	id := m.prepared.ID
+	m.call(m.newAbortRequest(id, m.prepared.Participants), func(response *wire.Response) {
+		decided, ok := readDecision(id, response)
+		switch {
+		case !ok:
+			m.stopInDoubt(m.getRefusal(id, response))
+		case decided.outcome.State == Committed && !m.ownsRecord:
+			m.compareDigest()
+		default:
+			m.conclude(decided, cause)
+		}
+	})
+}
+
+// compareDigest repeats the primary's prewrite to learn whether the committed mutations are these.
+func (m *commit) compareDigest() {
+	id, primary := m.prepared.ID, &m.participants[m.findPrimary()]
+	m.call(&wire.Request{Group: primary.shard, Body: &primary.body}, func(response *wire.Response) {
+		if decided, ok := readDecision(id, response); ok {
+			m.conclude(decided, decided.checkState(Committed))
+		} else if refusal := m.getRefusal(id, response); errors.Is(refusal, ErrTxnMismatch) {
+			m.stop(stateInDoubt, refusal)
+		} else {
+			m.stopInDoubt(refusal)
+		}
+	})
+}

@@ -1,0 +1,231 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// commit is the commit path of one transaction, on the loop. Its steps follow in this file in the
+// order in which they run. abort.go handles their failures.
+type commit struct {
+	*Coordinator
+	txn          *Txn
+	lastPhase    Phase
+	prepared     PreparedTxn // CommitTS is set once it is validated.
+	participants []participant
+	validations  []validation
+	done         func(error) // Nil once called. The caller's fields of txn are off limits from then on.
+
+	// isShared means that somebody else may send Commit, so only the primary can report an abort.
+	isShared bool
+	// ownsRecord means that the primary record is known to have this commit's digest.
+	ownsRecord   bool
+	isStopped    bool // No further step may start. Late responses are ignored.
+	isCommitSent bool
+	pendingCount int // The unanswered requests of the current step.
+
+	node            listNode[commit]
+	ttl             time.Duration
+	nextHeartbeatAt time.Duration
+}
+
+// start waits for an answer from each participant that seems unreachable, so that an outage of one
+// shard does not leave locks on the others.
+func (m *commit) start() {
+	if m.isClosed {
+		m.cancel(ErrClosed)
+		return
+	}
+	m.trackCommit(m)
+	for _, shard := range m.prepared.Participants {
+		if m.router.IsUnreachable(shard) {
+			m.callInStep(newInspectRequest(shard, m.prepared.ID), m.prewrite)
+		}
+	}
+	if m.pendingCount == 0 {
+		m.prewrite()
+	}
+}
+
+// callInStep sends one request of the current step, and calls nextStep once all have succeeded.
+func (m *commit) callInStep(request *wire.Request, nextStep func()) {
+	shard := request.Group
+	m.pendingCount++
+	m.call(request, func(response *wire.Response) {
+		if !m.isStopped && m.countResponse(shard, response) {
+			nextStep()
+		}
+	})
+}
+
+// countResponse reports whether response completes the current step. An error fails the commit.
+func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) bool {
+	if response.Error != nil {
+		m.fail(convertError(shard, response.Error))
+		return false
+	}
+	m.pendingCount--
+	return m.pendingCount == 0
+}
+
+// prewrite locks all participants in parallel. A shared commit first locks the primary alone, whose
+// record admits one digest, so that a mismatching commit leaves no trace on any other shard.
+func (m *commit) prewrite() {
+	count, offset := len(m.participants), 0
+	switch {
+	case m.isShared && !m.ownsRecord:
+		count, offset = 1, m.findPrimary()
+	case m.lastPhase == AfterPartialPrewrite:
+		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
+	}
+	for index := range count {
+		if p := &m.participants[(offset+index)%len(m.participants)]; !p.isSent {
+			m.sendPrewrite(p)
+		}
+	}
+	if m.pendingCount == 0 {
+		m.completePrewrites()
+	}
+}
+
+func (m *commit) findPrimary() int {
+	index, _ := slices.BinarySearch(m.prepared.Participants, m.locateKey(m.prepared.ID.Primary))
+	return index
+}
+
+func (m *commit) sendPrewrite(p *participant) {
+	p.isSent, p.prewrite.TtlMs = true, uint32((m.ttl+time.Millisecond-1)/time.Millisecond)
+	m.pendingCount++
+	m.call(&p.request, func(response *wire.Response) {
+		if m.isStopped {
+			return
+		}
+		if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
+			m.isShared = true
+		}
+		if response.Error == nil && p.shard == m.locateKey(m.prepared.ID.Primary) {
+			m.ownsRecord = true
+			if decided, ok := readDecision(m.prepared.ID, response); ok {
+				m.conclude(decided, decided.checkState(Committed))
+				return
+			}
+		}
+		if m.countResponse(p.shard, response) {
+			m.completePrewrites()
+		}
+	})
+}
+
+func (m *commit) completePrewrites() {
+	isComplete := true
+	for index := range m.participants {
+		isComplete = isComplete && m.participants[index].isSent
+	}
+	switch {
+	case m.lastPhase == AfterPartialPrewrite, isComplete && m.lastPhase == AfterFullPrewrite:
+		m.untrackCommit(m)
+		m.removePin(m.txn)
+		m.report(stateAbandoned, nil)
+	case isComplete:
+		m.txn.forgetWrittenReservations()
+		m.chooseCommitTS()
+	default:
+		m.prewrite()
+	}
+}
+
+// chooseCommitTS asks the oracle only now that every lock is in place, so that each read at or above
+// the result meets a lock or the committed write.
+func (m *commit) chooseCommitTS() {
+	m.getTimestamp(func(commitTS keyspace.Timestamp, err error) {
+		switch {
+		case m.isStopped:
+		case err != nil:
+			m.fail(err)
+		default:
+			m.validate(commitTS)
+		}
+	})
+}
+
+func (m *commit) validate(commitTS keyspace.Timestamp) {
+	if len(m.validations) == 0 {
+		m.commitPrimary(commitTS)
+		return
+	}
+	nextStep := func() { m.commitPrimary(commitTS) }
+	for _, v := range m.validations {
+		v.body.CommitTs = commitTS
+		m.callInStep(&wire.Request{Group: v.shard, Body: &wire.Request_Validate{Validate: v.body}}, nextStep)
+	}
+}
+
+func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
+	m.prepared.CommitTS = commitTS
+	if m.lastPhase == afterValidation {
+		m.stop(stateInDoubt, nil)
+		return
+	}
+	m.isCommitSent = true
+	sentAt := m.loop.Now()
+	m.sendCommit(&m.prepared, func() bool { return m.done == nil }, func(response *wire.Response) {
+		decided, ok := readDecision(m.prepared.ID, response)
+		if !ok {
+			m.stopInDoubt(m.getRefusal(m.prepared.ID, response))
+			return
+		}
+		m.observeCommitLatency(m.loop.Now() - sentAt)
+		m.conclude(decided, decided.checkState(Committed))
+	})
+	// The next holder's read waits for this transaction's lock, which overlaps its start with Commit.
+	m.txn.releaseAll()
+}
+
+// conclude finalizes the secondaries and reports decided. abortCause explains it if it is Aborted.
+func (m *commit) conclude(decided decision, abortCause error) {
+	isCommitted := decided.outcome.State == Committed
+	if !isCommitted || m.lastPhase != AfterPrimaryCommit {
+		m.finalizeSecondaries(decided)
+	}
+	if isCommitted {
+		m.prepared.CommitTS = decided.outcome.CommitTS
+		m.stop(stateCommitted, nil)
+	} else {
+		m.stop(stateAborted, abortCause)
+	}
+}
+
+// finalizeSecondaries asks for no response: a leader that misses the request asks the primary.
+func (m *commit) finalizeSecondaries(decided decision) {
+	body, primaryShard := decided.newFinalizeBody(), m.locateKey(decided.id.Primary)
+	requests := make([]wire.Request, len(m.prepared.Participants))
+	for index, shard := range m.prepared.Participants {
+		if shard != primaryShard {
+			requests[index].Group, requests[index].Body = shard, body
+			m.router.Send(&requests[index])
+		}
+	}
+}
+
+// stop ends the commit, frees what the transaction holds besides locks and reports the result.
+func (m *commit) stop(state txnState, err error) {
+	m.txn.releaseAll()
+	m.untrackCommit(m)
+	m.report(state, err)
+}
+
+func (m *commit) stopInDoubt(cause error) {
+	m.stop(stateInDoubt, newOutcomeUnknownError(m.prepared.ID, cause))
+}
+
+// report hands the transaction back to its caller, unless that has happened.
+func (m *commit) report(state txnState, err error) {
+	m.isStopped = true
+	if done := m.done; done != nil {
+		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
+		done(err)
+	}
+}

@@ -1,0 +1,150 @@
+// Package coordinator is the client side of the transaction protocol: buffered writes, snapshot
+// reads, the commit path, recovery requests and the retry policy.
+//
+// It performs no I/O and starts no goroutine, so it runs unchanged under the simulator. Exported
+// methods run on the caller's goroutine, which does the copying, sorting and hashing, and post only
+// the exchange of messages to the event loop. A method that takes a done callback calls it exactly
+// once: on the loop, or before it returns if no message is needed. A Coordinator is safe for
+// concurrent use. A Txn, with its reads and scans, serves one caller at a time.
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// RequestTimeout is how long a group may be silent before a request fails with ErrUnavailable. It
+// exceeds a leader election.
+const RequestTimeout = 5 * time.Second
+
+// Router delivers requests to the leaders of their groups.
+type Router interface {
+	rpc.Caller
+	// Send delivers request on a best-effort basis and asks for no response.
+	Send(request *wire.Request)
+	// Cancel ends the Call of request with UNAVAILABLE, unless it has ended.
+	Cancel(request *wire.Request)
+	// IsUnreachable reports whether the search for the leader of group keeps failing.
+	IsUnreachable(group keyspace.GroupID) bool
+}
+
+// Config holds the dependencies of a Coordinator.
+type Config struct {
+	Loop       eventloop.Loop
+	Router     Router // Runs on Loop.
+	ShardCount int
+}
+
+// Task is an operation in progress.
+type Task interface {
+	// Cancel makes the operation call its done without waiting for another message, unless it
+	// already has. The error then matches cause. Cleanup continues in the background.
+	Cancel(cause error)
+}
+
+// finishedTask is the Task of an operation that needed no message.
+type finishedTask struct{}
+
+func (finishedTask) Cancel(error) {}
+
+// Coordinator runs any number of transactions against one cluster.
+type Coordinator struct {
+	loop       eventloop.Loop
+	router     Router
+	shardCount int
+
+	// The other fields belong to the loop.
+
+	latestTS      keyspace.Timestamp // The highest timestamp obtained from the oracle.
+	commitLatency time.Duration      // Moving average of the Commit request's round trip.
+
+	commits              list[commit] // The commits that may hold locks.
+	isHeartbeatScheduled bool
+	abortCount           int // Abort requests that no caller waits for.
+
+	pin       pin
+	onDrained func() // Set by Drain until it is called.
+	isClosed  bool
+}
+
+// New returns a coordinator. It sends nothing until it is used.
+func New(config Config) *Coordinator {
+	return &Coordinator{loop: config.Loop, router: config.Router, shardCount: config.ShardCount}
+}
+
+// Drain refuses new transactions, aborts the commits that have not sent Commit and releases the
+// pin. It calls done once every remaining commit and abort has been answered and has passed its
+// Finalize requests to the router. It may be called once.
+func (c *Coordinator) Drain(done func()) {
+	c.loop.Post(func() {
+		c.isClosed = true
+		for running := range c.commits.iterate {
+			if !running.isCommitSent {
+				running.cancel(ErrClosed)
+			}
+		}
+		c.releasePin()
+		c.onDrained = done
+		c.checkDrained()
+	})
+}
+
+func (c *Coordinator) checkDrained() {
+	if done := c.onDrained; done != nil && c.commits.isEmpty() && c.abortCount == 0 {
+		c.onDrained = nil
+		done()
+	}
+}
+
+func (c *Coordinator) locateKey(key []byte) keyspace.GroupID {
+	return keyspace.LocateKey(key, c.shardCount)
+}
+
+func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
+	c.router.Call(request, RequestTimeout, done)
+}
+
+func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
+	c.router.GetTimestamp(0, RequestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
+		if failure != nil {
+			done(0, convertError(keyspace.MetadataGroup, failure))
+			return
+		}
+		c.latestTS = max(c.latestTS, ts)
+		done(ts, nil)
+	})
+}
+
+// checkTimestamp refuses a caller-supplied ts that the oracle has not reached. A read at such a
+// timestamp would not be repeatable, and a rollback marker would abort a future transaction.
+func (c *Coordinator) checkTimestamp(ts keyspace.Timestamp, done func(error)) {
+	if ts <= c.latestTS {
+		done(nil)
+		return
+	}
+	c.getTimestamp(func(current keyspace.Timestamp, err error) {
+		if err == nil && ts > current {
+			err = fmt.Errorf("%w: timestamp %d is ahead of the oracle, which is at %d", ErrInvalidArgument, ts, current)
+		}
+		done(err)
+	})
+}
+
+// join combines concurrent requests: it calls done at the first error or after the last success.
+type join struct {
+	pendingCount int
+	done         func(error) // Nil once called.
+}
+
+func (j *join) complete(err error) {
+	j.pendingCount--
+	if done := j.done; done != nil && (err != nil || j.pendingCount == 0) {
+		j.done = nil
+		done(err)
+	}
+}

@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// resendDelay separates the repetitions of a Commit or an Abort that was not answered.
+const resendDelay = 20 * time.Millisecond
+
+// State is what the primary record says about a transaction.
+type State int
+
+// Committed and Aborted are terminal.
+const (
+	Pending State = iota
+	Committed
+	Aborted
+)
+
+// Outcome is the state of a transaction. CommitTS is 0 unless State is Committed.
+type Outcome struct {
+	State    State
+	CommitTS keyspace.Timestamp
+}
+
+// decision is a terminal outcome, and the only source of Finalize requests. Only readDecision and
+// presumeAborted construct one.
+type decision struct {
+	id      TxnID
+	outcome Outcome
+}
+
+// readDecision returns the decision in a response of the primary's shard, if it holds one.
+func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, ok bool) {
+	switch status := primaryResponse.GetStatus(); {
+	case status.GetState() == wire.TxnState_COMMITTED:
+		return decision{id, Outcome{State: Committed, CommitTS: status.CommitTs}}, true
+	case status.GetState() == wire.TxnState_ABORTED:
+		return decision{id, Outcome{State: Aborted}}, true
+	}
+	return decision{}, false
+}
+
+// presumeAborted returns a decision without asking the primary. It is valid only if nobody has sent
+// Commit for id and nobody ever will.
+func presumeAborted(id TxnID) decision { return decision{id, Outcome{State: Aborted}} }
+
+func (d decision) newFinalizeBody() *wire.Request_Finalize {
+	finalize := &wire.FinalizeRequest{StartTs: d.id.StartTS, Primary: d.id.Primary, State: wire.TxnState_ABORTED}
+	if d.outcome.State == Committed {
+		finalize.State, finalize.CommitTs = wire.TxnState_COMMITTED, d.outcome.CommitTS
+	}
+	return &wire.Request_Finalize{Finalize: finalize}
+}
+
+// checkState returns the error for a caller that requested the other outcome, or nil.
+func (d decision) checkState(requested State) error {
+	switch d.outcome.State {
+	case requested:
+		return nil
+	case Committed:
+		return fmt.Errorf("cannot abort txn %v: %w at %d", d.id, ErrTxnCommitted, d.outcome.CommitTS)
+	default:
+		return fmt.Errorf("cannot commit txn %v: %w", d.id, ErrTxnAborted)
+	}
+}
+
+// sendCommit repeats the Commit of prepared until the primary answers or isCancelled reports true.
+func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool, done func(*wire.Response)) {
+	body := &wire.CommitRequest{StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS}
+	c.callUntilAnswered(&wire.Request{Group: c.locateKey(body.Primary), Body: &wire.Request_Commit{Commit: body}}, isCancelled, done)
+}
+
+func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID) *wire.Request {
+	body := &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants}
+	return &wire.Request{Group: c.locateKey(id.Primary), Body: &wire.Request_Abort{Abort: body}}
+}
+
+func newInspectRequest(shard keyspace.GroupID, id TxnID) *wire.Request {
+	body := &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}
+	return &wire.Request{Group: shard, Body: &wire.Request_InspectLock{InspectLock: body}}
+}
+
+// callUntilAnswered repeats request after UNAVAILABLE and OVERLOADED, unless isCancelled reports true.
+func (c *Coordinator) callUntilAnswered(request *wire.Request, isCancelled func() bool, done func(*wire.Response)) {
+	group, body := request.Group, request.Body
+	c.call(request, func(response *wire.Response) {
+		code := response.Error.GetCode()
+		if (code != wire.ErrorCode_UNAVAILABLE && code != wire.ErrorCode_OVERLOADED) || isCancelled() {
+			done(response)
+			return
+		}
+		c.loop.After(resendDelay, func() { c.callUntilAnswered(&wire.Request{Group: group, Body: body}, isCancelled, done) })
+	})
+}
+
+// getRefusal returns the error in a response of the primary's shard that holds no decision.
+func (c *Coordinator) getRefusal(id TxnID, primaryResponse *wire.Response) error {
+	if primaryResponse.Error == nil {
+		return fmt.Errorf("%w: the response for txn %v has neither a decision nor an error", errInternal, id)
+	}
+	return convertError(c.locateKey(id.Primary), primaryResponse.Error)
+}

@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The errors of the public client, where they are documented.
+var (
+	ErrConflict       = errors.New("transaction conflict")
+	ErrTxnAborted     = errors.New("transaction aborted")
+	ErrOverloaded     = errors.New("overloaded")
+	ErrUnavailable    = errors.New("unavailable")
+	ErrTxnCommitted   = errors.New("transaction committed")
+	ErrNotPrepared    = errors.New("transaction not prepared")
+	ErrTxnTooOld      = errors.New("transaction too old")
+	ErrTxnMismatch    = errors.New("transaction mismatch")
+	ErrWrongPrimary   = errors.New("wrong primary key")
+	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
+	ErrCleanupPending = errors.New("lock cleanup pending")
+	ErrTooLarge       = errors.New("too large")
+)
+
+// Errors that report misuse or a defect.
+var (
+	ErrInvalidArgument = errors.New("invalid argument")
+	ErrNotInteger      = errors.New("value is not an 8-byte integer")
+	ErrClosed          = errors.New("client is closed")
+
+	errInternal   = errors.New("internal error")
+	errPermission = errors.New("permission denied")
+	errRolledBack = errors.New("rolled back by the caller")
+)
+
+var sentinelByCode = map[wire.ErrorCode]error{
+	wire.ErrorCode_UNAVAILABLE:       ErrUnavailable,
+	wire.ErrorCode_OVERLOADED:        ErrOverloaded,
+	wire.ErrorCode_TXN_ABORTED:       ErrTxnAborted,
+	wire.ErrorCode_TXN_COMMITTED:     ErrTxnCommitted,
+	wire.ErrorCode_NOT_PREPARED:      ErrNotPrepared,
+	wire.ErrorCode_TXN_TOO_OLD:       ErrTxnTooOld,
+	wire.ErrorCode_TXN_MISMATCH:      ErrTxnMismatch,
+	wire.ErrorCode_WRONG_PRIMARY:     ErrWrongPrimary,
+	wire.ErrorCode_NOT_INTEGER:       ErrNotInteger,
+	wire.ErrorCode_TOO_LARGE:         ErrTooLarge,
+	wire.ErrorCode_INVALID_REQUEST:   ErrInvalidArgument,
+	wire.ErrorCode_PERMISSION_DENIED: errPermission,
+}
+
+// conflictError matches ErrConflict and carries the key whose retry queue the next attempt joins.
+type conflictError struct {
+	key    []byte
+	detail string
+}
+
+func (e *conflictError) Error() string {
+	return fmt.Sprintf("%v on key %q: %s", ErrConflict, e.key, e.detail)
+}
+
+func (e *conflictError) Unwrap() error { return ErrConflict }
+
+// convertError returns the error for a failure that group reported, or nil if failure is nil.
+func convertError(group keyspace.GroupID, failure *wire.Error) error {
+	if failure == nil {
+		return nil
+	}
+	if failure.Code == wire.ErrorCode_CONFLICT {
+		return &conflictError{key: bytes.Clone(failure.Key), detail: failure.Message}
+	}
+	sentinel, isKnown := sentinelByCode[failure.Code]
+	if !isKnown {
+		sentinel = errInternal
+	}
+	if group == keyspace.MetadataGroup {
+		return fmt.Errorf("timestamp oracle: %w: %s", sentinel, failure.Message)
+	}
+	return fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
+}
+
+// isRetryable reports whether a new attempt may succeed after one that ended with err.
+func isRetryable(err error) bool {
+	return errors.Is(err, ErrConflict) || errors.Is(err, ErrTxnAborted) ||
+		errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
+}
+
+// hideRetryable reduces a retryable cause to its message, for an error about a transaction that may
+// have committed. Matching cause would tell the caller that it did not.
+func hideRetryable(cause error) error {
+	if isRetryable(cause) {
+		return errors.New(cause.Error())
+	}
+	return cause
+}
+
+func newOutcomeUnknownError(id TxnID, cause error) error {
+	return fmt.Errorf("txn %v: %w: %w", id, ErrOutcomeUnknown, hideRetryable(cause))
+}
+
+func checkKey(key []byte) error {
+	switch {
+	case len(key) == 0:
+		return fmt.Errorf("%w: key is empty", ErrInvalidArgument)
+	case len(key) > keyspace.MaxKeySize:
+		return fmt.Errorf("key %.32q... is %w: %d bytes, the limit is %d", key, ErrTooLarge, len(key), keyspace.MaxKeySize)
+	}
+	return nil
+}
+
+func checkKeys(keys [][]byte) error {
+	for _, key := range keys {
+		if err := checkKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}

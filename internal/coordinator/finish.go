@@ -1,0 +1,81 @@
+package coordinator
+
+import "fmt"
+
+// This file holds the entry points of the commit path. They run on the caller's goroutine.
+
+// Phase is the point at which a commit stops.
+type Phase int
+
+// The phases at which Abandon can stop, and those of Prepare and Commit.
+const (
+	AfterPartialPrewrite Phase = iota + 1
+	AfterFullPrewrite
+	AfterPrimaryCommit
+
+	afterValidation
+	afterFinalize
+)
+
+// placeholderPrimary locates the record of a transaction that needs one but has written nothing.
+var placeholderPrimary = []byte{0}
+
+// Commit commits the transaction. An error that does not match ErrOutcomeUnknown means that these
+// writes did not and cannot commit. A repeated call reports the outcome, or continues to seek it.
+func (t *Txn) Commit(done func(error)) Task {
+	switch {
+	case t.state == stateOpen && (t.id.Primary == nil || (t.options.ReadOnly && !t.isResumed)):
+		t.state = stateCommitted
+		t.coordinator.loop.Post(t.releaseAll)
+		done(nil)
+	case t.state == stateCommitted:
+		done(nil)
+	case t.state == stateInDoubt && t.prepared.CommitTS != 0:
+		return t.coordinator.CommitPrepared(t.prepared, func(outcome Outcome, err error) {
+			if t.recordOutcome(outcome, err); outcome.State == Committed {
+				err = nil // The shards finish a pending cleanup.
+			}
+			done(err)
+		})
+	case t.state == stateInDoubt:
+		done(t.failure)
+	default:
+		return t.startCommit(afterFinalize, done)
+	}
+	return finishedTask{}
+}
+
+// Prepare locks and validates. After done(nil), anybody may commit the result of Prepared, and the
+// locks get no more heartbeats.
+func (t *Txn) Prepare(done func(error)) Task { return t.startCommit(afterValidation, done) }
+
+// Abandon commits up to phase and then stops, as a crashed coordinator would. A failure before
+// phase is handled and reported as in Commit.
+func (t *Txn) Abandon(phase Phase, done func(error)) Task {
+	if phase < AfterPartialPrewrite || phase > AfterPrimaryCommit {
+		done(fmt.Errorf("%w: phase is %d, expected %d to %d", ErrInvalidArgument, phase, AfterPartialPrewrite, AfterPrimaryCommit))
+		return finishedTask{}
+	}
+	return t.startCommit(phase, done)
+}
+
+func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
+	err := t.checkOpen()
+	if err == nil {
+		err = t.predictConflict()
+	}
+	if err != nil {
+		t.Discard(err)
+		done(err)
+		return finishedTask{}
+	}
+	if t.id.Primary == nil {
+		t.id.Primary = placeholderPrimary
+	}
+	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, done: done}
+	m.prepared.ID, m.validations = t.id, t.planValidations()
+	m.participants, m.prepared.Participants = t.planPrewrites()
+	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown
+	t.coordinator.loop.Post(m.start)
+	return m
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	minAdaptiveTTL = 50 * time.Millisecond
+	maxAdaptiveTTL = 2 * time.Second
+	preparedTTL    = 10 * time.Second
+	// latencyFactor is the TTL under load, in round trips of a Commit request.
+	latencyFactor = 8
+	// A large prewrite delays the heartbeats that follow it.
+	ttlPerKey  = 10 * time.Microsecond
+	ttlPerByte = 100 * time.Nanosecond
+
+	// heartbeatTick is the resolution of the one timer that all commits share.
+	heartbeatTick = 10 * time.Millisecond
+)
+
+// observeCommitLatency samples only the Commit request, which never waits for a lock. Otherwise
+// waiting for abandoned locks would raise the TTL, and so the next wait.
+func (c *Coordinator) observeCommitLatency(sample time.Duration) {
+	c.commitLatency += (min(sample, maxAdaptiveTTL/latencyFactor) - c.commitLatency) / 16
+}
+
+func (m *commit) chooseTTL() time.Duration {
+	switch t := m.txn; {
+	case t.options.LockTTL != 0:
+		return t.options.LockTTL
+	case m.lastPhase == afterValidation:
+		return preparedTTL
+	default:
+		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.attempt+1)
+		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize)*ttlPerByte
+		return min(ttl, maxAdaptiveTTL).Truncate(time.Millisecond)
+	}
+}
+
+// trackCommit keeps the locks of m alive until untrackCommit.
+func (c *Coordinator) trackCommit(m *commit) {
+	m.ttl = m.chooseTTL()
+	m.nextHeartbeatAt = c.loop.Now() + m.ttl/3
+	c.commits.pushBack(&m.node, m)
+	c.scheduleHeartbeats()
+}
+
+func (c *Coordinator) untrackCommit(m *commit) {
+	c.commits.remove(&m.node)
+	c.checkDrained()
+}
+
+func (c *Coordinator) scheduleHeartbeats() {
+	if !c.isHeartbeatScheduled && !c.commits.isEmpty() {
+		c.isHeartbeatScheduled = true
+		c.loop.After(heartbeatTick, c.sendHeartbeats)
+	}
+}
+
+func (c *Coordinator) sendHeartbeats() {
+	now := c.loop.Now()
+	for m := range c.commits.iterate {
+		if m.nextHeartbeatAt <= now {
+			m.nextHeartbeatAt = now + m.ttl/3
+			m.sendHeartbeat()
+		}
+	}
+	c.isHeartbeatScheduled = false
+	c.scheduleHeartbeats()
+}
+
+func (m *commit) sendHeartbeat() {
+	body := &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: m.prepared.ID.StartTS}}
+	for index := range m.participants {
+		if p := &m.participants[index]; p.isSent {
+			m.router.Send(&wire.Request{Group: p.shard, Body: body})
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// pinInterval is how often the pin is renewed. A transaction younger than this needs none,
+	// because the safe point trails the oracle by a much longer retention window.
+	pinInterval = 500 * time.Millisecond
+	// maxPinDuration keeps a leaked transaction from stopping garbage collection for good.
+	maxPinDuration = time.Hour
+)
+
+// pin holds the safe point at the oldest StartTS of the open transactions.
+type pin struct {
+	txns        list[Txn] // In order of pinnedAt.
+	clientID    uint64    // Nonzero while the metadata group may hold a pin.
+	isScheduled bool
+}
+
+func (c *Coordinator) addPin(t *Txn) {
+	t.pinnedAt = c.loop.Now()
+	c.pin.txns.pushBack(&t.pinNode, t)
+	c.schedulePinRenewal()
+}
+
+func (c *Coordinator) removePin(t *Txn) { c.pin.txns.remove(&t.pinNode) }
+
+func (c *Coordinator) schedulePinRenewal() {
+	if !c.pin.isScheduled && !c.pin.txns.isEmpty() && !c.isClosed {
+		c.pin.isScheduled = true
+		c.loop.After(pinInterval, c.renewPin)
+	}
+}
+
+func (c *Coordinator) renewPin() {
+	var oldestTS keyspace.Timestamp
+	needsPin := false
+	for t := range c.pin.txns.iterate {
+		age := c.loop.Now() - t.pinnedAt
+		if age >= maxPinDuration {
+			c.removePin(t)
+			continue
+		}
+		needsPin = needsPin || age >= pinInterval
+		if oldestTS == 0 || t.id.StartTS < oldestTS {
+			oldestTS = t.id.StartTS
+		}
+	}
+	if needsPin && !c.isClosed {
+		if c.pin.clientID == 0 {
+			c.pin.clientID = c.loop.Rand().Uint64() | 1
+		}
+		// Unlike Send, Call follows a change of the metadata leader.
+		c.router.Call(newPinRequest(&wire.PinRequest{ClientId: c.pin.clientID, StartTs: oldestTS}), pinInterval, func(*wire.Response) {})
+	} else {
+		c.releasePin()
+	}
+	c.pin.isScheduled = false
+	c.schedulePinRenewal()
+}
+
+// releasePin retires the client ID, so that a delayed release cannot remove a later pin.
+func (c *Coordinator) releasePin() {
+	if c.pin.clientID != 0 {
+		c.router.Send(newPinRequest(&wire.PinRequest{ClientId: c.pin.clientID, Release: true}))
+		c.pin.clientID = 0
+	}
+}
+
+func newPinRequest(body *wire.PinRequest) *wire.Request {
+	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_Pin{Pin: body}}
+}

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file builds the requests of a commit, on the caller's goroutine.
+
+// participant is one shard's part of a commit. It embeds its messages to save allocations.
+type participant struct {
+	request  wire.Request
+	body     wire.Request_Prewrite
+	prewrite wire.PrewriteRequest
+	shard    keyspace.GroupID
+	isSent   bool // The shard may hold locks.
+}
+
+type validation struct {
+	shard keyspace.GroupID
+	body  *wire.ValidateRequest
+}
+
+// planPrewrites returns the participants and their shards, in ascending order.
+func (t *Txn) planPrewrites() ([]participant, []keyspace.GroupID) {
+	// A slot holds a mutation's shard above its index, so sorted slots keep a shard's keys in order.
+	slots := make([]uint64, 0, t.keys.writeCount)
+	byKey := make([]*wire.Mutation, 0, t.keys.writeCount)
+	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), t.coordinator.locateKey(t.id.Primary))
+	var digest uint64
+	t.keys.uses.Scan(func(_ string, use keyUse) bool {
+		if use.mutation != nil {
+			shard := t.coordinator.locateKey(use.mutation.Key)
+			slots, shards = append(slots, uint64(shard)<<32|uint64(len(byKey))), append(shards, shard)
+			byKey, digest = append(byKey, use.mutation), extendDigest(digest, use.mutation)
+		}
+		return true
+	})
+	slices.Sort(slots)
+	slices.Sort(shards)
+	shards = slices.Compact(shards)
+
+	participants := make([]participant, len(shards))
+	byShard := make([]*wire.Mutation, 0, len(slots))
+	for index, shard := range shards {
+		start := len(byShard)
+		for ; len(slots) > 0 && keyspace.GroupID(slots[0]>>32) == shard; slots = slots[1:] {
+			byShard = append(byShard, byKey[uint32(slots[0])])
+		}
+		p := &participants[index]
+		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
+		p.prewrite = wire.PrewriteRequest{
+			StartTs: t.id.StartTS, Primary: t.id.Primary, Mutations: byShard[start:], Participants: shards, Digest: digest,
+		}
+		if t.turn.isAdmitted {
+			p.prewrite.TurnTicket = t.ticket
+		}
+	}
+	return participants, shards
+}
+
+// extendDigest chains mutation to the digest of the mutations with lower keys. All coordinators of
+// a cluster must compute the same digests.
+func extendDigest(digest uint64, mutation *wire.Mutation) uint64 {
+	var fields [25]byte
+	binary.LittleEndian.PutUint64(fields[0:], digest)
+	binary.LittleEndian.PutUint64(fields[8:], xxh3.Hash(mutation.Key))
+	binary.LittleEndian.PutUint64(fields[16:], xxh3.Hash(mutation.Value))
+	fields[24] = byte(mutation.Operation)
+	return xxh3.Hash(fields[:])
+}
+
+// planValidations returns the requests that check the read set, without their CommitTs. A key under
+// the transaction's own exclusive lock was checked by the prewrite. An Add lock checks nothing. A
+// transaction without writes is serializable at its StartTS.
+func (t *Txn) planValidations() []validation {
+	if t.options.SnapshotIsolation || t.keys.writeCount == 0 {
+		return nil
+	}
+	plan := validationPlan{startTS: t.id.StartTS}
+	t.keys.uses.Scan(func(key string, use keyUse) bool {
+		if use.isRead && !use.isOverwritten() {
+			body := plan.getRequest(t.coordinator.locateKey(aliasBytes(key)))
+			body.Keys = append(body.Keys, aliasBytes(key))
+		}
+		return true
+	})
+	for _, scanned := range t.ranges {
+		consumed := scanned.getConsumed()
+		keyRange := &wire.KeyRange{Start: consumed.Start, End: consumed.End}
+		for shard, last := t.coordinator.locateRange(consumed); shard <= last; shard++ {
+			body := plan.getRequest(shard)
+			body.Ranges = append(body.Ranges, keyRange)
+		}
+	}
+	return plan.validations
+}
+
+type validationPlan struct {
+	startTS     keyspace.Timestamp
+	validations []validation // By shard. Only the first of a shard's requests can have room.
+}
+
+// getRequest returns a request for shard that has room for another key or range.
+func (p *validationPlan) getRequest(shard keyspace.GroupID) *wire.ValidateRequest {
+	index, exists := slices.BinarySearchFunc(p.validations, shard, func(v validation, shard keyspace.GroupID) int {
+		return cmp.Compare(v.shard, shard)
+	})
+	if !exists || len(p.validations[index].body.Keys)+2*len(p.validations[index].body.Ranges) >= maxRequestKeyCount {
+		p.validations = slices.Insert(p.validations, index, validation{shard, &wire.ValidateRequest{StartTs: p.startTS}})
+	}
+	return p.validations[index].body
+}

@@ -1,0 +1,250 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// recovery is a request about a transaction that any number of callers may repeat and race. It
+// always takes the outcome from the primary, and waits for the responses to its Finalize requests.
+type recovery struct {
+	*Coordinator
+	id     TxnID
+	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
+	done   func(Outcome, error) // Nil once called.
+
+	isCommit bool // The request is CommitPrepared, which somebody else may also have sent.
+	outcome  Outcome
+	refusal  error // Set if outcome is the opposite of the requested one.
+}
+
+// CommitPrepared commits prepared and finalizes its participants. It repeats Commit until the
+// primary answers or the task is cancelled.
+func (c *Coordinator) CommitPrepared(prepared PreparedTxn, done func(Outcome, error)) Task {
+	r := c.newRecovery(prepared.ID, prepared.Participants, done)
+	prepared.ID, r.isCommit = r.id, true
+	var err error
+	if prepared.CommitTS <= prepared.ID.StartTS || slices.ContainsFunc(r.shards, c.isUnknownShard) {
+		err = fmt.Errorf("%w: txn %v was not prepared on this cluster", ErrInvalidArgument, prepared.ID)
+	}
+	return r.start(err, prepared.CommitTS, func() {
+		c.sendCommit(&prepared, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Committed) })
+	})
+}
+
+// Abort aborts id, and finalizes its participants and the shards of keys with whichever outcome the
+// primary reports.
+func (c *Coordinator) Abort(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, c.locateKeys(keys), done)
+	return r.start(checkKeys(keys), id.StartTS, func() { r.abort(Aborted) })
+}
+
+func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, shards, done)
+	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
+}
+
+// Resolve is like Abort if id holds an expired lock on a participant or on the shard of one of
+// keys, but accepts either outcome. Otherwise it only finalizes an outcome that is already decided.
+func (c *Coordinator) Resolve(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, c.locateKeys(keys), done)
+	return r.start(checkKeys(keys), id.StartTS, func() { r.getStatus(r.resolve) })
+}
+
+// GetStatus reports the state of the primary record of id and changes nothing.
+func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, nil, done)
+	return r.start(nil, id.StartTS, func() {
+		r.getStatus(func(response *wire.Response) {
+			decided, _ := readDecision(r.id, response)
+			r.report(decided.outcome, nil)
+		})
+	})
+}
+
+func (c *Coordinator) isUnknownShard(shard keyspace.GroupID) bool {
+	return shard == keyspace.MetadataGroup || int(shard) > c.shardCount
+}
+
+func (c *Coordinator) locateKeys(keys [][]byte) []keyspace.GroupID {
+	shards := make([]keyspace.GroupID, len(keys))
+	for index, key := range keys {
+		shards[index] = c.locateKey(key)
+	}
+	return shards
+}
+
+func (c *Coordinator) newRecovery(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) *recovery {
+	r := &recovery{Coordinator: c, id: TxnID{StartTS: id.StartTS, Primary: bytes.Clone(id.Primary)}, done: done}
+	r.addShards(shards)
+	return r
+}
+
+// addShards returns those of shards that are new.
+func (r *recovery) addShards(shards []keyspace.GroupID) (added []keyspace.GroupID) {
+	for _, shard := range shards {
+		if index, exists := slices.BinarySearch(r.shards, shard); !exists {
+			r.shards, added = slices.Insert(r.shards, index, shard), append(added, shard)
+		}
+	}
+	return added
+}
+
+// start runs firstStep on the loop if argumentErr is nil and the oracle has reached highestTS.
+func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstStep func()) Task {
+	if err := cmp.Or(r.id.checkComplete(), argumentErr); err != nil {
+		r.report(Outcome{}, err)
+		return finishedTask{}
+	}
+	r.loop.Post(func() {
+		r.checkTimestamp(highestTS, func(err error) {
+			if err != nil {
+				r.fail(err)
+			} else if r.done != nil {
+				firstStep()
+			}
+		})
+	})
+	return r
+}
+
+// Cancel implements Task.
+func (r *recovery) Cancel(cause error) {
+	r.loop.Post(func() {
+		if r.outcome.State != Pending {
+			r.reportCleanup(cause)
+		} else {
+			r.fail(cause)
+		}
+	})
+}
+
+func (r *recovery) getStatus(nextStep func(*wire.Response)) {
+	shard, body := r.locateKey(r.id.Primary), &wire.GetStatusRequest{StartTs: r.id.StartTS, Primary: r.id.Primary}
+	r.call(&wire.Request{Group: shard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
+		if response.Error != nil {
+			r.fail(convertError(shard, response.Error))
+			return
+		}
+		nextStep(response)
+	})
+}
+
+func (r *recovery) resolve(primaryResponse *wire.Response) {
+	if _, isDecided := readDecision(r.id, primaryResponse); isDecided {
+		r.finalize(primaryResponse, Pending)
+		return
+	}
+	r.addShards(primaryResponse.GetStatus().GetParticipants())
+	if primaryResponse.GetStatus().GetLockExpired() {
+		r.abort(Pending)
+		return
+	}
+	r.visitSecondaries(visit{
+		newRequest: func(shard keyspace.GroupID) *wire.Request { return newInspectRequest(shard, r.id) },
+		observe: func(status *wire.TxnStatus) bool {
+			if status.GetLockExpired() {
+				r.abort(Pending)
+			}
+			return !status.GetLockExpired()
+		},
+	})
+}
+
+// abort passes requested to finalize.
+func (r *recovery) abort(requested State) {
+	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards)), func(response *wire.Response) { r.finalize(response, requested) })
+}
+
+// finalize spreads the decision in primaryResponse. If requested is Pending, either one is welcome.
+func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
+	decided, ok := readDecision(r.id, primaryResponse)
+	if !ok {
+		r.fail(r.getRefusal(r.id, primaryResponse))
+		return
+	}
+	if r.outcome = decided.outcome; requested != Pending {
+		r.refusal = decided.checkState(requested)
+	}
+	participants := primaryResponse.GetStatus().GetParticipants()
+	if decided.outcome.State == Committed && !r.isCommit {
+		// On any other shard, a committed Finalize is an invariant violation.
+		r.shards = nil
+	}
+	r.addShards(participants)
+	body := decided.newFinalizeBody()
+	r.visitSecondaries(visit{
+		newRequest: func(shard keyspace.GroupID) *wire.Request { return &wire.Request{Group: shard, Body: body} },
+		observe:    func(*wire.TxnStatus) bool { return true },
+	})
+}
+
+// visit is a request to every secondary of a transaction.
+type visit struct {
+	newRequest func(keyspace.GroupID) *wire.Request
+	// observe gets each shard's record. If it returns false, the visit ends without a report.
+	observe func(*wire.TxnStatus) bool
+}
+
+// visitSecondaries covers r.shards and every shard that a response adds to them, and then reports.
+func (r *recovery) visitSecondaries(v visit) {
+	primaryShard, pendingCount, isStopped := r.locateKey(r.id.Primary), 0, false
+	var firstErr error
+	var visitShards func([]keyspace.GroupID)
+	visitShards = func(shards []keyspace.GroupID) {
+		for _, shard := range shards {
+			if shard == primaryShard {
+				continue
+			}
+			pendingCount++
+			r.call(v.newRequest(shard), func(response *wire.Response) {
+				pendingCount--
+				if isStopped {
+					return
+				}
+				added := r.addShards(response.GetStatus().GetParticipants())
+				if isStopped = !v.observe(response.GetStatus()); !isStopped {
+					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
+					visitShards(added)
+				}
+			})
+		}
+		if pendingCount == 0 {
+			r.reportCleanup(firstErr)
+		}
+	}
+	visitShards(r.shards)
+}
+
+// reportCleanup reports the outcome. cleanupErr tells why some shard may still hold locks, if any.
+func (r *recovery) reportCleanup(cleanupErr error) {
+	switch {
+	case cleanupErr == nil:
+		r.report(r.outcome, r.refusal)
+	case errors.Is(cleanupErr, ErrWrongPrimary):
+		// The record that answered as the primary is not the transaction's.
+		r.report(Outcome{}, cleanupErr)
+	default:
+		r.report(r.outcome, errors.Join(r.refusal, fmt.Errorf("txn %v: %w: %w", r.id, ErrCleanupPending, hideRetryable(cleanupErr))))
+	}
+}
+
+func (r *recovery) fail(cause error) {
+	if r.isCommit && !errors.Is(cause, ErrInvalidArgument) {
+		cause = newOutcomeUnknownError(r.id, cause)
+	}
+	r.report(Outcome{}, cause)
+}
+
+func (r *recovery) report(outcome Outcome, err error) {
+	if done := r.done; done != nil {
+		r.done = nil
+		done(outcome, err)
+	}
+}

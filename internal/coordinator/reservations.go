@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// recordReservations notes the entries that a shard reserved for a skip-locked scan.
+func (t *Txn) recordReservations(entries []*wire.KeyValue) {
+	for _, entry := range entries {
+		t.reservedKeys = append(t.reservedKeys, entry.Key)
+	}
+	if t.isReleased {
+		t.releaseReservations()
+	}
+}
+
+// forgetWrittenReservations drops the reservations that successful prewrites replaced with locks.
+func (t *Txn) forgetWrittenReservations() {
+	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return t.keys.get(key).mutation != nil })
+}
+
+// releaseReservations sends one request per run of keys on a shard. A page is such a run.
+func (t *Txn) releaseReservations() {
+	c := t.coordinator
+	for keys := t.reservedKeys; len(keys) > 0; {
+		shard, count := c.locateKey(keys[0]), 1
+		for count < min(len(keys), maxRequestKeyCount) && c.locateKey(keys[count]) == shard {
+			count++
+		}
+		body := &wire.ReleaseReservationsRequest{StartTs: t.id.StartTS, Keys: keys[:count]}
+		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
+		keys = keys[count:]
+	}
+	t.reservedKeys = nil
+}

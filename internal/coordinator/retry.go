@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// The bound of the random delay before a retry doubles from minBackoff to maxBackoff.
+const (
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 256 * time.Millisecond
+)
+
+// turn is a transaction's admission from the retry queue of a contended key.
+type turn struct {
+	isAdmitted bool
+	heldKey    []byte // The key whose other writers wait for the release. Nil for a shared turn.
+}
+
+// Retry starts the next attempt, as Begin does, if this one failed with a retryable error and
+// cannot commit any more. Otherwise it returns nil and does not call done.
+func (t *Txn) Retry(done func(error)) *Txn {
+	if t.state != stateAborted || !isRetryable(t.failure) {
+		return nil
+	}
+	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, ticket: t.ticket}
+	conflict, isConflict := errors.AsType[*conflictError](t.failure)
+	if !isConflict || len(conflict.key) == 0 {
+		t.coordinator.loop.Post(func() { next.startAfterBackoff(done) })
+		return next
+	}
+	use := t.keys.get(conflict.key)
+	isShared := use.mutation != nil && !use.isOverwritten() && !use.isRead
+	acquire := &wire.AcquireTurnRequest{Key: conflict.key, Ticket: t.ticket, Shared: isShared}
+	t.coordinator.loop.Post(func() { next.startInTurn(acquire, done) })
+	return next
+}
+
+func (t *Txn) startAfterBackoff(done func(error)) {
+	loop := t.coordinator.loop
+	bound := min(minBackoff<<min(t.attempt-1, 16), maxBackoff)
+	loop.After(time.Duration(loop.Rand().Int64N(int64(bound))), func() { t.start(done) })
+}
+
+// startInTurn takes the StartTS only after the turn is granted, so that the snapshot includes the
+// previous holder's write.
+func (t *Txn) startInTurn(acquire *wire.AcquireTurnRequest, done func(error)) {
+	c := t.coordinator
+	request := &wire.Request{Group: c.locateKey(acquire.Key), Body: &wire.Request_AcquireTurn{AcquireTurn: acquire}}
+	c.call(request, func(response *wire.Response) {
+		if response.Error != nil {
+			t.startAfterBackoff(done)
+			return
+		}
+		t.turn.isAdmitted = true
+		if !acquire.Shared {
+			t.turn.heldKey = acquire.Key
+		}
+		t.start(done)
+	})
+}
+
+func (t *Txn) releaseTurn() {
+	if key := t.turn.heldKey; key != nil {
+		t.turn.heldKey = nil
+		body := &wire.ReleaseTurnRequest{Key: key, Ticket: t.ticket}
+		t.coordinator.router.Send(&wire.Request{Group: t.coordinator.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
+	}
+}
+
+// predictConflict returns the conflict that the reads have shown a prewrite to meet, or nil. It
+// names the lowest such key and prefers one with a retry queue, so that all contenders join the
+// same queue. A resumed transaction cannot tell another writer from its own earlier commit.
+func (t *Txn) predictConflict() error {
+	if t.isResumed {
+		return nil
+	}
+	needsTurn := t.options.UsesRetry && !t.turn.isAdmitted
+	var conflict error
+	t.keys.uses.Scan(func(key string, use keyUse) bool {
+		isChanged := use.isChanged && use.isOverwritten()
+		if use.isQueued && (isChanged || (needsTurn && use.mutation != nil)) {
+			conflict = &conflictError{key: aliasBytes(key), detail: "other transactions are queued to write it"}
+			return false
+		}
+		if isChanged && conflict == nil {
+			conflict = &conflictError{key: aliasBytes(key), detail: "it was written after the transaction started"}
+		}
+		return true
+	})
+	return conflict
+}

@@ -1,0 +1,218 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/tidwall/btree"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// ScanOptions are documented in the public client.
+type ScanOptions struct {
+	Limit                         int
+	Reverse, KeysOnly, SkipLocked bool
+}
+
+// KeyValue is an entry of a scan.
+type KeyValue struct{ Key, Value []byte }
+
+// Progress tells the caller of an iterator's Next what to do.
+type Progress int
+
+// The results of Next.
+const (
+	HasItem    Progress = iota // Next returned an item.
+	NeedsFetch                 // Call Fetch, and Next again after done(nil).
+	Exhausted                  // There are no more items.
+)
+
+// scannedRange is the part of a range that a scan has consumed.
+type scannedRange struct {
+	whole     KeyRange
+	isReverse bool
+	lastKey   []byte // The last returned key, or nil if the scan reached the end of whole.
+}
+
+func (r *scannedRange) getConsumed() KeyRange {
+	switch {
+	case r.lastKey == nil:
+		return r.whole
+	case r.isReverse:
+		return KeyRange{Start: r.lastKey, End: r.whole.End}
+	default:
+		return KeyRange{Start: r.whole.Start, End: keyspace.Successor(r.lastKey)}
+	}
+}
+
+// Scan iterates over a range of the snapshot, overlaid with the writes that were buffered when it
+// was created. A caller may drop it at any time, and must after an error.
+type Scan struct {
+	txn           *Txn
+	options       ScanOptions
+	keyRange      KeyRange
+	stored        shardMerger
+	buffered      bufferCursor
+	returnedCount int
+	consumed      *scannedRange // In txn.ranges. Nil until the scan has a result.
+}
+
+// NewScan prepares a scan of keyRange, which it copies.
+func (t *Txn) NewScan(keyRange KeyRange, options ScanOptions) (*Scan, error) {
+	if err := cmp.Or(t.checkOpen(), keyRange.check()); err != nil {
+		return nil, err
+	}
+	if options.Limit < 0 {
+		return nil, fmt.Errorf("%w: scan limit is %d, expected 0 or more", ErrInvalidArgument, options.Limit)
+	}
+	s := &Scan{txn: t, options: options, keyRange: keyRange.clone()}
+	if !keyRange.isEmpty() {
+		s.stored.open(t, s.keyRange, options)
+		s.buffered.open(&t.keys, s.keyRange, options.Reverse)
+	}
+	return s, nil
+}
+
+// Fetch reads the next page of each shard whose entries are used up.
+func (s *Scan) Fetch(done func(error)) { s.stored.fetch(max(s.options.Limit-s.returnedCount, 0), done) }
+
+// Next returns a copy of the next entry and extends the read set through it.
+func (s *Scan) Next() (KeyValue, Progress, error) {
+	if s.keyRange.isEmpty() || (s.options.Limit > 0 && s.returnedCount == s.options.Limit) {
+		return KeyValue{}, Exhausted, nil
+	}
+	if err := s.txn.checkOpen(); err != nil {
+		return KeyValue{}, Exhausted, err
+	}
+	for !s.stored.needsFetch() {
+		key, stored, mutation := s.popKey()
+		if key == nil {
+			s.recordConsumed(nil)
+			return KeyValue{}, Exhausted, nil
+		}
+		value, exists, err := s.combine(stored, mutation)
+		if err == nil && !exists {
+			continue
+		}
+		s.recordRead(key, mutation)
+		if err != nil {
+			return KeyValue{}, Exhausted, err
+		}
+		s.returnedCount++
+		entry := KeyValue{Key: bytes.Clone(key)}
+		if !s.options.KeysOnly {
+			entry.Value = copyValue(value)
+		}
+		return entry, HasItem, nil
+	}
+	return KeyValue{}, NeedsFetch, nil
+}
+
+// popKey consumes the next key with its stored entry, its mutation, or both. key is nil at the end.
+func (s *Scan) popKey() (key []byte, stored *wire.KeyValue, mutation *wire.Mutation) {
+	stored, mutation = s.stored.peek(), s.buffered.current
+	if stored != nil && mutation != nil {
+		if order := compareKeys(stored.Key, mutation.Key, s.options.Reverse); order < 0 {
+			mutation = nil
+		} else if order > 0 {
+			stored = nil
+		}
+	}
+	if stored != nil {
+		key = stored.Key
+		s.stored.advance()
+	}
+	if mutation != nil {
+		key = mutation.Key
+		s.buffered.advance()
+	}
+	return key, stored, mutation
+}
+
+func (s *Scan) combine(stored *wire.KeyValue, mutation *wire.Mutation) (value []byte, exists bool, err error) {
+	isAdd := mutation.GetOperation() == wire.Operation_ADD
+	switch {
+	case isAdd && stored == nil && s.options.SkipLocked:
+		// The shard may have skipped the key, so the sum is unknown.
+		return nil, false, nil
+	case isAdd && s.options.KeysOnly:
+		return nil, true, nil
+	}
+	return applyMutation(mutation, stored.GetValue(), stored != nil)
+}
+
+func (s *Scan) recordRead(key []byte, mutation *wire.Mutation) {
+	s.recordConsumed(key)
+	if s.options.SkipLocked && !s.txn.options.ReadOnly && !(keyUse{mutation: mutation}).isOverwritten() {
+		use := s.txn.keys.get(key)
+		use.isRead = true
+		s.txn.keys.set(bytes.Clone(key), use)
+	}
+}
+
+func (s *Scan) recordConsumed(lastKey []byte) {
+	if s.options.SkipLocked || s.txn.options.ReadOnly {
+		return
+	}
+	if s.consumed == nil {
+		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse}
+		s.txn.ranges = append(s.txn.ranges, s.consumed)
+	}
+	s.consumed.lastKey = lastKey
+}
+
+// compareKeys compares a and b in scan order.
+func compareKeys(a, b []byte, isReverse bool) int {
+	if isReverse {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+// bufferCursor iterates over the mutations of a range in a copy-on-write snapshot of a keyTable.
+type bufferCursor struct {
+	iterator  btree.MapIter[string, keyUse]
+	keyRange  KeyRange
+	isReverse bool
+	current   *wire.Mutation // Nil at the end.
+}
+
+func (b *bufferCursor) open(table *keyTable, keyRange KeyRange, isReverse bool) {
+	if table.writeCount == 0 {
+		return
+	}
+	b.iterator, b.keyRange, b.isReverse = table.uses.Copy().Iter(), keyRange, isReverse
+	switch {
+	case !isReverse:
+		b.findMutation(b.iterator.Seek(aliasString(keyRange.Start)))
+	case len(keyRange.End) > 0 && b.iterator.Seek(aliasString(keyRange.End)):
+		b.advance()
+	default:
+		b.findMutation(b.iterator.Last())
+	}
+}
+
+func (b *bufferCursor) advance() { b.findMutation(b.step()) }
+
+func (b *bufferCursor) step() bool {
+	if b.isReverse {
+		return b.iterator.Prev()
+	}
+	return b.iterator.Next()
+}
+
+// findMutation skips the keys that were only read, starting at the iterator's position.
+func (b *bufferCursor) findMutation(isPositioned bool) {
+	for b.current = nil; isPositioned; isPositioned = b.step() {
+		key := b.iterator.Key()
+		if key < aliasString(b.keyRange.Start) || (len(b.keyRange.End) > 0 && key >= aliasString(b.keyRange.End)) {
+			return
+		}
+		if b.current = b.iterator.Value().mutation; b.current != nil {
+			return
+		}
+	}
+}

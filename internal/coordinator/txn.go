@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// MaxLockTTL is the highest Options.LockTTL.
+const MaxLockTTL = 10 * time.Minute
+
+// Options configure a transaction. The zero value is a serializable read-write transaction.
+type Options struct {
+	SnapshotIsolation bool          // Skips the validation of reads.
+	ReadOnly          bool          // Refuses writes.
+	UsesRetry         bool          // The caller follows a failed attempt with Txn.Retry.
+	Primary           []byte        // Nil selects the first written key.
+	LockTTL           time.Duration // 0 selects an adaptive TTL.
+}
+
+func (o *Options) check() error {
+	if o.LockTTL < 0 || o.LockTTL > MaxLockTTL {
+		return fmt.Errorf("%w: lock TTL is %v, expected 0 to %v", ErrInvalidArgument, o.LockTTL, MaxLockTTL)
+	}
+	if o.Primary != nil {
+		return checkKey(o.Primary)
+	}
+	return nil
+}
+
+type txnState int
+
+const (
+	stateOpen      txnState = iota
+	stateInDoubt            // Somebody may commit the transaction, and only its primary record knows.
+	stateCommitted          // Terminal.
+	stateAborted            // Terminal: the transaction did not and cannot commit.
+	stateAbandoned          // Terminal: the locks are left to the shards.
+)
+
+// Txn is one attempt of a transaction.
+type Txn struct {
+	coordinator *Coordinator
+	options     Options
+	isResumed   bool // Another coordinator may commit the same TxnID.
+	attempt     int  // The number of earlier attempts.
+
+	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
+	// that returns a Task and its done.
+
+	id       TxnID
+	state    txnState
+	failure  error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
+	prepared PreparedTxn // CommitTS is 0 until the transaction is validated.
+	keys     keyTable    // Invariant: immutable once the state is not stateOpen.
+	ranges   []*scannedRange
+	ticket   keyspace.Timestamp // The StartTS of the first attempt that had one.
+
+	// These fields belong to the loop.
+
+	pinNode      listNode[Txn]
+	pinnedAt     time.Duration
+	turn         turn
+	reservedKeys [][]byte
+	reads        pendingReads
+	isReleased   bool
+}
+
+// Begin starts a transaction, which is usable after done(nil). A caller that stops waiting for done
+// calls CancelBegin and nothing else.
+func (c *Coordinator) Begin(options Options, done func(error)) *Txn {
+	options.Primary = bytes.Clone(options.Primary)
+	t := &Txn{coordinator: c, options: options}
+	if err := options.check(); err != nil {
+		t.state, t.failure = stateAborted, err
+		done(err)
+		return t
+	}
+	c.loop.Post(func() { t.start(done) })
+	return t
+}
+
+// CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.
+func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
+
+func (t *Txn) start(done func(error)) {
+	c := t.coordinator
+	c.getTimestamp(func(startTS keyspace.Timestamp, err error) {
+		if c.isClosed || t.isReleased {
+			err = ErrClosed
+		}
+		if err != nil {
+			t.state, t.failure = stateAborted, err
+			t.releaseAll()
+			done(err)
+			return
+		}
+		t.id, t.ticket = TxnID{StartTS: startTS, Primary: t.options.Primary}, cmp.Or(t.ticket, startTS)
+		c.addPin(t)
+		done(nil)
+	})
+}
+
+// Resume continues the transaction id, which read reads so far, and is usable after done(nil). Any
+// number of coordinators may resume and commit one id. A resumed transaction has no pin and needs no
+// Rollback, which aborts it for all of them. options.Primary is ignored.
+func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func(error)) *Txn {
+	id.Primary, options.Primary = bytes.Clone(id.Primary), nil
+	t := &Txn{coordinator: c, options: options, isResumed: true, id: id}
+	if err := cmp.Or(id.checkComplete(), options.check(), t.importReadSet(reads)); err != nil {
+		done(err)
+		return t
+	}
+	c.loop.Post(func() { c.checkTimestamp(id.StartTS, done) })
+	return t
+}
+
+// ID returns the transaction's ID. Its Primary is nil until the first write, unless it was given.
+func (t *Txn) ID() TxnID { return TxnID{StartTS: t.id.StartTS, Primary: bytes.Clone(t.id.Primary)} }
+
+// Prepared returns the result of a successful Prepare. After a successful Commit that wrote a
+// primary record, its CommitTS is the commit timestamp.
+func (t *Txn) Prepared() PreparedTxn { return t.prepared }
+
+// checkOpen returns an error unless the transaction accepts reads and writes.
+func (t *Txn) checkOpen() error {
+	switch t.state {
+	case stateOpen:
+		return nil
+	case stateCommitted:
+		return fmt.Errorf("txn %v: %w", t.id, ErrTxnCommitted)
+	case stateAborted:
+		return fmt.Errorf("txn %v: %w: %w", t.id, ErrTxnAborted, t.failure)
+	case stateAbandoned:
+		return fmt.Errorf("%w: txn %v was abandoned", ErrInvalidArgument, t.id)
+	default:
+		return fmt.Errorf("%w: txn %v has started to commit and accepts only Commit and Rollback", ErrInvalidArgument, t.id)
+	}
+}
+
+// Discard aborts an open transaction that only this coordinator can commit, which needs no
+// response from any shard. It does nothing to any other transaction. Retry examines cause.
+func (t *Txn) Discard(cause error) {
+	if t.state == stateOpen && !t.isResumed {
+		t.state, t.failure = stateAborted, cause
+		t.coordinator.loop.Post(t.releaseAll)
+	}
+}
+
+// Rollback aborts the transaction. It fails with ErrTxnCommitted if the transaction has committed.
+func (t *Txn) Rollback(done func(error)) Task {
+	t.Discard(errRolledBack)
+	switch t.state {
+	case stateAborted:
+		done(nil)
+	case stateCommitted, stateAbandoned:
+		done(t.checkOpen())
+	default:
+		t.state, t.failure = stateInDoubt, newOutcomeUnknownError(t.id, errRolledBack)
+		return t.coordinator.abortShards(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
+			t.recordOutcome(outcome, errRolledBack)
+			done(err)
+		})
+	}
+	return finishedTask{}
+}
+
+// recordOutcome stores a terminal outcome. abortCause explains it if it is Aborted.
+func (t *Txn) recordOutcome(outcome Outcome, abortCause error) {
+	switch outcome.State {
+	case Committed:
+		t.state, t.failure, t.prepared.CommitTS = stateCommitted, nil, outcome.CommitTS
+	case Aborted:
+		t.state, t.failure = stateAborted, abortCause
+	}
+}
+
+// releaseAll frees the pin, the turn, the reservations and the pending reads. It may be repeated.
+func (t *Txn) releaseAll() {
+	t.isReleased = true
+	t.coordinator.removePin(t)
+	t.releaseTurn()
+	t.releaseReservations()
+	t.cancelReads()
+}
