@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	maxLockTTL = 10 * time.Minute
+	// maxTimestamp leaves room for lease arithmetic.
+	maxTimestamp keyspace.Timestamp = 1 << 62
+)
+
+// checkRequest refuses a malformed request before it can enter the log, which Apply then trusts.
+func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
+	switch body := received.Body.(type) {
+	case *wire.Request_Read:
+		return cmp.Or(checkTimestamp(body.Read.Ts), s.checkKeys(body.Read.Keys...))
+	case *wire.Request_Scan:
+		if body.Scan.Limit == 0 {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "scan limit is 0, expected at least 1")
+		}
+		return checkTimestamp(body.Scan.Ts)
+	case *wire.Request_Prewrite:
+		return s.checkPrewrite(body.Prewrite)
+	case *wire.Request_Validate:
+		return cmp.Or(checkCommitTS(body.Validate.StartTs, body.Validate.CommitTs), s.checkKeys(body.Validate.Keys...))
+	case *wire.Request_Commit:
+		return cmp.Or(checkCommitTS(body.Commit.StartTs, body.Commit.CommitTs), s.checkKeys(body.Commit.Primary))
+	case *wire.Request_Abort:
+		return cmp.Or(checkTimestamp(body.Abort.StartTs), s.checkKeys(body.Abort.Primary), s.checkParticipants(body.Abort.Participants))
+	case *wire.Request_GetStatus:
+		return s.checkKeys(body.GetStatus.Primary)
+	case *wire.Request_Finalize:
+		return checkFinalize(body.Finalize)
+	case *wire.Request_AcquireTurn:
+		return s.checkKeys(body.AcquireTurn.Key)
+	}
+	return nil
+}
+
+func checkTimestamp(ts keyspace.Timestamp) *wire.Error {
+	if ts == 0 || ts > maxTimestamp {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "timestamp is %d, expected 1 to %d", ts, maxTimestamp)
+	}
+	return nil
+}
+
+func checkCommitTS(startTS, commitTS keyspace.Timestamp) *wire.Error {
+	if commitTS <= startTS {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "commit_ts is %d, expected more than start_ts %d", commitTS, startTS)
+	}
+	return checkTimestamp(commitTS)
+}
+
+func checkKeySize(key []byte) *wire.Error {
+	switch {
+	case len(key) == 0:
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "key is empty")
+	case len(key) > keyspace.MaxKeySize:
+		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "key has %d bytes, the limit is %d", len(key), keyspace.MaxKeySize)
+	}
+	return nil
+}
+
+// checkKeys requires that keys are valid and belong to this shard.
+func (s *Shard) checkKeys(keys ...[]byte) *wire.Error {
+	for _, key := range keys {
+		if err := checkKeySize(key); err != nil {
+			return err
+		}
+		if !s.holdsKey(key) {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "key %q does not belong to shard %d", key, s.config.Group)
+		}
+	}
+	return nil
+}
+
+func (s *Shard) checkParticipants(participants []keyspace.GroupID) *wire.Error {
+	previous := keyspace.MetadataGroup
+	for _, participant := range participants {
+		if participant <= previous || int(participant) > s.config.ShardCount {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST,
+				"participant %d follows %d, expected ascending shards up to %d", participant, previous, s.config.ShardCount)
+		}
+		previous = participant
+	}
+	return nil
+}
+
+func (s *Shard) checkPrewrite(prewrite *wire.PrewriteRequest) *wire.Error {
+	if err := cmp.Or(checkTimestamp(prewrite.StartTs), checkKeySize(prewrite.Primary), s.checkParticipants(prewrite.Participants)); err != nil {
+		return err
+	}
+	switch {
+	case !slices.Contains(prewrite.Participants, s.config.Group):
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "participants %v omit shard %d", prewrite.Participants, s.config.Group)
+	case int64(prewrite.TtlMs) > maxLockTTL.Milliseconds():
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "ttl_ms is %d, the limit is %v", prewrite.TtlMs, maxLockTTL)
+	case len(prewrite.Mutations) > keyspace.MaxTxnKeys:
+		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "prewrite has %d keys, the limit is %d", len(prewrite.Mutations), keyspace.MaxTxnKeys)
+	}
+	size := 0
+	var previousKey []byte
+	for _, mutation := range prewrite.Mutations {
+		if err := cmp.Or(s.checkKeys(mutation.Key), checkMutation(mutation)); err != nil {
+			return err
+		}
+		if bytes.Compare(previousKey, mutation.Key) >= 0 {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "key %q follows %q, expected ascending keys", mutation.Key, previousKey)
+		}
+		previousKey = mutation.Key
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	if size > keyspace.MaxTxnSize {
+		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "prewrite has %d bytes, the limit is %d", size, keyspace.MaxTxnSize)
+	}
+	return nil
+}
+
+func checkMutation(mutation *wire.Mutation) *wire.Error {
+	switch operation, size := mutation.Operation, len(mutation.Value); {
+	case size > keyspace.MaxValueSize:
+		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "value of key %q has %d bytes, the limit is %d", mutation.Key, size, keyspace.MaxValueSize)
+	case operation == wire.Operation_PUT, operation == wire.Operation_DELETE && size == 0, operation == wire.Operation_ADD && size == counterSize:
+		return nil
+	default:
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "operation %v on key %q cannot have a value of %d bytes", operation, mutation.Key, size)
+	}
+}
+
+func checkFinalize(finalize *wire.FinalizeRequest) *wire.Error {
+	switch {
+	case finalize.State == wire.TxnState_COMMITTED:
+		return cmp.Or(checkKeySize(finalize.Primary), checkCommitTS(finalize.StartTs, finalize.CommitTs))
+	case finalize.State == wire.TxnState_ABORTED && finalize.CommitTs == 0:
+		return cmp.Or(checkKeySize(finalize.Primary), checkTimestamp(finalize.StartTs))
+	}
+	return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize as %v with commit_ts %d", finalize.State, finalize.CommitTs)
+}

@@ -1,0 +1,27 @@
+package shard
+
+import "github.com/primakv/primakv/api/wire"
+
+// SetWatermarks replicates the metadata group's watermarks if this replica leads and they rose.
+func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
+	current := s.watermarks
+	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
+		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon
+	if s.leader != nil && hasRisen {
+		s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
+	}
+}
+
+func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
+	current := s.watermarks
+	current.SafePoint = max(current.SafePoint, watermarks.GetSafePoint())
+	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
+	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
+	s.store.SetSafePoint(s.getRecordFloor())
+	s.store.DropOutcomes(current.Horizon, current.OutcomeHorizon)
+}
+
+// getRecordFloor returns the timestamp below which the shard has no prepared record and accepts
+// none, so that no version can still appear there. A released lock counts until its Finalize is
+// applied, since the next leader would have to resolve it again.
+func (s *Shard) getRecordFloor() uint64 { return s.locks.getOldestStartTS(s.watermarks.SafePoint) }

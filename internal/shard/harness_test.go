@@ -1,0 +1,316 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// TestScripts runs testdata against the leader of one of two shards, with a follower that applies
+// the same entries. The output of a command is the messages that the leader then sends.
+//
+// The keys in a script belong to the shard under test. A transaction's primary is there too, unless
+// the command has the argument "secondary".
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		h := newHarness(t)
+		datadriven.RunTest(t, path, h.runCommand)
+		h.replicate()
+		require.Equal(t, describeState(h.leader), describeState(h.follower))
+	})
+}
+
+const (
+	localTag  = "{a}"
+	remoteTag = "{d}"
+)
+
+type harness struct {
+	t                *testing.T
+	loop             *eventloop.Scheduler
+	leader, follower *Shard
+	output           []string
+	labels           []string // Indexed by request ID - 1.
+
+	isPaused            bool // Entries and confirmations are withheld.
+	isProposalRequested bool
+	entries             [][]byte
+	confirmations       []func()
+	oracleCalls         []func(keyspace.Timestamp, *wire.Error)
+	primaryCalls        []func(*wire.Response)
+}
+
+func newHarness(t *testing.T) *harness {
+	require.NotEqual(t, keyspace.LocateKey([]byte(localTag), 2), keyspace.LocateKey([]byte(remoteTag), 2))
+	h := &harness{t: t, loop: eventloop.NewScheduler(1)}
+	h.leader, h.follower = h.openShard(engine.NewMemory().Space(1)), h.openShard(engine.NewMemory().Space(1))
+	h.leader.StartLeading()
+	h.oracleCalls[0](1, nil)
+	h.oracleCalls = nil
+	h.replicate()
+	h.output = nil
+	return h
+}
+
+func (h *harness) openShard(space engine.Space) *Shard {
+	return Open(Config{
+		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
+		Budget: mvcc.NewBudget(64 << 20), Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (h *harness) RequestProposal()              { h.isProposalRequested = true }
+func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
+
+func (h *harness) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	h.output = append(h.output, fmt.Sprintf("to oracle: above %d", above))
+	h.oracleCalls = append(h.oracleCalls, done)
+}
+
+func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
+	if abort := request.GetAbort(); abort != nil {
+		h.output = append(h.output, fmt.Sprintf("to primary: abort %d", abort.StartTs))
+	} else {
+		h.output = append(h.output, fmt.Sprintf("to primary: status %d", request.GetGetStatus().StartTs))
+	}
+	h.primaryCalls = append(h.primaryCalls, done)
+}
+
+func (h *harness) Respond(response *wire.Response) {
+	h.output = append(h.output, h.labels[response.Id-1]+": "+describeResponse(response))
+}
+
+// replicate proposes what the leader asked for and, unless paused, commits it.
+func (h *harness) replicate() {
+	for {
+		for h.isProposalRequested {
+			if entry := h.leader.TakeProposal(); entry != nil {
+				h.entries = append(h.entries, entry)
+			} else {
+				h.isProposalRequested = false
+			}
+		}
+		if h.isPaused || len(h.entries)+len(h.confirmations) == 0 {
+			return
+		}
+		entries, confirmations := h.entries, h.confirmations
+		h.entries, h.confirmations = nil, nil
+		for _, entry := range entries {
+			h.leader.Apply(entry, true)
+			h.follower.Apply(entry, false)
+		}
+		for _, done := range confirmations {
+			done()
+		}
+	}
+}
+
+// changeLeader drops the unapplied entries and elects the follower, reopened from a checkpoint.
+func (h *harness) changeLeader() {
+	h.leader.StopLeading()
+	h.entries, h.confirmations, h.isPaused = nil, nil, false
+	write, end := h.follower.BeginCheckpoint()
+	batch := h.follower.config.Space.NewBatch()
+	write(batch)
+	batch.Commit()
+	end()
+	h.follower.Close()
+	h.leader, h.follower = h.openShard(h.follower.config.Space), h.leader
+	h.leader.StartLeading()
+}
+
+func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
+	h.output = nil
+	arguments := scriptArguments{t, data}
+	switch data.Cmd {
+	case "pause", "resume":
+		h.isPaused = data.Cmd == "pause"
+	case "change-leader":
+		h.changeLeader()
+	case "sleep":
+		for range arguments.getNumber("ms") {
+			h.loop.Advance(time.Millisecond)
+			h.replicate()
+		}
+	case "oracle-replies":
+		h.oracleCalls[0](arguments.getNumber("ts"), nil)
+		h.oracleCalls = h.oracleCalls[1:]
+	case "primary-replies":
+		h.primaryCalls[0](h.buildPrimaryResponse(arguments))
+		h.primaryCalls = h.primaryCalls[1:]
+	case "watermarks":
+		h.leader.SetWatermarks(&wire.Watermarks{
+			SafePoint: arguments.getNumber("safe-point"), Horizon: arguments.getNumber("horizon"), OutcomeHorizon: arguments.getNumber("outcomes"),
+		})
+	case "report":
+		report := h.leader.Report()
+		return fmt.Sprintf("floor=%d locks=%d commands=%d", report.RecordFloor, report.LockCount, report.AppliedCommands)
+	default:
+		request := arguments.buildRequest(h.leader.config.Group)
+		if !data.HasArg("no-reply") {
+			h.labels = append(h.labels, fmt.Sprint(data.Cmd, " ", arguments.getNumber("txn")))
+			request.Id = uint64(len(h.labels))
+		}
+		h.leader.HandleCall(rpc.Call{Request: request, Responder: h})
+	}
+	h.replicate()
+	return strings.Join(h.output, "\n")
+}
+
+func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response {
+	if arguments.data.HasArg("unavailable") {
+		return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}
+	}
+	status := &wire.TxnStatus{State: arguments.getOutcome(), CommitTs: arguments.getNumber("at")}
+	if !arguments.data.HasArg("not-participant") {
+		status.Participants = []uint32{1, 2}
+	}
+	return &wire.Response{Body: &wire.Response_Status{Status: status}}
+}
+
+type scriptArguments struct {
+	t    *testing.T
+	data *datadriven.TestData
+}
+
+func (a scriptArguments) getNumber(name string) (number uint64) {
+	a.data.MaybeScanArgs(a.t, name, &number)
+	return number
+}
+
+func (a scriptArguments) getKeys(name string) (keys [][]byte) {
+	argument, _ := a.data.Arg(name)
+	for _, key := range argument.Vals {
+		keys = append(keys, []byte(localTag+key))
+	}
+	return keys
+}
+
+func (a scriptArguments) getOutcome() wire.TxnState {
+	if a.data.HasArg("at") {
+		return wire.TxnState_COMMITTED
+	}
+	return wire.TxnState_ABORTED
+}
+
+// getMutations parses put=(key:value), delete=(key) and add=(key:delta).
+func (a scriptArguments) getMutations() (mutations []*wire.Mutation) {
+	for operation, name := range []string{"put", "delete", "add"} {
+		for _, text := range a.getKeys(name) {
+			key, value, _ := strings.Cut(string(text), ":")
+			mutation := &wire.Mutation{Operation: wire.Operation(operation), Key: []byte(key), Value: []byte(value)}
+			if delta, err := strconv.ParseUint(value, 10, 64); err == nil && name == "add" {
+				mutation.Value = binary.LittleEndian.AppendUint64(nil, delta)
+			}
+			mutations = append(mutations, mutation)
+		}
+	}
+	return mutations
+}
+
+func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
+	startTS, commitTS, keys, primary := a.getNumber("txn"), a.getNumber("at"), a.getKeys("keys"), []byte(localTag)
+	if a.data.HasArg("secondary") || a.data.Cmd == "finalize" {
+		primary = []byte(remoteTag)
+	}
+	var ranges []*wire.KeyRange
+	if bounds := a.getKeys("range"); bounds != nil {
+		ranges = append(ranges, &wire.KeyRange{Start: bounds[0], End: bounds[1]})
+	}
+	request := &wire.Request{Group: group}
+	switch a.data.Cmd {
+	case "read":
+		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, Keys: keys}}
+	case "scan":
+		request.Body = &wire.Request_Scan{Scan: &wire.ScanRequest{
+			Ts: startTS, Range: ranges[0], Limit: uint32(a.getNumber("limit")), Reverse: a.data.HasArg("reverse"), SkipLocked: a.data.HasArg("skip-locked"),
+		}}
+	case "prewrite":
+		ttl := uint32(100)
+		a.data.MaybeScanArgs(a.t, "ttl", &ttl)
+		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
+			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
+		}}
+	case "validate":
+		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, Keys: keys, Ranges: ranges}}
+	case "commit":
+		request.Body = &wire.Request_Commit{Commit: &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: commitTS}}
+	case "abort":
+		request.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: primary}}
+	case "finalize":
+		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS}}
+	case "status":
+		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
+	case "heartbeat":
+		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: startTS}}
+	case "acquire-turn":
+		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared")}}
+	case "release-turn":
+		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS}}
+	case "release-reservations":
+		request.Body = &wire.Request_ReleaseReservations{ReleaseReservations: &wire.ReleaseReservationsRequest{StartTs: startTS, Keys: keys}}
+	default:
+		a.data.Fatalf(a.t, "unknown command %q", a.data.Cmd)
+	}
+	return request
+}
+
+func describeResponse(response *wire.Response) string {
+	var words []string
+	addIf := func(condition bool, word string) {
+		if condition {
+			words = append(words, word)
+		}
+	}
+	status := response.GetStatus()
+	addIf(response.Error != nil, "error "+response.Error.GetCode().String())
+	addIf(status != nil, strings.ToLower(status.GetState().String()))
+	addIf(status.GetCommitTs() != 0, fmt.Sprint("at=", status.GetCommitTs()))
+	addIf(status.GetState() == wire.TxnState_PREPARED && status.GetMinCommitTs() != 0, fmt.Sprint("min-commit=", status.GetMinCommitTs()))
+	for _, value := range response.GetRead().GetValues() {
+		addIf(!value.Found, "absent")
+		addIf(value.Found, describeValue(value.Value))
+		addIf(value.Changed, "(changed)")
+		addIf(value.Queued, "(queued)")
+	}
+	for _, entry := range response.GetScan().GetEntries() {
+		words = append(words, string(entry.Key)+"="+describeValue(entry.Value))
+	}
+	remainder := response.GetScan().GetRemainder()
+	addIf(remainder != nil, fmt.Sprintf("remainder=[%q, %q)", remainder.GetStart(), remainder.GetEnd()))
+	addIf(len(words) == 0, "ok")
+	return strings.ReplaceAll(strings.Join(words, " "), localTag, "")
+}
+
+func describeValue(value []byte) string {
+	if len(value) == counterSize {
+		return fmt.Sprint(binary.LittleEndian.Uint64(value))
+	}
+	return string(value)
+}
+
+// describeState renders the replicated state that every replica must agree on.
+func describeState(s *Shard) string {
+	sum, _ := s.Checksum(nil)
+	var startTimestamps []keyspace.Timestamp
+	for _, txn := range s.locks.txns {
+		startTimestamps = append(startTimestamps, txn.prewrite.StartTs)
+	}
+	slices.Sort(startTimestamps)
+	return fmt.Sprint(sum, startTimestamps, s.leaseEnd, s.getRecordFloor())
+}

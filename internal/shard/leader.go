@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// request is a call that the leader has not answered yet.
+type request struct {
+	rpc.Call
+	deadline time.Duration // When a waiting request is answered with BLOCKED.
+}
+
+// leader is the unreplicated state of one term of leadership.
+type leader struct {
+	*Shard
+	proposals    proposalQueue
+	lease        lease
+	turns        turnTable
+	reservations reservationTable
+	// deciding has a key for each transaction with an unapplied Commit, Abort or Finalize. The
+	// value holds the later ones, which the first one's result answers without another command.
+	deciding map[keyspace.Timestamp][]request
+	// unconfirmed holds the queries that wait for a confirmation of leadership.
+	unconfirmed      []request
+	waiterCount      int // The requests that wait for a lock, the lease or a turn.
+	isSweepScheduled bool
+}
+
+// StartLeading implements multiraft.StateMachine.
+func (s *Shard) StartLeading() {
+	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}}
+	s.leader = l
+	for _, txn := range s.locks.txns {
+		// An earlier leader may have promised any commit timestamp above the start timestamp.
+		l.trackTxn(txn, txn.prewrite.StartTs+1)
+	}
+	l.fenceEarlierLeases(s.leaseEnd)
+}
+
+// StopLeading implements multiraft.StateMachine. It fails every unanswered request.
+func (s *Shard) StopLeading() {
+	l := s.leader
+	s.leader, s.locks.orderedKeys = nil, nil
+	unanswered := slices.Concat(l.lease.waiters, l.unconfirmed)
+	for _, proposed := range append(slices.Concat(l.proposals.inFlight...), l.proposals.queued...) {
+		unanswered = append(unanswered, proposed.request)
+	}
+	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
+		unanswered = append(unanswered, l.deciding[startTS]...)
+	}
+	for _, txn := range s.locks.txns {
+		unanswered = append(unanswered, txn.waiters...)
+		txn.leaderTxnState = leaderTxnState{}
+	}
+	for _, queue := range l.turns.Values() {
+		unanswered = append(unanswered, queue.waiters...)
+	}
+	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the leader of shard %d stepped down", s.config.Group)
+	for _, waiting := range unanswered {
+		waiting.Fail(failure)
+	}
+}
+
+// HandleCall implements multiraft.StateMachine.
+func (s *Shard) HandleCall(call rpc.Call) {
+	if err := s.checkRequest(call.Request); err != nil {
+		call.Fail(err)
+		return
+	}
+	s.leader.dispatch(request{call, s.config.Loop.Now() + rpc.MaxWait})
+}
+
+// newInternalRequest returns a request of the leader itself. Its ID is 0, so it gets no reply.
+func newInternalRequest(body *wire.Request) request { return request{Call: rpc.Call{Request: body}} }
+
+// isCurrent reports whether the term of l still lasts. Timers and callbacks check it first.
+func (l *leader) isCurrent() bool { return l.leader == l }
+
+func (l *leader) dispatch(r request) {
+	switch body := r.Request.Body.(type) {
+	case *wire.Request_Read:
+		l.handleRead(r, body.Read)
+	case *wire.Request_Scan:
+		l.handleScan(r, body.Scan)
+	case *wire.Request_Prewrite:
+		l.handlePrewrite(r, body.Prewrite)
+	case *wire.Request_Validate:
+		l.handleValidate(r, body.Validate)
+	case *wire.Request_Commit:
+		l.handleDecision(r, &wire.ShardCommand{Commit: body.Commit})
+	case *wire.Request_Abort:
+		l.handleDecision(r, &wire.ShardCommand{Abort: body.Abort})
+	case *wire.Request_Finalize:
+		l.handleDecision(r, &wire.ShardCommand{Finalize: body.Finalize})
+	case *wire.Request_GetStatus, *wire.Request_InspectLock, *wire.Request_ListLocks:
+		l.handleQuery(r)
+	case *wire.Request_Heartbeat:
+		l.handleHeartbeat(r, body.Heartbeat)
+	case *wire.Request_AcquireTurn:
+		l.handleAcquireTurn(r, body.AcquireTurn)
+	case *wire.Request_ReleaseTurn:
+		l.handleReleaseTurn(r, body.ReleaseTurn)
+	case *wire.Request_ReleaseReservations:
+		l.handleReleaseReservations(r, body.ReleaseReservations)
+	default:
+		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "shard %d does not serve %T", l.config.Group, body))
+	}
+}

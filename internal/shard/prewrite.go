@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"math"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// A leader past one of these limits refuses prewrites. It never refuses a Commit, an Abort or a
+// Finalize, which free resources.
+const (
+	maxQueuedCommandCount = 8 << 10
+	maxQueuedBytes        = 8 << 20
+	maxPreparedTxnCount   = 64 << 10
+	maxLockedBytes        = 64 << 20
+)
+
+// counterSize is the length of a value that ADD accepts.
+const counterSize = 8
+
+type prewriteResult struct {
+	record   txnstate.Record
+	err      *wire.Error
+	created  *preparedTxn // The record, if this prewrite created it.
+	isLocked bool         // Another transaction's lock prevented the prewrite; nothing changed.
+}
+
+// handlePrewrite proposes prewrite once no applied lock is in its way. Apply decides.
+func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
+	if !l.lease.isFenced {
+		l.waitForLease(r)
+		return
+	}
+	record := l.getRecord(prewrite.StartTs)
+	if _, err := txnstate.DecidePrewrite(prewrite, record, l.watermarks.SafePoint); err != nil || record.State != wire.TxnState_NONE {
+		l.completePrewrite(r, prewriteResult{record: record, err: err})
+		return
+	}
+	if resource := l.findExhaustedResource(); resource != "" {
+		l.refuseAsOverloaded(r, resource)
+		return
+	}
+	for _, mutation := range prewrite.Mutations {
+		if _, hasTurn := l.turns.Get(aliasKey(mutation.Key)); hasTurn && prewrite.TurnTicket == 0 {
+			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))
+			return
+		}
+		for held := l.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation); held = held.next {
+			if held.txn.release == nil {
+				l.waitOrConflict(r, prewrite.StartTs, held)
+				return
+			}
+		}
+	}
+	l.propose(&wire.ShardCommand{Prewrite: prewrite}, r)
+}
+
+func (l *leader) findExhaustedResource() string {
+	switch {
+	case len(l.proposals.queued) >= maxQueuedCommandCount || l.proposals.queuedBytes >= maxQueuedBytes:
+		return "queued commands"
+	case len(l.locks.txns) >= maxPreparedTxnCount || l.locks.byteCount >= maxLockedBytes:
+		return "locks"
+	}
+	return ""
+}
+
+func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
+	before := s.getRecord(prewrite.StartTs)
+	record, err := txnstate.DecidePrewrite(prewrite, before, s.watermarks.SafePoint)
+	if err != nil || before.State != wire.TxnState_NONE {
+		return prewriteResult{record: record, err: err}
+	}
+	for _, mutation := range prewrite.Mutations {
+		if held := s.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation) {
+			return prewriteResult{isLocked: true}
+		}
+		if err := s.checkVersions(prewrite, mutation); err != nil {
+			return prewriteResult{err: err}
+		}
+	}
+	return prewriteResult{record: record, created: s.locks.add(prewrite, s.config.Loop.Now())}
+}
+
+// checkVersions returns an error if the committed versions of its key rule out mutation.
+func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mutation) *wire.Error {
+	if mutation.Operation != wire.Operation_ADD {
+		if s.store.ChangedSince(mutation.Key, prewrite.StartTs) {
+			return newConflictError(prewrite.StartTs, mutation.Key, "was written after the transaction started")
+		}
+		return nil
+	}
+	if latest := s.store.Get(mutation.Key, math.MaxUint64); latest.Found && len(latest.Value) != counterSize {
+		err := rpc.Errorf(wire.ErrorCode_NOT_INTEGER, "cannot add to key %q: its value has %d bytes, expected %d",
+			mutation.Key, len(latest.Value), counterSize)
+		err.Key = mutation.Key
+		return err
+	}
+	return nil
+}
+
+func (l *leader) completePrewrite(r request, result prewriteResult) {
+	switch {
+	case result.isLocked:
+		// The lock was applied after this prewrite was admitted.
+		l.dispatch(r)
+		return
+	case result.err != nil:
+		l.refuse(r, result.err)
+		return
+	}
+	prewrite := r.Request.GetPrewrite()
+	minCommitTS := max(l.lease.maxTS, prewrite.StartTs) + 1
+	if result.created != nil {
+		l.trackTxn(result.created, minCommitTS)
+		for _, mutation := range prewrite.Mutations {
+			l.reservations.release(aliasKey(mutation.Key), prewrite.StartTs)
+		}
+	}
+	status := &wire.TxnStatus{State: result.record.State, CommitTs: result.record.CommitTS, MinCommitTs: minCommitTS}
+	r.Reply(&wire.Response{Body: &wire.Response_Status{Status: status}})
+}

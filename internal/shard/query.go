@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// handleQuery serves GetStatus, InspectLock and ListLocks. They have no timestamp for the read
+// lease to cover, so the leader confirms its leadership first, unless the answer is terminal.
+func (l *leader) handleQuery(r request) {
+	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() {
+		l.answerQuery(r)
+		return
+	}
+	if len(l.unconfirmed) >= maxWaiterCount {
+		l.refuseAsOverloaded(r, "status queries")
+		return
+	}
+	l.unconfirmed = append(l.unconfirmed, r)
+	if len(l.unconfirmed) == 1 {
+		l.confirmQueries()
+	}
+}
+
+// confirmQueries answers the queries so far after one confirmation. Later ones need the next.
+func (l *leader) confirmQueries() {
+	count := len(l.unconfirmed)
+	l.config.Replica.ConfirmLeadership(func() {
+		for _, r := range l.unconfirmed[:count] {
+			l.answerQuery(r)
+		}
+		if l.unconfirmed = slices.Delete(l.unconfirmed, 0, count); len(l.unconfirmed) > 0 {
+			l.confirmQueries()
+		}
+	})
+}
+
+func getQueryID(query *wire.Request) (txnstate.ID, bool) {
+	switch body := query.Body.(type) {
+	case *wire.Request_GetStatus:
+		return txnstate.ID{StartTS: body.GetStatus.StartTs, Primary: body.GetStatus.Primary}, true
+	case *wire.Request_InspectLock:
+		return txnstate.ID{StartTS: body.InspectLock.StartTs, Primary: body.InspectLock.Primary}, true
+	}
+	return txnstate.ID{}, false
+}
+
+func (l *leader) answerQuery(r request) {
+	id, ok := getQueryID(r.Request)
+	if !ok {
+		r.Reply(&wire.Response{Body: &wire.Response_Locks{Locks: l.listLocks(r.Request.GetListLocks())}})
+		return
+	}
+	record := l.getRecord(id.StartTS)
+	if err := txnstate.CheckLookup(id, record, l.watermarks.Horizon); err != nil {
+		r.Fail(err)
+		return
+	}
+	status := newStatus(record)
+	status.LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.byStartTS[id.StartTS])
+	r.Reply(&wire.Response{Body: &wire.Response_Status{Status: status}})
+}
+
+// listLocks returns one page of the locks. Released locks block nobody and are left out.
+func (l *leader) listLocks(list *wire.ListLocksRequest) *wire.ListLocksResponse {
+	txns := slices.DeleteFunc(slices.Clone(l.locks.txns), func(txn *preparedTxn) bool {
+		return txn.release != nil || txn.prewrite.StartTs < list.MinStartTs
+	})
+	slices.SortFunc(txns, func(a, b *preparedTxn) int { return cmp.Compare(a.prewrite.StartTs, b.prewrite.StartTs) })
+	response, size := new(wire.ListLocksResponse), 0
+	for _, txn := range txns {
+		if response.More = size >= maxResponseSize; response.More {
+			break
+		}
+		age := l.config.Loop.Now() - txn.createdAt
+		listed := &wire.TxnLocks{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, AgeMs: uint64(age.Milliseconds())}
+		for _, mutation := range txn.prewrite.Mutations {
+			listed.Keys = append(listed.Keys, mutation.Key)
+		}
+		response.Transactions = append(response.Transactions, listed)
+		size += listed.SizeVT()
+	}
+	return response
+}

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// getRecord returns the applied record of the transaction that started at startTS.
+func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
+	if txn := s.locks.byStartTS[startTS]; txn != nil {
+		return txnstate.Record{
+			State:        wire.TxnState_PREPARED,
+			PrimaryHash:  txn.getID().HashPrimary(),
+			Digest:       txn.prewrite.Digest,
+			Participants: txn.prewrite.Participants,
+		}
+	}
+	outcome, found := s.store.GetOutcome(startTS)
+	if !found {
+		return txnstate.Record{}
+	}
+	state := wire.TxnState_ABORTED
+	if outcome.Committed {
+		state = wire.TxnState_COMMITTED
+	}
+	return txnstate.Record{
+		State:        state,
+		PrimaryHash:  outcome.PrimaryHash,
+		Digest:       outcome.Digest,
+		CommitTS:     outcome.CommitTS,
+		Participants: outcome.Participants,
+	}
+}
+
+// storeDecision records the outcome of id, which had none, and replaces its locks by versions if
+// it committed.
+func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
+	isCommitted, isPrimary := record.State == wire.TxnState_COMMITTED, s.holdsKey(id.Primary)
+	s.store.PutOutcome(mvcc.Outcome{
+		StartTS:      id.StartTS,
+		CommitTS:     record.CommitTS,
+		Committed:    isCommitted,
+		IsPrimary:    isPrimary,
+		PrimaryHash:  record.PrimaryHash,
+		Digest:       record.Digest,
+		Participants: record.Participants,
+	})
+	if s.leader != nil && isPrimary {
+		s.counters.countOutcome(isCommitted)
+	}
+	txn := s.locks.byStartTS[id.StartTS]
+	if txn == nil {
+		return
+	}
+	if isCommitted {
+		s.storeVersions(txn.prewrite.Mutations, record.CommitTS)
+	}
+	s.locks.remove(txn)
+	if s.leader != nil {
+		s.leader.wakeWaiters(txn)
+	}
+}
+
+func (s *Shard) storeVersions(mutations []*wire.Mutation, commitTS keyspace.Timestamp) {
+	for _, mutation := range mutations {
+		switch mutation.Operation {
+		case wire.Operation_PUT:
+			s.store.Put(mutation.Key, mutation.Value, commitTS)
+		case wire.Operation_DELETE:
+			s.store.Delete(mutation.Key, commitTS)
+		case wire.Operation_ADD:
+			s.store.Add(mutation.Key, int64(binary.LittleEndian.Uint64(mutation.Value)), commitTS)
+		}
+	}
+	if s.leader != nil {
+		s.leader.observeTimestamp(commitTS)
+	}
+}
+
+func newStatus(record txnstate.Record) *wire.TxnStatus {
+	return &wire.TxnStatus{State: record.State, CommitTs: record.CommitTS, Participants: record.Participants}
+}

@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// reservationTimeout is how long a skip-locked scan hides an entry that it does not then lock.
+	reservationTimeout  = 500 * time.Millisecond
+	maxReservationCount = 256 << 10
+)
+
+type reservation struct {
+	key       string
+	owner     keyspace.Timestamp
+	expiresAt time.Duration
+}
+
+// reservationTable keeps concurrent skip-locked scans from returning the same entries. It is
+// advisory: a lost reservation costs a conflict.
+type reservationTable struct {
+	owners   map[string]keyspace.Timestamp
+	byExpiry []reservation // Includes released reservations until they expire.
+}
+
+// isTaken reports whether a skip-locked scan of the transaction startTS must skip key. The sweeper
+// resolves the expired locks that it skips.
+func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
+	if owner, isReserved := l.reservations.owners[string(key)]; isReserved && owner != startTS {
+		return true
+	}
+	for held := l.locks.getLocks(key); held != nil; held = held.next {
+		if held.txn.release.GetState() != wire.TxnState_ABORTED {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) reserveEntries(entries []*wire.KeyValue, owner keyspace.Timestamp) {
+	table := &l.reservations
+	if table.owners == nil {
+		table.owners = map[string]keyspace.Timestamp{}
+	}
+	for _, entry := range entries[:min(len(entries), maxReservationCount-len(table.byExpiry))] {
+		key := string(entry.Key)
+		table.owners[key] = owner
+		table.byExpiry = append(table.byExpiry, reservation{key, owner, l.config.Loop.Now() + reservationTimeout})
+		l.scheduleSweep()
+	}
+}
+
+func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReservationsRequest) {
+	for _, key := range release.Keys {
+		l.reservations.release(aliasKey(key), release.StartTs)
+	}
+	r.Reply(new(wire.Response))
+}
+
+func (t *reservationTable) release(key string, owner keyspace.Timestamp) {
+	if t.owners[key] == owner {
+		delete(t.owners, key)
+	}
+}
+
+func (t *reservationTable) expire(now time.Duration) {
+	for len(t.byExpiry) > 0 && t.byExpiry[0].expiresAt <= now {
+		t.release(t.byExpiry[0].key, t.byExpiry[0].owner)
+		t.byExpiry = t.byExpiry[1:]
+	}
+}

@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// sweepInterval is the resolution of all the leader's timeouts. An idle leader has no timer.
+	sweepInterval = 10 * time.Millisecond
+	// statusInterval is how often a secondary with an unexpired lock asks for the outcome, so that
+	// a lost Finalize does not keep the lock for a long TTL.
+	statusInterval    = 500 * time.Millisecond
+	resolveTimeout    = time.Second
+	resolveRetryDelay = 50 * time.Millisecond
+)
+
+// trackTxn starts this term's view of txn, with a full TTL.
+func (l *leader) trackTxn(txn *preparedTxn, minCommitTS keyspace.Timestamp) {
+	txn.minCommitTS = minCommitTS
+	l.restartTTL(txn)
+	l.scheduleSweep()
+}
+
+func (l *leader) restartTTL(txn *preparedTxn) {
+	now := l.config.Loop.Now()
+	txn.expiresAt = now + txn.getTTL()
+	txn.nextCheckAt = min(txn.expiresAt, now+statusInterval)
+}
+
+func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
+
+func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
+	if txn := l.locks.byStartTS[heartbeat.StartTs]; txn != nil {
+		l.restartTTL(txn)
+	}
+	r.Reply(new(wire.Response))
+}
+
+func (l *leader) scheduleSweep() {
+	if !l.isSweepScheduled {
+		l.isSweepScheduled = true
+		l.config.Loop.After(sweepInterval, l.sweep)
+	}
+}
+
+// sweep resolves the locks that nobody waits for and enforces the other timeouts.
+func (l *leader) sweep() {
+	if !l.isCurrent() {
+		return
+	}
+	for _, txn := range l.locks.txns {
+		if len(txn.waiters) > 0 {
+			l.expireWaiters(&txn.waiters)
+		}
+		l.resolve(txn)
+	}
+	l.expireWaiters(&l.lease.waiters)
+	l.expireTurns()
+	l.reservations.expire(l.config.Loop.Now())
+	if len(l.proposals.queued) > 0 {
+		l.config.Replica.RequestProposal()
+	}
+	l.isSweepScheduled = false
+	if len(l.locks.txns)+l.waiterCount+l.turns.Len()+len(l.reservations.byExpiry) > 0 {
+		l.scheduleSweep()
+	}
+}
+
+// resolve consults the primary of txn if that is due: with an Abort if the lock has expired, and
+// otherwise with a GetStatus. One request serves all waiters. Each leader finalizes only its own
+// shard, so a resolution costs one command per participant.
+func (l *leader) resolve(txn *preparedTxn) {
+	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving {
+		return
+	}
+	id := txn.getID()
+	if _, isDeciding := l.deciding[id.StartTS]; isDeciding {
+		return
+	}
+	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
+	if l.isExpired(txn) {
+		l.counters.ExpiredTxns++
+		query.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: txn.prewrite.Participants}}
+	} else {
+		query.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
+	}
+	switch {
+	case query.Group != l.config.Group:
+		txn.isResolving = true
+		l.config.Caller.Call(query, resolveTimeout, func(response *wire.Response) {
+			if l.isCurrent() && l.locks.byStartTS[id.StartTS] == txn {
+				l.completeResolution(txn, response)
+			}
+		})
+	case l.isExpired(txn):
+		l.dispatch(newInternalRequest(query))
+	default:
+		txn.nextCheckAt = txn.expiresAt
+	}
+}
+
+func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
+	now := l.config.Loop.Now()
+	txn.isResolving = false
+	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, now+statusInterval))
+
+	finalize := &wire.FinalizeRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, State: wire.TxnState_ABORTED}
+	status := response.GetStatus()
+	switch {
+	case status.GetState() == wire.TxnState_COMMITTED && slices.Contains(status.Participants, l.config.Group):
+		finalize.State, finalize.CommitTs = wire.TxnState_COMMITTED, status.CommitTs
+	case status.GetState() == wire.TxnState_ABORTED:
+	case status.GetState() == wire.TxnState_COMMITTED, response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY:
+		// A different commit with the same start timestamp took the primary record, so the one
+		// that left this lock can never commit.
+	default:
+		return
+	}
+	l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}))
+}

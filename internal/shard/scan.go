@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
+)
+
+// maxScanEntryCount bounds the time for which one scan occupies the loop.
+const maxScanEntryCount = 4096
+
+func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
+	if !l.admitRead(r, scan.Ts, scan.Ts) {
+		return
+	}
+	entries, boundary := l.collectEntries(scan)
+	examined, remainder := splitRange(scan.Range, boundary, scan.Reverse)
+	if blocker := l.findScanBlocker(scan, examined, remainder == nil); blocker != nil {
+		l.waitForLock(r, blocker)
+		return
+	}
+	if scan.SkipLocked {
+		l.reserveEntries(entries, scan.Ts)
+	}
+	l.counters.Scans++
+	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{Entries: entries, Remainder: remainder}}})
+}
+
+// collectEntries returns one page of stored entries. boundary separates the examined part of the
+// range from the rest, and is nil if there is no rest.
+func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValue, boundary []byte) {
+	options := mvcc.ScanOptions{
+		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.Ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
+	}
+	size, isPageFull := 0, false
+	boundary = l.store.Scan(options, func(key, value []byte) bool {
+		if scan.SkipLocked && l.isTaken(key, scan.Ts) {
+			return true
+		}
+		if scan.KeysOnly {
+			value = nil
+		}
+		buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+		entries = append(entries, &wire.KeyValue{Key: buffer[:len(key)], Value: buffer[len(key):]})
+		size += len(buffer)
+		isPageFull = len(entries) >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize
+		return !isPageFull
+	})
+	if !isPageFull {
+		return entries, boundary
+	}
+	lastKey := entries[len(entries)-1].Key
+	if scan.Reverse {
+		return entries, lastKey
+	}
+	return entries, keyspace.Successor(lastKey)
+}
+
+// splitRange cuts whole at boundary. remainder is nil if it is empty.
+func splitRange(whole *wire.KeyRange, boundary []byte, isReverse bool) (examined, remainder *wire.KeyRange) {
+	if boundary == nil {
+		return whole, nil
+	}
+	examined = &wire.KeyRange{Start: whole.GetStart(), End: boundary}
+	remainder = &wire.KeyRange{Start: boundary, End: whole.GetEnd()}
+	if isReverse {
+		examined, remainder = remainder, examined
+	}
+	if len(remainder.End) > 0 && bytes.Compare(remainder.Start, remainder.End) >= 0 {
+		return examined, nil
+	}
+	return examined, remainder
+}
+
+// findScanBlocker returns a lock in examined that could change the result of scan, or nil.
+//
+// A skip-locked scan waits for no undecided lock. If it exhausted its range, it does wait for a
+// released put, so that a worker finds the job whose enqueue was just acknowledged.
+func (l *leader) findScanBlocker(scan *wire.ScanRequest, examined *wire.KeyRange, isExhausted bool) *lock {
+	if scan.SkipLocked && !isExhausted {
+		return nil
+	}
+	for held := range l.locks.iterateRange(examined.GetStart(), examined.GetEnd()) {
+		isReleasedPut := held.txn.release != nil && held.mutation.Operation == wire.Operation_PUT
+		if held.txn.mayCommitBy(scan.Ts) && (!scan.SkipLocked || isReleasedPut) {
+			return held
+		}
+	}
+	return nil
+}

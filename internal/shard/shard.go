@@ -1,0 +1,89 @@
+// Package shard is the state machine of one shard replica: transaction records, locks and versions,
+// and on the leader the read lease, lock waits, resolution and retry queues.
+//
+// Replicated state changes only in Apply, from the entry and replicated state alone. Everything in
+// the leader type is advisory or tied to one term, and is discarded when the term ends. A request
+// that must wait is parked and later dispatched again from the start, so no handler has a
+// continuation. The package performs no I/O of its own and runs on one event loop.
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// Config holds the dependencies of a Shard.
+type Config struct {
+	Group      keyspace.GroupID
+	ShardCount int
+	Loop       eventloop.Loop
+	Space      engine.Space
+	Replica    multiraft.Replica
+	Caller     rpc.Caller // Reaches the oracle and the primaries of expired locks.
+	Budget     *mvcc.Budget
+	Logger     *slog.Logger
+}
+
+// Shard implements multiraft.StateMachine.
+type Shard struct {
+	config Config
+
+	// Replicated state.
+	store      *mvcc.Store
+	locks      *lockTable
+	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
+	watermarks *wire.Watermarks
+
+	leader   *leader // nil unless the replica leads.
+	counters Counters
+}
+
+// Open loads the last checkpoint in config.Space.
+func Open(config Config) *Shard {
+	store, encodedState := mvcc.Open(config.Space, config.Budget)
+	state := new(wire.ShardState)
+	if err := state.UnmarshalVT(encodedState); err != nil {
+		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
+	}
+	s := &Shard{config: config, store: store, locks: newLockTable(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
+	for _, prewrite := range state.Prepared {
+		s.locks.add(prewrite, config.Loop.Now())
+	}
+	s.applyWatermarks(state.Watermarks)
+	return s
+}
+
+// NeedsCheckpoint implements multiraft.StateMachine.
+func (s *Shard) NeedsCheckpoint() bool { return s.store.NeedsCheckpoint() }
+
+// IsFull implements multiraft.StateMachine.
+func (s *Shard) IsFull() bool { return s.store.IsFull() }
+
+// BeginCheckpoint implements multiraft.StateMachine.
+func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
+	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks}
+	for _, txn := range s.locks.txns {
+		state.Prepared = append(state.Prepared, txn.prewrite)
+	}
+	encodedState, err := state.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("shard %d: encode checkpoint: %w", s.config.Group, err))
+	}
+	return s.store.BeginCheckpoint(encodedState)
+}
+
+// Close implements multiraft.StateMachine.
+func (s *Shard) Close() { s.store.Close() }
+
+// holdsKey reports whether key belongs to this shard.
+func (s *Shard) holdsKey(key []byte) bool {
+	return keyspace.LocateKey(key, s.config.ShardCount) == s.config.Group
+}

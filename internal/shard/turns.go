@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// turnTimeout ends a turn whose holder has not released it.
+const turnTimeout = 100 * time.Millisecond
+
+// turnQueue admits the retries of one contended key one at a time, oldest first. While it exists,
+// prewrites without a turn fail into it. It is advisory: a lost queue costs conflicts.
+type turnQueue struct {
+	holder    uint64
+	expiresAt time.Duration
+	waiters   []request // Invariant: in ascending order of ticket.
+}
+
+// turnTable holds the keys whose turn is taken.
+type turnTable = btree.Map[string, *turnQueue]
+
+func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
+	queue, exists := l.turns.Get(aliasKey(acquire.Key))
+	switch {
+	case !exists && !acquire.Shared:
+		queue = new(turnQueue)
+		l.turns.Set(string(acquire.Key), queue)
+		l.grantTurn(queue, r)
+	case !exists, queue.holder == acquire.Ticket:
+		r.Reply(new(wire.Response))
+	default:
+		index, isRepeat := slices.BinarySearchFunc(queue.waiters, acquire.Ticket, func(waiting request, ticket uint64) int {
+			return cmp.Compare(waiting.Request.GetAcquireTurn().Ticket, ticket)
+		})
+		if isRepeat {
+			queue.waiters[index] = r
+		} else {
+			l.park(&queue.waiters, index, r)
+		}
+	}
+}
+
+func (l *leader) grantTurn(queue *turnQueue, r request) {
+	l.counters.Turns++
+	queue.holder, queue.expiresAt = r.Request.GetAcquireTurn().Ticket, l.config.Loop.Now()+turnTimeout
+	l.scheduleSweep()
+	r.Reply(new(wire.Response))
+}
+
+func (l *leader) handleReleaseTurn(r request, release *wire.ReleaseTurnRequest) {
+	if queue, exists := l.turns.Get(aliasKey(release.Key)); exists && queue.holder == release.Ticket {
+		l.endTurn(aliasKey(release.Key), queue)
+	}
+	r.Reply(new(wire.Response))
+}
+
+// endTurn admits the waiters up to and including the first exclusive one. Shared waiters take no
+// turn, or a single conflict on a busy counter would serialize all later adds.
+func (l *leader) endTurn(key string, queue *turnQueue) {
+	for len(queue.waiters) > 0 {
+		next := queue.waiters[0]
+		queue.waiters[0], queue.waiters = request{}, queue.waiters[1:]
+		l.waiterCount--
+		if !next.Request.GetAcquireTurn().Shared {
+			l.grantTurn(queue, next)
+			return
+		}
+		next.Reply(new(wire.Response))
+	}
+	l.turns.Delete(key)
+}
+
+func (l *leader) expireTurns() {
+	keys, queues := l.turns.KeyValues()
+	for index, queue := range queues {
+		if queue.expiresAt <= l.config.Loop.Now() {
+			l.endTurn(keys[index], queue)
+		}
+		l.expireWaiters(&queue.waiters)
+	}
+}

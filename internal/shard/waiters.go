@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// maxWaiterCount bounds the requests that wait on one leader.
+const maxWaiterCount = 16 << 10
+
+// park inserts r into waiters at index, or refuses it if the leader is full.
+func (l *leader) park(waiters *[]request, index int, r request) {
+	if l.waiterCount >= maxWaiterCount {
+		l.refuseAsOverloaded(r, "waiting requests")
+		return
+	}
+	l.waiterCount++
+	*waiters = slices.Insert(*waiters, index, r)
+	l.scheduleSweep()
+}
+
+// wake dispatches all of waiters again. Some may be parked again.
+func (l *leader) wake(waiters *[]request) {
+	woken := *waiters
+	*waiters = nil
+	l.waiterCount -= len(woken)
+	for _, r := range woken {
+		l.dispatch(r)
+	}
+}
+
+func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
+
+// expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
+func (l *leader) expireWaiters(waiters *[]request) {
+	*waiters = slices.DeleteFunc(*waiters, func(r request) bool {
+		if r.deadline > l.config.Loop.Now() {
+			return false
+		}
+		l.waiterCount--
+		r.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group))
+		return true
+	})
+}
+
+// waitForLock parks r until held is released or removed.
+func (l *leader) waitForLock(r request, held *lock) {
+	l.counters.LockWaits++
+	l.park(&held.txn.waiters, len(held.txn.waiters), r)
+	if held.txn.release != nil {
+		l.config.Replica.RequestProposal()
+	} else if l.isExpired(held.txn) {
+		l.resolve(held.txn)
+	}
+}
+
+// waitOrConflict applies the wait rule of a transaction that may hold locks itself: it waits only
+// for an older transaction, so waits cannot form a cycle, or for one that is about to be resolved.
+func (l *leader) waitOrConflict(r request, startTS keyspace.Timestamp, held *lock) {
+	if txn := held.txn; txn.prewrite.StartTs < startTS || txn.release != nil || l.isExpired(txn) {
+		l.waitForLock(r, held)
+		return
+	}
+	l.refuse(r, newConflictError(startTS, held.mutation.Key, "is locked by a younger transaction"))
+}
+
+// refuse fails r with err, and counts it if it is a conflict.
+func (l *leader) refuse(r request, err *wire.Error) {
+	if err.Code == wire.ErrorCode_CONFLICT {
+		l.counters.Conflicts++
+	}
+	r.Fail(err)
+}
+
+func (l *leader) refuseAsOverloaded(r request, resource string) {
+	l.counters.Overloads++
+	r.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "shard %d has too many %s", l.config.Group, resource))
+}
+
+func newConflictError(startTS keyspace.Timestamp, key []byte, reason string) *wire.Error {
+	err := rpc.Errorf(wire.ErrorCode_CONFLICT, "txn %d: key %q %s", startTS, key, reason)
+	err.Key = key
+	return err
+}
