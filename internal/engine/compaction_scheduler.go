@@ -59,15 +59,13 @@ func (s *compactionScheduler) tryAcquire() bool {
 	return false
 }
 
-// grantWaitingCompactions asks again after a declined grant, because TrySchedule may have been
-// refused while that grant was outstanding.
 func (s *compactionScheduler) grantWaitingCompactions() {
 	for {
 		if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.tryAcquire() {
 			return
 		}
 		if !s.db.Schedule(s) {
-			s.Done()
+			s.Done() // Wakes the granter again: TrySchedule may have failed during this grant.
 			return
 		}
 	}

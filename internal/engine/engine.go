@@ -38,7 +38,8 @@ type Space interface {
 }
 
 // Iterator traverses a consistent view of a Space. A positioning method reports whether there is
-// an entry, and invalidates the slices that Key and Value returned.
+// an entry, and invalidates the slices that Key and Value returned. Next and Prev must follow
+// another positioning method.
 type Iterator interface {
 	First() bool
 	Last() bool

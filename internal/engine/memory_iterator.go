@@ -15,7 +15,6 @@ type memoryIterator struct {
 	isValid    bool
 	canNext    bool // False once a forward move has passed the last entry.
 	canPrev    bool // False once a backward move has passed the first entry.
-	hasMoved   bool
 }
 
 func (i *memoryIterator) First() bool { return i.SeekGE(i.start) }
@@ -59,14 +58,22 @@ func (i *memoryIterator) Next() bool {
 	if i.isValid {
 		return i.SeekGE(append(bytes.Clone(i.entry.key), 0))
 	}
-	return (i.canNext || !i.hasMoved) && i.First()
+	i.checkPositioned()
+	return i.canNext && i.First()
 }
 
 func (i *memoryIterator) Prev() bool {
 	if i.isValid {
 		return i.SeekLT(i.entry.key)
 	}
-	return (i.canPrev || !i.hasMoved) && i.Last()
+	i.checkPositioned()
+	return i.canPrev && i.Last()
+}
+
+func (i *memoryIterator) checkPositioned() {
+	if !i.canNext && !i.canPrev {
+		panic("engine: Next or Prev on an unpositioned iterator")
+	}
 }
 
 func (i *memoryIterator) Key() []byte   { return i.entry.key }
@@ -82,7 +89,7 @@ func (i *memoryIterator) moveBackward(entry memoryEntry, found bool) bool {
 func (i *memoryIterator) setEntry(entry memoryEntry, found bool) bool {
 	clear(i.entry.key)
 	clear(i.entry.value)
-	i.entry, i.isValid, i.hasMoved = memoryEntry{}, found, true
+	i.entry, i.isValid = memoryEntry{}, found
 	if found {
 		i.entry = memoryEntry{key: append([]byte{}, entry.key...), value: append([]byte{}, entry.value...)}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -24,7 +25,7 @@ func (p *Pebble) buildOptions() *pebble.Options {
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
 	options := &pebble.Options{
 		// An explicit FS also leaves out the disk health checks and their timers.
-		FS:                 p.config.fileSystem,
+		FS:                 checkedFS{FS: p.config.fileSystem, engine: p},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 
@@ -62,6 +63,30 @@ func (p *Pebble) buildOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	return options
+}
+
+// checkedFS reports a failed directory sync to the failure handler, where Pebble would panic.
+type checkedFS struct {
+	vfs.FS
+	engine *Pebble
+}
+
+type checkedDirectory struct {
+	vfs.File
+	engine *Pebble
+}
+
+func (f checkedFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return checkedDirectory{File: directory, engine: f.engine}, nil
+}
+
+func (d checkedDirectory) Sync() error {
+	d.engine.check(d.File.Sync())
+	return nil
 }
 
 // pebbleLogger implements pebble.Logger. Pebble reports a failed manifest write through Fatalf.

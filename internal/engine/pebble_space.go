@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,18 +38,20 @@ type pebbleSpace struct {
 	id     SpaceID
 }
 
+// Get seeks an iterator, because pebble.DB.Get ignores the Bloom filters of the last level and so
+// reads a data block for most absent keys. See journal/storage-engine.md.
 func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 	storedKey := keyBufferPool.Get().(*[]byte)
 	defer keyBufferPool.Put(storedKey)
 	*storedKey = appendKey((*storedKey)[:0], s.id, key)
-	value, closer, err := s.engine.db.Get(*storedKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return buffer, false
-	}
+	iterator, err := s.engine.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	s.engine.check(err)
-	buffer = append(buffer, value...)
-	s.engine.check(closer.Close())
-	return buffer, true
+	found := iterator.SeekPrefixGE(*storedKey)
+	if found {
+		buffer = append(buffer, iterator.Value()...)
+	}
+	s.engine.check(iterator.Close())
+	return buffer, found
 }
 
 func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {

@@ -1,0 +1,210 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// captureFailure sets a failure handler that blocks its caller forever.
+func captureFailure(config *PebbleConfig) <-chan error {
+	failures := make(chan error)
+	config.OnFailure = func(err error) {
+		failures <- err
+		select {}
+	}
+	return failures
+}
+
+func listFiles(t *testing.T, directory, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	require.NoError(t, err)
+	return paths
+}
+
+func flipByte(t *testing.T, path string, getOffset func(size int) int) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[getOffset(len(data))] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func createFlushedEngine(t *testing.T) PebbleConfig {
+	config := PebbleConfig{Directory: t.TempDir()}
+	engine := openEngine(t, config)
+	setKey(engine.Space(1), "key")
+	engine.Flush()
+	require.NoError(t, engine.Close())
+	config.MustExist = true
+	return config
+}
+
+func TestPowerLossKeepsPrefixWithFlushedBatches(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	disk := vfs.NewCrashableMem()
+	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: disk})
+	flushedCount := 0
+	for number := range 60 {
+		// The largest size bypasses the 2 MiB memtable.
+		commitNumberedBatch(engine, number, []int{10, 300 << 10, 3 * mebibyte}[random.IntN(3)])
+		if random.IntN(10) == 0 {
+			engine.Flush()
+			flushedCount = number + 1
+		}
+		if random.IntN(3) == 0 {
+			image := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
+			recovered := openEngine(t, PebbleConfig{Directory: "engine", MustExist: true, fileSystem: image})
+			require.GreaterOrEqual(t, countBatches(t, recovered, number+1), flushedCount)
+			require.NoError(t, recovered.Close())
+		}
+	}
+	require.NoError(t, engine.Close())
+}
+
+func TestCompactionsKeepUpWithFlushes(t *testing.T) {
+	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: vfs.NewMem()})
+	for range 200 { // Flush would stall at L0StopWritesThreshold.
+		setKey(engine.Space(1), "key")
+		engine.Flush()
+	}
+	require.Eventually(t, func() bool { return engine.db.Metrics().Levels[0].Sublevels < 4 }, time.Minute, time.Millisecond)
+	require.NoError(t, engine.Close())
+}
+
+func TestOpenReportsDamage(t *testing.T) {
+	remove := func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) }
+	truncate := func(t *testing.T, path string) { require.NoError(t, os.Truncate(path, 10)) }
+	damageEnd := func(t *testing.T, path string) { flipByte(t, path, func(size int) int { return size - 5 }) }
+	for name, test := range map[string]struct {
+		pattern string
+		damage  func(*testing.T, string)
+	}{
+		"missing table":           {"*.sst", remove},
+		"truncated table":         {"*.sst", truncate},
+		"missing manifest":        {"MANIFEST-*", remove},
+		"truncated manifest":      {"MANIFEST-*", truncate},
+		"damaged manifest record": {"MANIFEST-*", damageEnd},
+		"missing manifest marker": {"marker.manifest.*", remove},
+		"missing flush count":     {flushCountFileName, remove},
+		"damaged flush count":     {flushCountFileName, damageEnd},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := createFlushedEngine(t)
+			for _, path := range listFiles(t, config.Directory, test.pattern) {
+				test.damage(t, path)
+			}
+			tables := listFiles(t, config.Directory, "*.sst")
+			_, err := OpenPebble(config)
+			require.ErrorIs(t, err, ErrCorrupt)
+			require.Equal(t, tables, listFiles(t, config.Directory, "*.sst"))
+		})
+	}
+}
+
+func TestOpenDoesNotMistakeRefusalForDamage(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EMFILE, syscall.EACCES} {
+		// Each iteration fails one later operation, until Open needs no more.
+		for failingIndex, isInjected := int64(1), true; isInjected; failingIndex++ {
+			disk := vfs.NewMem()
+			engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: disk})
+			engine.Flush()
+			require.NoError(t, engine.Close())
+			var operationCount atomic.Int64
+			config := PebbleConfig{Directory: "engine", MustExist: true}
+			config.fileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
+					return cause
+				}
+				return nil
+			}))
+			failures, results := captureFailure(&config), make(chan error, 1)
+			go func() {
+				engine, err := OpenPebble(config)
+				if err == nil {
+					err = engine.Close()
+				}
+				results <- err
+			}()
+			select {
+			case err := <-failures:
+				require.NotErrorIs(t, err, ErrCorrupt)
+			case err := <-results:
+				require.NotErrorIs(t, err, ErrCorrupt)
+			}
+			isInjected = operationCount.Load() >= failingIndex
+		}
+	}
+}
+
+func TestDamagedBlockReachesFailureHandler(t *testing.T) {
+	for name, trigger := range map[string]func(*Pebble){
+		"get":      func(engine *Pebble) { engine.Space(1).Get([]byte("key0500"), nil) },
+		"iterator": func(engine *Pebble) { engine.Space(1).NewIterator(nil, nil).SeekGE([]byte("key0500")) },
+		"compaction": func(engine *Pebble) {
+			for range 10 {
+				setKey(engine.Space(1), "key9")
+				engine.Flush()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The failed engine keeps running, so it gets no directory that the test must remove.
+			disk := vfs.NewMem()
+			config := PebbleConfig{Directory: "engine", fileSystem: disk}
+			failures := captureFailure(&config)
+			engine := openEngine(t, config)
+			setKey(engine.Space(1), "key0500")
+			engine.Flush()
+			names, err := disk.List("engine")
+			require.NoError(t, err)
+			for _, name := range names {
+				if strings.HasSuffix(name, ".sst") {
+					file, err := disk.OpenReadWrite(disk.PathJoin("engine", name), vfs.WriteCategoryUnspecified)
+					require.NoError(t, err)
+					_, err = file.WriteAt([]byte("damage"), 10)
+					require.NoError(t, err)
+					require.NoError(t, file.Close())
+				}
+			}
+			go trigger(engine)
+			require.ErrorIs(t, <-failures, ErrCorrupt)
+		})
+	}
+}
+
+func TestDiskFailureReachesFailureHandler(t *testing.T) {
+	for _, file := range []string{".sst", "MANIFEST", flushCountFileName} {
+		for cause, kinds := range map[error][2]errorfs.OpKind{
+			syscall.ENOSPC: {errorfs.OpFileWrite, errorfs.OpFileWriteAt},
+			syscall.EIO:    {errorfs.OpFileSync, errorfs.OpFileSyncData},
+		} {
+			t.Run(fmt.Sprint(file, " ", cause), func(t *testing.T) {
+				var isFailing atomic.Bool
+				config := PebbleConfig{Directory: "engine"}
+				config.fileSystem = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if isFailing.Load() && strings.Contains(operation.Path, file) && (operation.Kind == kinds[0] || operation.Kind == kinds[1]) {
+						return cause
+					}
+					return nil
+				}))
+				failures := captureFailure(&config)
+				engine := openEngine(t, config)
+				isFailing.Store(true)
+				go engine.Flush()
+				err := <-failures
+				require.ErrorContains(t, err, cause.Error())
+				require.NotErrorIs(t, err, ErrCorrupt)
+			})
+		}
+	}
+}
