@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"strings"
 	"time"
@@ -10,25 +9,27 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/security"
 )
 
-const defaultAddress = "127.0.0.1:7400"
+const (
+	defaultAddress = "127.0.0.1:7400"
+	connectTimeout = 3 * time.Second
+)
 
 // connectionFlags are the flags of every command that talks to a cluster.
 type connectionFlags struct {
 	endpoints            []string
 	certificateDirectory string
-	connectTimeout       time.Duration
 	json                 bool
 }
 
-// addConnectionFlags registers --endpoints, --cert-dir, --connect-timeout and --json on command and
-// its subcommands.
+// addConnectionFlags registers --endpoints, --cert-dir and --json on command and its subcommands.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	connection := &connectionFlags{}
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&connection.endpoints, "endpoints", []string{defaultAddress}, "comma-separated host:port `addresses` of any nodes")
-	flags.DurationVar(&connection.connectTimeout, "connect-timeout", 3*time.Second, "time limit for reaching the cluster")
 	addCertificateDirectoryFlag(flags, &connection.certificateDirectory)
 	addJSONFlag(flags, &connection.json)
 	return connection
@@ -36,22 +37,38 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 
 // openClient connects a transactional client, which the caller closes.
 func (c *connectionFlags) openClient(ctx context.Context) (*primakv.Client, error) {
-	if err := validateAddresses("--endpoints", c.endpoints...); err != nil {
+	if err := c.validateEndpoints(); err != nil {
 		return nil, err
 	}
-	tlsConfig, err := c.loadClientTLS()
+	tlsConfig, err := loadTLS(c.certificateDirectory, security.LoadClientConfig)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client, err := primakv.Open(ctx, primakv.Config{Endpoints: c.endpoints, TLS: tlsConfig})
 	if err != nil {
-		return nil, fmt.Errorf("cannot reach a cluster at %s: %w", strings.Join(c.endpoints, ","), err)
+		return nil, fmt.Errorf("cannot reach a cluster at %s: %w\nCheck --endpoints, or start a cluster with 'primakv local'",
+			strings.Join(c.endpoints, ","), err)
 	}
 	return client, nil
 }
 
-func (c *connectionFlags) loadClientTLS() (*tls.Config, error) {
-	return nil, nil
+// dialAdmin returns an administrative client, which the caller closes.
+func (c *connectionFlags) dialAdmin() (*admin.Client, error) {
+	if err := c.validateEndpoints(); err != nil {
+		return nil, err
+	}
+	tlsConfig, err := loadTLS(c.certificateDirectory, security.LoadClientConfig)
+	if err != nil {
+		return nil, err
+	}
+	return admin.Dial(c.endpoints, tlsConfig), nil
+}
+
+func (c *connectionFlags) validateEndpoints() error {
+	if len(c.endpoints) == 0 {
+		return newUsageError("--endpoints is empty")
+	}
+	return validateAddresses("--endpoints", c.endpoints...)
 }

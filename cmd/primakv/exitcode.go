@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/admin"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 const exitCodeDescription = `Exit codes:
   0    success
-  1    any other failure, a failed verification, or a cluster that needs attention (status)
+  1    any other failure, such as a failed verification
   2    invalid command line or input; nothing was changed
   3    key not found
   4    cluster or shard unavailable, or --timeout reached; a write did not commit
@@ -54,7 +55,8 @@ func getExitCode(err error) int {
 	case errors.Is(err, primakv.ErrConflict), errors.Is(err, primakv.ErrTxnAborted), errors.Is(err, primakv.ErrTxnCommitted):
 		return exitConflict
 	case errors.Is(err, primakv.ErrUnavailable), errors.Is(err, primakv.ErrOverloaded),
-		errors.Is(err, primakv.ErrCleanupPending), errors.Is(err, context.DeadlineExceeded):
+		errors.Is(err, primakv.ErrCleanupPending), errors.Is(err, context.DeadlineExceeded),
+		errors.Is(err, admin.ErrUnavailable), errors.Is(err, admin.ErrNotInitialized):
 		return exitUnavailable
 	default:
 		return exitFailure

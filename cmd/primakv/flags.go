@@ -8,7 +8,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/primakv/primakv/internal/placement"
 )
 
 const environmentPrefix = "PRIMAKV_"
@@ -41,6 +44,23 @@ func addCertificateDirectoryFlag(flags *pflag.FlagSet, target *string) {
 	flags.StringVar(target, "cert-dir", "", "`directory` with the certificates for mutual TLS; see \"primakv cert\"")
 }
 
+func addDataDirectoryFlag(command *cobra.Command, target *string, usage string) {
+	command.Flags().StringVar(target, "data-dir", "", usage)
+	markFlagsRequired(command, "data-dir")
+}
+
+// addSizeFlags registers --nodes and --shards, with the targets' current values as their defaults.
+func addSizeFlags(command *cobra.Command, nodeCount, shardCount *int) {
+	command.Flags().Var(boundedCount{nodeCount, placement.MaxNodeCount}, "nodes", "number of nodes")
+	command.Flags().Var(boundedCount{shardCount, placement.MaxShardCount}, "shards", "number of shards; fixed once the cluster exists")
+}
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
 // validateAddresses checks that each value of the flag flagName has the form host:port.
 func validateAddresses(flagName string, addresses ...string) error {
 	for _, address := range addresses {
@@ -53,4 +73,18 @@ func validateAddresses(flagName string, addresses ...string) error {
 		}
 	}
 	return nil
+}
+
+// requireArguments accepts the positional arguments with the given names. Those in square brackets
+// are optional.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > len(names) {
+			return fmt.Errorf("unexpected argument %.40q", arguments[len(names)])
+		}
+		if missing := names[len(arguments):]; len(missing) > 0 && !strings.HasPrefix(missing[0], "[") {
+			return fmt.Errorf("missing argument %s", missing[0])
+		}
+		return nil
+	}
 }

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/internal/security"
+)
+
+func newCertCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cert",
+		Short: "Create the certificates for mutual TLS",
+		Long: `Create the certificates for mutual TLS. No file is ever overwritten.
+
+Give each node and each user a directory with ca.crt and their own certificate and key, and pass it to
+any command as --cert-dir. Keep ca.key elsewhere: it is needed only to create certificates.`,
+		Example: `  primakv cert ca --cert-dir ca
+  primakv cert node --ca-dir ca --cert-dir node1 10.0.0.1 node1.example.com
+  primakv cert admin --ca-dir ca --cert-dir admin
+  primakv cert client --ca-dir ca --cert-dir worker`,
+	}
+	command.AddCommand(
+		newCACommand(),
+		addCertificateRunner(security.RoleNode, &cobra.Command{
+			Use:     "node HOST...",
+			Short:   "Create a node's certificate, for the DNS names and IP addresses by which it is reached",
+			Example: "  primakv cert node --ca-dir ca --cert-dir node1 10.0.0.1 127.0.0.1",
+			Args:    cobra.MinimumNArgs(1),
+		}),
+		addCertificateRunner(security.RoleAdmin, &cobra.Command{
+			Use:     "admin",
+			Short:   "Create a certificate that may run transactions and administer the cluster",
+			Example: "  primakv cert admin --ca-dir ca --cert-dir admin",
+			Args:    requireArguments(),
+		}),
+		addCertificateRunner(security.RoleClient, &cobra.Command{
+			Use:     "client",
+			Short:   "Create a certificate that may only run transactions",
+			Example: "  primakv cert client --ca-dir ca --cert-dir worker",
+			Args:    requireArguments(),
+		}),
+	)
+	return command
+}
+
+func newCACommand() *cobra.Command {
+	var directory string
+	var asJSON bool
+	command := &cobra.Command{
+		Use:     "ca",
+		Short:   "Create the cluster's certificate authority",
+		Example: "  primakv cert ca --cert-dir ca",
+		Args:    requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := security.CreateCA(directory); err != nil {
+				return err
+			}
+			return writeCertificatePaths(command.OutOrStdout(), asJSON, filepath.Join(directory, "ca"))
+		},
+	}
+	addCertificateOutputFlags(command, &directory, &asJSON)
+	return command
+}
+
+// addCertificateRunner makes command create a certificate for role, with its arguments as the hosts.
+func addCertificateRunner(role security.Role, command *cobra.Command) *cobra.Command {
+	config := security.CertificateConfig{Role: role, Lifetime: security.DefaultLifetime}
+	var asJSON bool
+	addCertificateOutputFlags(command, &config.OutputDirectory, &asJSON)
+	command.Flags().StringVar(&config.CADirectory, "ca-dir", "", "`directory` with ca.crt and ca.key (default: --cert-dir)")
+	command.Flags().Var((*positiveDuration)(&config.Lifetime), "lifetime", "how long the certificate is valid")
+	command.RunE = func(command *cobra.Command, hosts []string) error {
+		config.Hosts, config.CADirectory = hosts, cmp.Or(config.CADirectory, config.OutputDirectory)
+		if err := security.CreateCertificate(config); err != nil {
+			return err
+		}
+		return writeCertificatePaths(command.OutOrStdout(), asJSON, filepath.Join(config.OutputDirectory, string(role)))
+	}
+	return command
+}
+
+func addCertificateOutputFlags(command *cobra.Command, directory *string, asJSON *bool) {
+	command.Flags().StringVar(directory, "cert-dir", "", "`directory` to write to; created if absent")
+	markFlagsRequired(command, "cert-dir")
+	addJSONFlag(command.Flags(), asJSON)
+}
+
+func writeCertificatePaths(output io.Writer, asJSON bool, basePath string) error {
+	result := struct {
+		CertificatePath string `json:"certificate_path"`
+		KeyPath         string `json:"key_path"`
+	}{basePath + ".crt", basePath + ".key"}
+	return writeResult(output, asJSON, result, fmt.Sprintf("created %s and %s", result.CertificatePath, result.KeyPath))
+}
+
+// loadTLS calls load for the value of --cert-dir. Without that flag there is no TLS, and it returns nil.
+func loadTLS(directory string, load func(directory string) (*tls.Config, error)) (*tls.Config, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	config, err := load(directory)
+	if err != nil {
+		return nil, newUsageError("--cert-dir: %w", err)
+	}
+	return config, nil
+}

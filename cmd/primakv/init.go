@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/internal/admin"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init --nodes N --shards S",
+		Short: "Create a cluster on running, empty nodes",
+		Long: `Create a cluster on running, empty nodes, once. It waits until N nodes are reachable through
+--endpoints and the nodes' --join lists, and returns when every shard serves.
+
+It refuses nodes that already belong to a cluster, and completes an interrupted init.`,
+		Example: "  primakv init --nodes 3 --shards 128 --endpoints 10.0.0.1:7400",
+		Args:    requireArguments(),
+	}
+	flags := addRequestFlags(command, 30*time.Second)
+	var nodeCount, shardCount int
+	addSizeFlags(command, &nodeCount, &shardCount)
+	markFlagsRequired(command, "nodes", "shards")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.withAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			if err := client.Init(ctx, nodeCount, shardCount); err != nil {
+				return err
+			}
+			if err := client.WaitUntilReady(ctx); err != nil {
+				return fmt.Errorf("the cluster was created, but does not serve yet: %w", err)
+			}
+			status, err := client.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			result := struct {
+				ClusterID  string `json:"cluster_id"`
+				NodeCount  int    `json:"nodes"`
+				ShardCount int    `json:"shards"`
+			}{status.ClusterId, len(status.Nodes), len(status.Shards)}
+			text := fmt.Sprintf("created cluster %s: nodes=%d shards=%d", result.ClusterID, result.NodeCount, result.ShardCount)
+			return writeResult(command.OutOrStdout(), flags.json, result, text)
+		})
+	}
+	return command
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/admin"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover --node ADDRESS [--yes]",
+		Short: "Declare a restarted node's disk current, so that its replicas vote again",
+		Long: `Declare a restarted node's disk current, so that its replicas vote again. It needs no quorum.
+
+A restarted replica votes only after its peers have confirmed that its disk is not an old copy. If
+they are down, its shard waits. Start them if you can: if the disk is an old copy, recover loses
+acknowledged writes.
+
+It first states what could be lost. Without --yes it then changes nothing and exits with code 2.`,
+		Example: `  primakv recover --node 10.0.0.2:7400
+  primakv recover --node 10.0.0.2:7400 --yes`,
+		Args: requireArguments(),
+	}
+	flags := addRequestFlags(command, defaultRequestTimeout)
+	address := command.Flags().String("node", "", "host:port `address` of the restarted node")
+	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss and recover")
+	markFlagsRequired(command, "node")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := validateAddresses("--node", *address); err != nil {
+			return err
+		}
+		return flags.withAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			return recoverNode(ctx, client, *address, *isConfirmed, command.OutOrStdout(), flags.json)
+		})
+	}
+	return command
+}
+
+func recoverNode(ctx context.Context, client *admin.Client, address string, isConfirmed bool, output io.Writer, asJSON bool) error {
+	preview, err := client.Recover(ctx, address, true)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("node %s has %d unconfirmed replicas\n%s", address, len(preview.GetReplicas()), strings.Join(preview.GetWarnings(), "\n"))
+	if err := writeResult(output, asJSON, newRecoveryJSON(preview, false), escapeControlCharacters(strings.TrimSpace(text))); err != nil {
+		return err
+	}
+	if len(preview.GetReplicas()) == 0 {
+		return nil
+	}
+	if !isConfirmed {
+		return newUsageError("nothing was changed; repeat the command with --yes to accept the possible loss")
+	}
+	recovered, err := client.Recover(ctx, address, false)
+	if err != nil {
+		return err
+	}
+	text = fmt.Sprintf("recovered %d replicas on node %s", len(recovered.GetReplicas()), address)
+	return writeResult(output, asJSON, newRecoveryJSON(recovered, true), text)
+}
+
+type recoveryJSON struct {
+	Recovered    bool     `json:"recovered"`
+	ReplicaCount int      `json:"replicas"`
+	Warnings     []string `json:"warnings,omitempty"`
+}
+
+func newRecoveryJSON(response *wire.RecoverResponse, recovered bool) recoveryJSON {
+	return recoveryJSON{Recovered: recovered, ReplicaCount: len(response.GetReplicas()), Warnings: response.GetWarnings()}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/admin"
+)
+
+const defaultRequestTimeout = 10 * time.Second
+
+// requestFlags are the flags of a command that performs one operation on a cluster.
+type requestFlags struct {
+	*connectionFlags
+	timeout time.Duration
+}
+
+func addRequestFlags(command *cobra.Command, defaultTimeout time.Duration) *requestFlags {
+	request := &requestFlags{connectionFlags: addConnectionFlags(command), timeout: defaultTimeout}
+	command.Flags().Var((*positiveDuration)(&request.timeout), "timeout", "time limit for the operation, including retries")
+	return request
+}
+
+// withClient calls operation with a connected client and a context that ends at --timeout.
+func (r *requestFlags) withClient(ctx context.Context, operation func(context.Context, *primakv.Client) error) error {
+	client, err := r.openClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return r.withTimeout(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+}
+
+// withAdmin is withClient for administrative operations.
+func (r *requestFlags) withAdmin(ctx context.Context, operation func(context.Context, *admin.Client) error) error {
+	client, err := r.dialAdmin()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return r.withTimeout(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+}
+
+func (r *requestFlags) withTimeout(ctx context.Context, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	err := operation(ctx)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("not finished within --timeout %v: %w", r.timeout, err)
+	}
+	return err
+}

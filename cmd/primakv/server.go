@@ -1,0 +1,120 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/server"
+)
+
+// nodeSettings are the server flags that local passes through to its nodes.
+type nodeSettings struct {
+	flags                *pflag.FlagSet
+	memoryLimit          byteSize
+	outcomeRetention     time.Duration
+	replaceAfter         time.Duration
+	certificateDirectory string
+	logLevel             slog.Level
+	json                 bool
+}
+
+func addNodeSettings(command *cobra.Command) *nodeSettings {
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	settings := &nodeSettings{
+		flags:            flags,
+		memoryLimit:      server.DefaultMemoryLimit,
+		outcomeRetention: node.DefaultOutcomeRetention,
+		replaceAfter:     node.DefaultReplaceAfter,
+	}
+	flags.Var(&settings.memoryLimit, "memory-limit", "memory budget of one node, such as 512MiB or 4GiB")
+	flags.Var((*positiveDuration)(&settings.outcomeRetention), "outcome-retention", "how long the outcome of a transaction can still be queried")
+	flags.Var((*positiveDuration)(&settings.replaceAfter), "replace-after", "how long a node is down before its replicas are rebuilt on other nodes")
+	flags.TextVar(&settings.logLevel, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
+	flags.BoolVar(&settings.json, "json", false, "write output and logs as JSON, one object per line")
+	addCertificateDirectoryFlag(flags, &settings.certificateDirectory)
+	command.Flags().AddFlagSet(flags)
+	return settings
+}
+
+// listArguments returns the flags that give a server the same settings.
+func (s *nodeSettings) listArguments() []string {
+	var arguments []string
+	s.flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+		}
+	})
+	return arguments
+}
+
+func (s *nodeSettings) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: s.logLevel}
+	if s.json {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+func newServerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "server --data-dir DIRECTORY",
+		Short: "Run one node",
+		Long: `Run one node in the foreground, with its log on standard error.
+
+A new node waits until "primakv init" creates a cluster, or joins the one that --join names. It refuses
+to listen on an address other than loopback without --cert-dir or --insecure. On SIGINT or SIGTERM it
+hands over its leaderships and exits; a second signal ends it at once.`,
+		Example: `  primakv server --data-dir /var/lib/primakv
+  primakv server --data-dir /var/lib/primakv --cert-dir /etc/primakv/certs --zone a \
+    --listen :7400 --advertise 10.0.0.1:7400 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+		Args: requireArguments(),
+	}
+	var config server.Config
+	flags := command.Flags()
+	addDataDirectoryFlag(command, &config.DataDirectory, "`directory` of the node's data; created if absent")
+	flags.StringVar(&config.Listen, "listen", defaultAddress, "host:port `address` to listen on")
+	flags.StringVar(&config.Advertise, "advertise", "", "host:port `address` by which others reach this node (default: --listen)")
+	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated `addresses` of a few nodes of the cluster; may include this one")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of the failure domain; a shard's replicas are spread over zones")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow a non-loopback address without TLS: whoever reaches it has full access")
+	settings := addNodeSettings(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := completeServerConfig(&config, settings); err != nil {
+			return err
+		}
+		config.Logger = settings.newLogger(command.ErrOrStderr())
+		running, err := server.Start(config)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-command.Context().Done():
+			config.Logger.Info("stopping on a signal")
+			return running.Close()
+		case <-running.Done():
+			return errors.Join(running.Err(), running.Close())
+		}
+	}
+	return command
+}
+
+func completeServerConfig(config *server.Config, settings *nodeSettings) error {
+	err := errors.Join(validateAddresses("--listen", config.Listen), validateAddresses("--join", config.Join...))
+	if config.Advertise != "" {
+		err = errors.Join(err, validateAddresses("--advertise", config.Advertise))
+	}
+	if err != nil {
+		return err
+	}
+	config.MemoryLimit = int64(settings.memoryLimit)
+	config.OutcomeRetention = settings.outcomeRetention
+	config.ReplaceAfter = settings.replaceAfter
+	config.TLS, err = loadTLS(settings.certificateDirectory, security.LoadServerConfig)
+	return err
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv"
+)
+
+// maxScriptSize admits the largest transaction with every byte written as \xNN.
+const maxScriptSize = 5 * primakv.MaxTxnSize
+
+func newTxnCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "txn",
+		Short: "Run the operations on standard input as one transaction",
+		Long: `Read one operation per line from standard input and commit them as one serializable transaction:
+
+  get KEY
+  put KEY VALUE    VALUE is the rest of the line
+  add KEY DELTA    adds to an 8-byte little-endian integer; an absent key counts as 0
+  delete KEY
+
+A key or value in double quotes can hold spaces and the escapes of Go strings, such as \n, \" and
+\x00. Blank lines and lines that start with # are ignored.
+
+Nothing runs unless every line is valid. A conflict is retried until --timeout. After the commit, each
+get prints one line: the value, quoted if it is not printable, or an empty line if the key is absent.`,
+		Example: `  printf 'put job/1 ready\nadd jobs 1\nget job/1\n' | primakv txn
+  printf 'put "key with spaces" "two\\nlines"\n' | primakv txn`,
+		Args: requireArguments(),
+	}
+	flags, encoding := addRequestFlags(command, defaultRequestTimeout), addEncodingFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		script, err := readInput(command, maxScriptSize)
+		if err != nil {
+			return fmt.Errorf("read a transaction of at most %d bytes: %w", primakv.MaxTxnSize, err)
+		}
+		operations, err := parseScript(script, *encoding)
+		if err != nil {
+			return err
+		}
+		return commitOperations(command, flags, *encoding, operations)
+	}
+	return command
+}
+
+// readResult is the result of one operationGet.
+type readResult struct {
+	key, value []byte
+	found      bool
+}
+
+// commitOperations commits operations as one transaction and prints the reads of the attempt that
+// committed.
+func commitOperations(command *cobra.Command, flags *requestFlags, encoding encoding, operations []operation) error {
+	var reads []readResult
+	err := flags.withClient(command.Context(), func(ctx context.Context, client *primakv.Client) error {
+		return client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			reads, err = applyOperations(ctx, txn, operations)
+			return err
+		})
+	})
+	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
+		return fmt.Errorf("%w\nRun 'primakv resolve %s' to get the outcome", err, unknown.ID)
+	}
+	if err != nil {
+		return err
+	}
+	if flags.json {
+		return writeCommitJSON(command.OutOrStdout(), encoding, reads)
+	}
+	output := bufio.NewWriter(command.OutOrStdout())
+	for _, read := range reads {
+		if read.found {
+			fmt.Fprint(output, encoding.format(read.value))
+		}
+		fmt.Fprintln(output)
+	}
+	return output.Flush()
+}
+
+func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operation) ([]readResult, error) {
+	var reads []readResult
+	for _, operation := range operations {
+		var err error
+		switch operation.kind {
+		case operationGet:
+			var value []byte
+			value, err = txn.Get(ctx, operation.key)
+			reads = append(reads, readResult{key: operation.key, value: value, found: err == nil})
+		case operationPut:
+			err = txn.Put(operation.key, operation.value)
+		case operationAdd:
+			err = txn.Add(operation.key, operation.delta)
+		case operationDelete:
+			err = txn.Delete(operation.key)
+		}
+		if err != nil && !errors.Is(err, primakv.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return reads, nil
+}
+
+func writeCommitJSON(output io.Writer, encoding encoding, reads []readResult) error {
+	type readJSON struct {
+		entryJSON
+		Found bool `json:"found"`
+	}
+	result := struct {
+		Committed bool       `json:"committed"`
+		Reads     []readJSON `json:"reads,omitempty"`
+	}{Committed: true}
+	for _, read := range reads {
+		entry := encoding.newKeyJSON(read.key)
+		if read.found {
+			entry = encoding.newEntryJSON(read.key, read.value)
+		}
+		result.Reads = append(result.Reads, readJSON{entry, read.found})
+	}
+	return writeJSON(output, result)
+}

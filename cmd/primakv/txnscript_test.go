@@ -1,0 +1,62 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestParseScript(t *testing.T) {
+	script := "\ufeffget a\r\n\r\n  # comment\n\tPUT  b  two  words \nadd c -5\n" +
+		`put "d \x00\xff" ""` + "\n" + `put e {"json": "a\nb"}` + "\ndelete \"\\\"\""
+	operations, err := parseScript(script, encodingText)
+	require.NoError(t, err)
+	require.Equal(t, []operation{
+		{kind: operationGet, key: []byte("a")},
+		{kind: operationPut, key: []byte("b"), value: []byte("two  words")},
+		{kind: operationAdd, key: []byte("c"), delta: -5},
+		{kind: operationPut, key: []byte("d \x00\xff"), value: []byte{}},
+		{kind: operationPut, key: []byte("e"), value: []byte(`{"json": "a\nb"}`)},
+		{kind: operationDelete, key: []byte(`"`)},
+	}, operations)
+}
+
+func TestParseScriptRefusesInvalidLines(t *testing.T) {
+	for line, expected := range map[string]string{
+		"set a b":                             `unknown operation "set"`,
+		"get":                                 `expected "get KEY"`,
+		`get ""`:                              "key is empty",
+		"get a b":                             `expected "get KEY"`,
+		"put a":                               `expected "put KEY VALUE"`,
+		"add a 1.5":                           "not a 64-bit decimal integer",
+		"add a 9223372036854775808":           "not a 64-bit decimal integer",
+		`put "a b`:                            "no closing quote",
+		`put a "\q"`:                          "invalid escape sequence",
+		`put "a"b c`:                          "after a closing quote",
+		`put a "b" c`:                         "after the quoted value",
+		"put a \"\xff\"":                      "must be UTF-8",
+		"get " + strings.Repeat("k", 8<<10+1): "key is too large",
+	} {
+		_, err := parseScript("put valid line\n\n"+line+"\n", encodingText)
+		require.ErrorContains(t, err, "line 3: ")
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, exitUsage, getExitCode(err))
+	}
+}
+
+func TestFormattedDataIsPrintableAndParsesBack(t *testing.T) {
+	generateData := rapid.OneOf(rapid.String(), rapid.StringMatching(`[ "\\a#\t\n]*`),
+		rapid.Map(rapid.SliceOf(rapid.Byte()), func(data []byte) string { return string(data) }))
+	rapid.Check(t, func(t *rapid.T) {
+		encoding := rapid.SampledFrom([]encoding{encodingText, encodingHex, encodingBase64}).Draw(t, "encoding")
+		value := generateData.Draw(t, "value")
+		formatted := encoding.format([]byte(value))
+		require.True(t, isPrintable(formatted), "%q", formatted)
+
+		operations, err := parseScript("put "+encoding.format([]byte("key"))+" "+formatted, encoding)
+		require.NoError(t, err)
+		require.Equal(t, value, string(operations[0].value))
+	})
+}

@@ -1,0 +1,59 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"time"
+)
+
+// portReleaseTimeout is how long a resumed cluster waits for the killed nodes of its previous run
+// to finish exiting.
+const portReleaseTimeout = 2 * time.Second
+
+// findFreeAddresses returns count loopback addresses that are free now: consecutive ports from
+// firstPort, or any ports if it is 0.
+func findFreeAddresses(firstPort, count int) ([]string, error) {
+	if firstPort+count-1 > math.MaxUint16 {
+		return nil, fmt.Errorf("%w: %d ports from %d exceed port %d", ErrInvalidConfig, count, firstPort, math.MaxUint16)
+	}
+	addresses := make([]string, count)
+	for index := range addresses {
+		port := firstPort
+		if port != 0 {
+			port += index
+		}
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return nil, fmt.Errorf("%w; stop the process that uses the port, or choose another base port", err)
+		}
+		// Every listener stays open until the return, so that the addresses differ.
+		defer listener.Close()
+		addresses[index] = listener.Addr().String()
+	}
+	return addresses, nil
+}
+
+func waitUntilPortsAreFree(ctx context.Context, nodes []nodeAddresses) error {
+	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
+	defer cancel()
+	for index, node := range nodes {
+		for err := checkPortIsFree(node.Listen); err != nil; err = checkPortIsFree(node.Listen) {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("resume node %d: %w; stop the process that uses the port", index+1, err)
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+func checkPortIsFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
