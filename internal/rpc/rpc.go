@@ -65,6 +65,11 @@ func (c Call) Reply(response *wire.Response) {
 	}
 }
 
+// ReplyAdmin replies to an administrative request.
+func (c Call) ReplyAdmin(response *wire.AdminResponse) {
+	c.Reply(&wire.Response{Body: &wire.Response_Admin{Admin: response}})
+}
+
 // Fail replies with failure.
 func (c Call) Fail(failure *wire.Error) { c.Reply(&wire.Response{Error: failure}) }
 
