@@ -14,8 +14,9 @@ const (
 
 	minLinger = 20 * time.Microsecond
 	maxLinger = 1500 * time.Microsecond
-	// lingerPerWriter limits the linger of a process with few active connections.
-	lingerPerWriter = 33 * time.Microsecond
+	// lingerPerWriter limits the linger of a process with few active connections. Waking from
+	// the timer adds about 50 µs, so three connections linger for about 100 µs.
+	lingerPerWriter = 20 * time.Microsecond
 
 	pacingWindow = 5 * time.Millisecond
 	// fullWriteSize is the size from which a write's fixed cost is too small to linger for.

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// testTimeout only ends a test that would otherwise hang.
+const testTimeout = 30 * time.Second
+
+func receive[T any](t *testing.T, channel <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-channel:
+		return value
+	case <-time.After(testTimeout):
+		panic(t.Name() + ": nothing was received before the timeout")
+	}
+}
+
+type handlerFunc func(*wire.Frame, rpc.Responder)
+
+func (f handlerFunc) HandleFrame(frame *wire.Frame, responder rpc.Responder) { f(frame, responder) }
+
+// echoKeys answers each request with its first key, if it has one, as the value.
+func echoKeys(frame *wire.Frame, responder rpc.Responder) {
+	for _, request := range frame.Requests {
+		response := &wire.Response{}
+		if keys := request.GetRead().GetKeys(); len(keys) > 0 {
+			response = newReadResponse(keys[0])
+		}
+		rpc.Call{Request: request, Responder: responder}.Reply(response)
+	}
+}
+
+func newRead(id uint64, key []byte) *wire.Request {
+	return &wire.Request{Id: id, Group: 1, Body: &wire.Request_Read{Read: &wire.ReadRequest{Keys: [][]byte{key}}}}
+}
+
+func newReadResponse(value []byte) *wire.Response {
+	return &wire.Response{Body: &wire.Response_Read{Read: &wire.ReadResponse{Values: []*wire.Value{{Value: value}}}}}
+}
+
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+type testServer struct {
+	*Server
+	address  string
+	warnings logLines
+}
+
+func startServer(t testing.TB, tlsConfig *tls.Config, clusterID string, handler handlerFunc) *testServer {
+	warnings := make(logLines, 100)
+	server := NewServer(ServerConfig{
+		Handler:   handler,
+		ClusterID: func() string { return clusterID },
+		Logger:    slog.New(slog.NewTextHandler(warnings, nil)),
+	})
+	mux := http.NewServeMux()
+	mux.Handle(Path, server)
+	listener := httptest.NewUnstartedServer(mux)
+	listener.Config.ErrorLog = log.New(warnings, "", 0)
+	if listener.TLS = tlsConfig; tlsConfig != nil {
+		listener.StartTLS()
+	} else {
+		listener.Start()
+	}
+	t.Cleanup(listener.Close)
+	t.Cleanup(server.Close)
+	return &testServer{server, listener.Listener.Addr().String(), warnings}
+}
+
+// dialRaw returns a socket that has completed the handshake.
+func dialRaw(t *testing.T, address string) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	_, err = requestUpgrade(socket, bufio.NewReader(socket), address, "")
+	require.NoError(t, err)
+	return socket
+}
+
+type testClient struct {
+	*Pool
+	responses   chan *wire.Response
+	disconnects chan error
+}
+
+func startClient(t *testing.T, tlsConfig *tls.Config, getClusterID func() string) *testClient {
+	client := &testClient{responses: make(chan *wire.Response, 1<<16), disconnects: make(chan error, 100)}
+	client.Pool = NewPool(PoolConfig{TLS: tlsConfig, Receiver: client, ClusterID: getClusterID})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func (c *testClient) ReceiveResponses(_ string, responses []*wire.Response) {
+	for _, response := range responses {
+		c.responses <- response
+	}
+}
+
+func (c *testClient) ReceiveDisconnect(_ string, cause error) { c.disconnects <- cause }
+
+func (c *testClient) call(t *testing.T, address string, request *wire.Request) *wire.Response {
+	t.Helper()
+	c.SendRequest(address, request)
+	response := receive(t, c.responses)
+	require.Equal(t, request.Id, response.Id)
+	return response
+}
+
+func (c *testClient) requireRefusal(t *testing.T, address, expected string) {
+	t.Helper()
+	c.SendRequest(address, newRead(1, nil))
+	require.ErrorContains(t, receive(t, c.disconnects), expected)
+}
