@@ -96,8 +96,20 @@ func hideRetryable(cause error) error {
 	return cause
 }
 
+// OutcomeUnknownError matches ErrOutcomeUnknown and Cause, which is never retryable.
+type OutcomeUnknownError struct {
+	ID    TxnID
+	Cause error
+}
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("txn %v: %v: %v", e.ID, ErrOutcomeUnknown, e.Cause)
+}
+
+func (e *OutcomeUnknownError) Unwrap() []error { return []error{ErrOutcomeUnknown, e.Cause} }
+
 func newOutcomeUnknownError(id TxnID, cause error) error {
-	return fmt.Errorf("txn %v: %w: %w", id, ErrOutcomeUnknown, hideRetryable(cause))
+	return &OutcomeUnknownError{ID: TxnID{StartTS: id.StartTS, Primary: bytes.Clone(id.Primary)}, Cause: hideRetryable(cause)}
 }
 
 func checkKey(key []byte) error {

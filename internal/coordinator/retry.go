@@ -19,12 +19,11 @@ type turn struct {
 	heldKey    []byte // The key whose other writers wait for the release. Nil for a shared turn.
 }
 
-// Retry starts the next attempt, as Begin does, if this one failed with a retryable error and
-// cannot commit any more. Otherwise it returns nil and does not call done.
+// IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
+func (t *Txn) IsRetryable() bool { return t.state == stateAborted && isRetryable(t.failure) }
+
+// Retry starts the next attempt, as Begin does. It requires IsRetryable.
 func (t *Txn) Retry(done func(error)) *Txn {
-	if t.state != stateAborted || !isRetryable(t.failure) {
-		return nil
-	}
 	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, ticket: t.ticket}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {

@@ -125,6 +125,9 @@ func (t *Txn) ID() TxnID { return TxnID{StartTS: t.id.StartTS, Primary: bytes.Cl
 // primary record, its CommitTS is the commit timestamp.
 func (t *Txn) Prepared() PreparedTxn { return t.prepared }
 
+// IsInDoubt reports whether the transaction may commit, or may have, without this Txn knowing.
+func (t *Txn) IsInDoubt() bool { return t.state == stateInDoubt }
+
 // checkOpen returns an error unless the transaction accepts reads and writes.
 func (t *Txn) checkOpen() error {
 	switch t.state {

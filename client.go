@@ -1,0 +1,106 @@
+package primakv
+
+import (
+	"context"
+	"crypto/tls"
+	"iter"
+
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/transport"
+)
+
+// Config tells Open how to reach a cluster.
+type Config struct {
+	// Endpoints are the host:port addresses of one or more nodes. The client discovers the others.
+	Endpoints []string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and batches the requests of
+// concurrent transactions, so a program should share one.
+type Client client.Client
+
+func (c *Client) unwrap() *client.Client { return (*client.Client)(c) }
+
+// Open connects to a cluster. It fails with ErrUnavailable if no endpoint answers within a few
+// seconds or before ctx ends. The Client outlives ctx.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	opened, err := client.Open(ctx, config.Endpoints, transport.PoolConfig{TLS: config.TLS})
+	return (*Client)(opened), err
+}
+
+// Close aborts the transactions that have not reached their commit point, waits briefly for the
+// others to release their locks, and closes the connections. Later calls on c fail.
+func (c *Client) Close() error {
+	c.unwrap().Close()
+	return nil
+}
+
+// Update runs fn in a transaction and commits it if fn returns nil. If fn returns an error or
+// panics, the transaction is rolled back.
+//
+// Update reruns fn, until ctx ends, after ErrConflict, ErrTxnAborted, ErrOverloaded or
+// ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
+// therefore have no effects outside the transaction that are unsafe to repeat.
+func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {
+	return c.run(ctx, applyOptions(options), fn)
+}
+
+// View is like Update for a transaction that only reads. Its writes fail.
+func (c *Client) View(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {
+	applied := applyOptions(options)
+	applied.ReadOnly = true
+	return c.run(ctx, applied, fn)
+}
+
+func (c *Client) run(ctx context.Context, options coordinator.Options, fn func(*Txn) error) error {
+	return exportError(c.unwrap().Run(ctx, options, func(txn *client.Txn) error { return fn((*Txn)(txn)) }))
+}
+
+// Begin starts a transaction that the caller must end with Commit, Rollback or Prepare. Until then
+// it keeps its snapshot from being garbage collected, for up to an hour.
+func (c *Client) Begin(ctx context.Context, options ...TxnOption) (*Txn, error) {
+	txn, err := c.unwrap().Begin(ctx, applyOptions(options))
+	return (*Txn)(txn), err
+}
+
+// CommitPrepared commits a transaction that any client prepared, and removes its locks. If the
+// transaction was aborted first, it returns that outcome with ErrTxnAborted. It retries until ctx
+// ends, and is safe to repeat and to race with Abort and Resolve.
+func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outcome, error) {
+	return exportOutcome(c.unwrap().CommitPrepared(ctx, prepared.prepared))
+}
+
+// Abort aborts the transaction id and removes its locks. If the transaction committed first, Abort
+// completes that commit and returns its outcome with ErrTxnCommitted. keys names keys that the
+// transaction may have locked, in case its primary key's shard knows nothing of it. Abort is safe to
+// repeat and to race.
+func (c *Client) Abort(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
+	return exportOutcome(c.unwrap().Abort(ctx, coordinator.TxnID(id), keys))
+}
+
+// Resolve aborts the transaction id if one of its locks has expired, and removes its locks if it is
+// decided either way. A transaction that is still alive stays Pending. keys is as in Abort. Resolve
+// is safe to repeat and to race.
+func (c *Client) Resolve(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
+	return exportOutcome(c.unwrap().Resolve(ctx, coordinator.TxnID(id), keys))
+}
+
+// GetStatus returns the outcome of the transaction id and changes nothing. A transaction that never
+// started to commit is Pending.
+func (c *Client) GetStatus(ctx context.Context, id TxnID) (Outcome, error) {
+	return exportOutcome(c.unwrap().GetStatus(ctx, coordinator.TxnID(id)))
+}
+
+// ListLocks yields the locks of all shards, one shard after the other. An error ends the sequence.
+func (c *Client) ListLocks(ctx context.Context) iter.Seq2[Lock, error] {
+	return func(yield func(Lock, error) bool) {
+		for lock, err := range c.unwrap().ListLocks(ctx) {
+			if !yield(Lock{Key: lock.Key, Txn: TxnID(lock.Txn), Age: lock.Age}, err) {
+				return
+			}
+		}
+	}
+}

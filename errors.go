@@ -1,0 +1,65 @@
+package primakv
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// Errors after which a transaction did not and cannot commit. Update and View retry them.
+var (
+	// ErrConflict means that another transaction wrote a key that this one read or wrote.
+	ErrConflict = coordinator.ErrConflict
+	// ErrTxnAborted means that the transaction was aborted, for example because its locks expired.
+	ErrTxnAborted = coordinator.ErrTxnAborted
+	// ErrOverloaded means that a shard refused new work.
+	ErrOverloaded = coordinator.ErrOverloaded
+	// ErrUnavailable means that a shard or the timestamp oracle did not answer for several seconds.
+	ErrUnavailable = coordinator.ErrUnavailable
+)
+
+// Errors that Update and View return to the caller.
+var (
+	// ErrNotFound means that Get found no value.
+	ErrNotFound = errors.New("key not found")
+	// ErrTooLarge means that a key, a value or a transaction exceeds its limit.
+	ErrTooLarge = coordinator.ErrTooLarge
+	// ErrOutcomeUnknown means that the transaction may have committed. See OutcomeUnknownError.
+	ErrOutcomeUnknown = coordinator.ErrOutcomeUnknown
+	// ErrTxnCommitted refuses an abort, or any further use, of a committed transaction.
+	ErrTxnCommitted = coordinator.ErrTxnCommitted
+	// ErrTxnTooOld means that the transaction's snapshot or outcome has been garbage collected. It
+	// does not mean that the transaction aborted.
+	ErrTxnTooOld = coordinator.ErrTxnTooOld
+	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit. It
+	// does not mean that the transaction aborted.
+	ErrNotPrepared = coordinator.ErrNotPrepared
+	// ErrTxnMismatch means that different writes were submitted under the same TxnID.
+	ErrTxnMismatch = coordinator.ErrTxnMismatch
+	// ErrWrongPrimary means that a TxnID names another primary key than the transaction has.
+	ErrWrongPrimary = coordinator.ErrWrongPrimary
+	// ErrCleanupPending accompanies a valid Outcome when a shard did not answer. That shard removes
+	// the transaction's locks by itself once it is back.
+	ErrCleanupPending = coordinator.ErrCleanupPending
+)
+
+// OutcomeUnknownError reports a commit that was sent but not answered. It matches
+// ErrOutcomeUnknown. Before repeating the work, pass ID to [Client.Abort], which returns the final
+// outcome, or to [Client.GetStatus].
+type OutcomeUnknownError struct{ ID TxnID }
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("txn %v: %v", e.ID, ErrOutcomeUnknown)
+}
+
+// Unwrap returns ErrOutcomeUnknown.
+func (e *OutcomeUnknownError) Unwrap() error { return ErrOutcomeUnknown }
+
+// exportError puts an *OutcomeUnknownError in the chain of an error that reports an unknown outcome.
+func exportError(err error) error {
+	if unknown, ok := err.(*coordinator.OutcomeUnknownError); ok { //nolint:errorlint // A caller's wrapper must stay.
+		return fmt.Errorf("%w: %w", &OutcomeUnknownError{ID: TxnID(unknown.ID)}, unknown.Cause)
+	}
+	return err
+}

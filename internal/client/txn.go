@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// Txn is safe for concurrent use: its methods run one at a time.
+type Txn struct {
+	client *Client
+	mutex  sync.Mutex
+	txn    *coordinator.Txn // Guarded by mutex.
+}
+
+// Begin implements primakv.Client.Begin.
+func (c *Client) Begin(ctx context.Context, options coordinator.Options) (*Txn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	w := newWaiter()
+	txn := c.coordinator.Begin(options, w.done)
+	if _, err := c.waitForBegin(ctx, w, txn); err != nil {
+		return nil, err
+	}
+	return &Txn{client: c, txn: txn}, nil
+}
+
+func (c *Client) waitForBegin(ctx context.Context, w *waiter, txn *coordinator.Txn) (isDone bool, err error) {
+	if isDone, err = c.wait(ctx, w); !isDone {
+		txn.CancelBegin()
+	}
+	return isDone, err
+}
+
+// Resume continues the transaction id. See coordinator.Coordinator.Resume.
+func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordinator.ReadSet, options coordinator.Options) (*Txn, error) {
+	w := newWaiter()
+	txn := c.coordinator.Resume(id, reads, options, w.done)
+	if _, err := c.wait(ctx, w); err != nil {
+		return nil, err
+	}
+	return &Txn{client: c, txn: txn}, nil
+}
+
+// Run calls body and commits, in as many attempts as the coordinator grants before ctx ends.
+func (c *Client) Run(ctx context.Context, options coordinator.Options, body func(*Txn) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	options.UsesRetry = true
+	w := newWaiter()
+	txn := c.coordinator.Begin(options, w.done)
+	var previousErr error
+	for {
+		isDone, err := c.waitForBegin(ctx, w, txn)
+		if !isDone {
+			return addPreviousError(err, previousErr)
+		}
+		if err == nil {
+			if err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
+				return nil
+			}
+		}
+		if !txn.IsRetryable() {
+			if errors.Is(err, ctx.Err()) && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+				return addPreviousError(err, previousErr)
+			}
+			return err
+		}
+		if ctx.Err() != nil {
+			return addPreviousError(ctx.Err(), err)
+		}
+		w, previousErr = newWaiter(), err
+		txn = txn.Retry(w.done)
+	}
+}
+
+// addPreviousError explains an interruption with the failure that made the retry necessary, if any.
+func addPreviousError(interruption, previousErr error) error {
+	if previousErr == nil {
+		return interruption
+	}
+	return fmt.Errorf("%w; the previous attempt failed: %w", interruption, previousErr)
+}
+
+var errPanicked = errors.New("the transaction function did not return")
+
+func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error) {
+	err = errPanicked
+	defer func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.txn.Discard(err)
+	}()
+	if err = body(t); err != nil {
+		return err
+	}
+	return t.Commit(ctx)
+}
+
+// ID implements primakv.Txn.ID.
+func (t *Txn) ID() coordinator.TxnID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.ID()
+}
+
+// ExportReadSet returns a copy of what the transaction has read, for Resume.
+func (t *Txn) ExportReadSet() coordinator.ReadSet {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.ExportReadSet()
+}
+
+// Prepared returns the result of a successful Prepare, or the commit timestamp after Commit.
+func (t *Txn) Prepared() coordinator.PreparedTxn {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.Prepared()
+}
+
+// BatchGet implements primakv.Txn.BatchGet.
+func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	read, err := t.txn.NewRead(keys)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.client.fetch(ctx, read); err != nil {
+		return nil, err
+	}
+	return read.TakeValues()
+}
+
+// Scan implements primakv.Txn.Scan. The loop body may use the transaction.
+func (t *Txn) Scan(ctx context.Context, keyRange coordinator.KeyRange, options coordinator.ScanOptions) iter.Seq2[coordinator.KeyValue, error] {
+	return func(yield func(coordinator.KeyValue, error) bool) {
+		t.mutex.Lock()
+		scan, err := t.txn.NewScan(keyRange, options)
+		t.mutex.Unlock()
+		for err == nil {
+			var entry coordinator.KeyValue
+			if entry, err = t.readNext(ctx, scan); err == nil && (entry.Key == nil || !yield(entry, nil)) {
+				return
+			}
+		}
+		yield(coordinator.KeyValue{}, err)
+	}
+}
+
+// readNext returns an entry with a nil Key at the end of scan.
+func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator.KeyValue, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for {
+		entry, progress, err := scan.Next()
+		if progress != coordinator.NeedsFetch {
+			return entry, err
+		}
+		if err := t.client.fetch(ctx, scan); err != nil {
+			return coordinator.KeyValue{}, err
+		}
+	}
+}
+
+// Put implements primakv.Txn.Put.
+func (t *Txn) Put(key, value []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.Put(key, value)
+}
+
+// Delete implements primakv.Txn.Delete.
+func (t *Txn) Delete(key []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.Delete(key)
+}
+
+// Add implements primakv.Txn.Add.
+func (t *Txn) Add(key []byte, delta int64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.Add(key, delta)
+}
+
+// Commit implements primakv.Txn.Commit.
+func (t *Txn) Commit(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Commit) }
+
+// Rollback implements primakv.Txn.Rollback.
+func (t *Txn) Rollback(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Rollback) }
+
+// Prepare implements primakv.Txn.Prepare. Prepared returns the result.
+func (t *Txn) Prepare(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Prepare) }
+
+// Abandon implements primakvtest.Abandon.
+func (t *Txn) Abandon(ctx context.Context, phase coordinator.Phase) error {
+	return t.finish(ctx, func(txn *coordinator.Txn, done func(error)) coordinator.Task { return txn.Abandon(phase, done) })
+}
+
+// finish runs a method that ends the transaction.
+func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(error)) coordinator.Task) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.client.checkActive(ctx); err != nil {
+		t.txn.Discard(err)
+	}
+	w := newWaiter()
+	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
+	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		// The loop stopped before the task ended.
+		return &coordinator.OutcomeUnknownError{ID: t.txn.ID(), Cause: err}
+	}
+	return err
+}

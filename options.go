@@ -1,0 +1,49 @@
+package primakv
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// Isolation selects the anomalies that a transaction is protected from.
+type Isolation int
+
+const (
+	// Serializable, the default, commits only if everything that was read is still current.
+	Serializable Isolation = iota
+	// Snapshot checks only the keys that are put or deleted, and so permits write skew.
+	Snapshot
+)
+
+// TxnOption configures a transaction.
+type TxnOption func(*txnOptions)
+
+type txnOptions coordinator.Options
+
+// WithIsolation sets the isolation level.
+func WithIsolation(isolation Isolation) TxnOption {
+	return func(options *txnOptions) { options.SnapshotIsolation = isolation == Snapshot }
+}
+
+// WithPrimary sets the primary key, whose shard records the outcome. It need not be written. The
+// default is the first key that the transaction writes.
+func WithPrimary(key []byte) TxnOption {
+	primary := append([]byte{}, key...) // Not nil, so that an empty key is refused.
+	return func(options *txnOptions) { options.Primary = primary }
+}
+
+// WithLockTTL sets how long the transaction's locks outlive a client that stopped in the middle of
+// a commit, up to MaxLockTTL. The default, selected by 0, is tens of milliseconds, more under load,
+// and 10 seconds for Prepare.
+func WithLockTTL(ttl time.Duration) TxnOption {
+	return func(options *txnOptions) { options.LockTTL = ttl }
+}
+
+func applyOptions(options []TxnOption) coordinator.Options {
+	var applied txnOptions
+	for _, apply := range options {
+		apply(&applied)
+	}
+	return coordinator.Options(applied)
+}

@@ -1,0 +1,90 @@
+package primakv
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// Timestamp orders transactions. It has no relation to any clock.
+type Timestamp = uint64
+
+// TxnID identifies a transaction. Its text form is safe in URLs and shell commands.
+type TxnID struct {
+	StartTS Timestamp // The timestamp of the transaction's snapshot.
+	Primary []byte    // The key whose shard records the outcome.
+}
+
+// String returns the text form.
+func (id TxnID) String() string { return coordinator.TxnID(id).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id TxnID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *TxnID) UnmarshalText(text []byte) error {
+	parsed, err := coordinator.ParseTxnID(string(text))
+	if err == nil {
+		*id = TxnID(parsed)
+	}
+	return err
+}
+
+// PreparedTxn is the result of Prepare. Its text form lets another process commit it.
+type PreparedTxn struct{ prepared coordinator.PreparedTxn }
+
+// String returns the text form.
+func (p PreparedTxn) String() string { return p.prepared.String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (p PreparedTxn) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *PreparedTxn) UnmarshalText(text []byte) error {
+	parsed, err := coordinator.ParsePreparedTxn(string(text))
+	if err == nil {
+		p.prepared = parsed
+	}
+	return err
+}
+
+// State tells whether a transaction is decided, and how.
+type State int
+
+// Committed and Aborted are final.
+const (
+	Pending   = State(coordinator.Pending)
+	Committed = State(coordinator.Committed)
+	Aborted   = State(coordinator.Aborted)
+)
+
+// String returns "pending", "committed" or "aborted".
+func (s State) String() string {
+	switch s {
+	case Pending:
+		return "pending"
+	case Committed:
+		return "committed"
+	case Aborted:
+		return "aborted"
+	}
+	return fmt.Sprintf("State(%d)", int(s))
+}
+
+// Outcome is the state of a transaction.
+type Outcome struct {
+	State    State
+	CommitTS Timestamp // 0 unless State is Committed.
+}
+
+func exportOutcome(outcome coordinator.Outcome, err error) (Outcome, error) {
+	return Outcome{State: State(outcome.State), CommitTS: outcome.CommitTS}, exportError(err)
+}
+
+// Lock is a key held by a transaction that is committing, or whose client stopped while it was.
+type Lock struct {
+	Key []byte
+	Txn TxnID
+	Age time.Duration
+}

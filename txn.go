@@ -1,0 +1,109 @@
+package primakv
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// Limits. Exceeding a size fails with ErrTooLarge and leaves the transaction unchanged.
+const (
+	MaxKeySize   = keyspace.MaxKeySize    // 8 KiB.
+	MaxValueSize = keyspace.MaxValueSize  // 1 MiB.
+	MaxTxnSize   = keyspace.MaxTxnSize    // 10 MiB of written keys and values.
+	MaxTxnKeys   = keyspace.MaxTxnKeys    // 100,000 written keys.
+	MaxLockTTL   = coordinator.MaxLockTTL // 10 minutes.
+)
+
+// Txn is a transaction. It reads one snapshot, overlaid with its own writes, which it buffers until
+// Commit. Its methods copy their arguments, and returned slices belong to the caller. Concurrent
+// calls are safe and run one at a time.
+type Txn client.Txn
+
+func (t *Txn) unwrap() *client.Txn { return (*client.Txn)(t) }
+
+// KeyValue is an entry of a scan.
+type KeyValue struct{ Key, Value []byte }
+
+// ScanOptions configure a scan. The zero value returns all entries in ascending key order.
+type ScanOptions struct {
+	// Limit is the most entries to return. 0 means no limit.
+	Limit int
+	// Reverse returns the entries in descending key order.
+	Reverse bool
+	// KeysOnly leaves each Value nil.
+	KeysOnly bool
+	// SkipLocked omits the entries that another transaction has locked, changed or reserved, and
+	// briefly reserves the others, so that concurrent workers get different entries. Only the
+	// returned keys count as read, and a short or empty result proves nothing.
+	SkipLocked bool
+}
+
+// ID returns the transaction's ID. It is complete once the primary key is chosen: by WithPrimary or
+// by the first write.
+func (t *Txn) ID() TxnID { return TxnID(t.unwrap().ID()) }
+
+// Get returns the value of key, or ErrNotFound.
+func (t *Txn) Get(ctx context.Context, key []byte) ([]byte, error) {
+	values, err := t.BatchGet(ctx, [][]byte{key})
+	if err != nil {
+		return nil, err
+	}
+	if values[0] == nil {
+		return nil, fmt.Errorf("%w: %q", ErrNotFound, key)
+	}
+	return values[0], nil
+}
+
+// BatchGet reads keys in parallel and returns their values in the same order. The value of an
+// absent key is nil, and an empty value is not.
+func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	return t.unwrap().BatchGet(ctx, keys)
+}
+
+// Scan yields the entries with start <= key < end. An empty end means no upper bound. An error ends
+// the sequence. The loop body may use t, but the scan sees only the writes made before the loop. A
+// scan stopped by Limit or break has read only through its last returned key.
+func (t *Txn) Scan(ctx context.Context, start, end []byte, options ScanOptions) iter.Seq2[KeyValue, error] {
+	entries := t.unwrap().Scan(ctx, coordinator.KeyRange{Start: start, End: end}, coordinator.ScanOptions(options))
+	return func(yield func(KeyValue, error) bool) {
+		entries(func(entry coordinator.KeyValue, err error) bool { return yield(KeyValue(entry), err) })
+	}
+}
+
+// PrefixEnd returns the end of the range of keys that start with prefix, for Scan.
+func PrefixEnd(prefix []byte) []byte { return keyspace.PrefixEnd(prefix) }
+
+// Put sets key to value.
+func (t *Txn) Put(key, value []byte) error { return t.unwrap().Put(key, value) }
+
+// Delete removes key, if it exists.
+func (t *Txn) Delete(key []byte) error { return t.unwrap().Delete(key) }
+
+// Add adds delta to the 8-byte little-endian integer at key, and wraps on overflow. An absent key
+// counts as 0, and any other value makes the transaction fail. Transactions that add to a key
+// without reading it do not conflict with each other.
+func (t *Txn) Add(key []byte, delta int64) error { return t.unwrap().Add(key, delta) }
+
+// Commit makes all of the transaction's writes durable and visible, or none. If ctx ends after the
+// commit request was sent, it fails with ErrOutcomeUnknown. After any other error the transaction
+// has not committed. A repeated call returns the outcome, or continues to seek it.
+func (t *Txn) Commit(ctx context.Context) error { return exportError(t.unwrap().Commit(ctx)) }
+
+// Rollback aborts the transaction, also after Prepare or an unknown outcome. It fails with
+// ErrTxnCommitted if the transaction has committed, and is safe to repeat.
+func (t *Txn) Rollback(ctx context.Context) error { return exportError(t.unwrap().Rollback(ctx)) }
+
+// Prepare locks the written keys and validates the reads, but does not commit. Any client can then
+// pass the result to CommitPrepared. The locks expire after their TTL (see WithLockTTL), which
+// aborts the transaction.
+func (t *Txn) Prepare(ctx context.Context) (PreparedTxn, error) {
+	if err := t.unwrap().Prepare(ctx); err != nil {
+		return PreparedTxn{}, exportError(err)
+	}
+	return PreparedTxn{t.unwrap().Prepared()}, nil
+}
