@@ -1,0 +1,156 @@
+// Package admin is the client side of wire.AdminRequest: it creates a cluster, inspects it and
+// changes its membership.
+//
+// Every method is safe for concurrent use, may be repeated after a failure, and returns when its
+// context ends.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/transport"
+)
+
+const (
+	// queryTimeout bounds a request that a node answers from memory.
+	queryTimeout = 2 * time.Second
+	// updateTimeout bounds a request that waits for a disk or an election.
+	updateTimeout = 30 * time.Second
+	pollInterval  = 50 * time.Millisecond
+	// maxConcurrency bounds the requests of one method that are in flight.
+	maxConcurrency = 256
+)
+
+var (
+	// ErrUnavailable reports that a node or the metadata group's leader did not answer.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrNotInitialized reports that the endpoints belong to no cluster.
+	ErrNotInitialized = errors.New("the cluster is not initialized")
+	// ErrAlreadyInitialized reports that Init found a node that belongs to a cluster.
+	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+)
+
+// Client sends administrative requests.
+type Client struct {
+	endpoints []string
+	loop      *eventloop.Runner
+	router    *router.Router // Used on loop only.
+	pool      *transport.Pool
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+// Dial returns a client that connects on demand. tlsConfig may be nil.
+func Dial(endpoints []string, tlsConfig *tls.Config) *Client {
+	c := &Client{endpoints: endpoints, loop: eventloop.StartRunner(), closed: make(chan struct{})}
+	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, ClusterID: func() string { return "" }})
+	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: endpoints})
+	return c
+}
+
+// Close closes the connections and fails the calls in progress.
+func (c *Client) Close() {
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		c.loop.Stop()
+		c.pool.Close()
+	})
+}
+
+type receiver struct{ *Client }
+
+var _ rpc.Receiver = receiver{}
+
+func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
+	r.loop.Post(func() { r.router.HandleResponses(address, responses) })
+}
+
+func (r receiver) ReceiveDisconnect(address string, cause error) {
+	r.loop.Post(func() { r.router.HandleDisconnect(address, cause) })
+}
+
+// callNode sends request to the node at address alone.
+func (c *Client) callNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
+	response, err := c.awaitResponse(ctx, func(done func(*wire.Response)) { c.router.CallNode(address, request, timeout, done) })
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %w", address, err)
+	}
+	return response, nil
+}
+
+// callLeader sends request to the metadata group's leader.
+func (c *Client) callLeader(ctx context.Context, request *wire.AdminRequest, timeout time.Duration) (*wire.AdminResponse, error) {
+	response, err := c.awaitResponse(ctx, func(done func(*wire.Response)) { c.router.Call(wrapRequest(request), timeout, done) })
+	return response.GetAdmin(), err
+}
+
+func (c *Client) awaitResponse(ctx context.Context, send func(done func(*wire.Response))) (*wire.Response, error) {
+	responses := make(chan *wire.Response, 1)
+	c.loop.Post(func() { send(func(response *wire.Response) { responses <- response }) })
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-c.closed:
+		return nil, errors.New("the admin client is closed")
+	case response := <-responses:
+		switch failure := response.Error; {
+		case failure == nil:
+			return response, nil
+		case failure.Code == wire.ErrorCode_UNAVAILABLE:
+			return nil, fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
+		default:
+			return nil, errors.New(failure.Message)
+		}
+	}
+}
+
+func wrapRequest(request *wire.AdminRequest) *wire.Request {
+	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_Admin{Admin: request}}
+}
+
+// pollUntil repeats check until it returns isDone, and returns its error. If ctx ends first, the
+// result includes the last error of check that ctx did not cause.
+func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error {
+	var lastError error
+	for {
+		isDone, err := check()
+		if isDone {
+			return err
+		}
+		if ctx.Err() == nil || lastError == nil {
+			lastError = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), lastError)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// runConcurrently calls run for each index in [0, count) and returns the errors by index.
+func runConcurrently(count int, run func(index int) error) []error {
+	errs := make([]error, count)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for index := range count {
+		group.Go(func() error {
+			errs[index] = run(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in errs.
+	return errs
+}

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/clusterstatus"
+)
+
+// DrainNode moves all replicas off node, which is an advertised address or a node ID, and waits
+// until it has none. The moves continue if ctx ends first.
+func (c *Client) DrainNode(ctx context.Context, node string) error {
+	_, err := c.drainNode(ctx, node)
+	return err
+}
+
+// RemoveNode drains node, which may be down, and then retires its node ID.
+func (c *Client) RemoveNode(ctx context.Context, node string) error {
+	nodeID, err := c.drainNode(ctx, node)
+	if err != nil {
+		return err
+	}
+	// A new metadata leader refuses until it has the reports of all groups.
+	return pollUntil(ctx, func() (bool, error) {
+		err := c.setNodeState(ctx, nodeID, wire.NodeState_REMOVED)
+		return err == nil, err
+	})
+}
+
+// Recover vouches for the disk of the node at address, so that its unconfirmed replicas vote again.
+// It needs no quorum. With dryRun it only states what could be lost.
+func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wire.RecoverResponse, error) {
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun}}}
+	response, err := c.callNode(ctx, address, wrapRequest(request), updateTimeout)
+	return response.GetAdmin().GetRecover(), err
+}
+
+func (c *Client) drainNode(ctx context.Context, node string) (nodeID uint32, err error) {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	target := findNode(status, node)
+	if target == nil {
+		return 0, fmt.Errorf("cluster %s has no node with address or ID %q", status.ClusterId, node)
+	}
+	if err := c.setNodeState(ctx, target.Id, wire.NodeState_DRAINING); err != nil {
+		return 0, err
+	}
+	return target.Id, pollUntil(ctx, func() (bool, error) {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return false, err
+		}
+		if findNode(status, node) != nil {
+			err = clusterstatus.CheckDrained(status, target.Id)
+		}
+		return err == nil, err
+	})
+}
+
+func (c *Client) setNodeState(ctx context.Context, nodeID uint32, state wire.NodeState) error {
+	body := &wire.AdminRequest_SetNodeState{SetNodeState: &wire.SetNodeStateRequest{NodeId: nodeID, State: state}}
+	_, err := c.callLeader(ctx, &wire.AdminRequest{Body: body}, updateTimeout)
+	return err
+}
+
+func findNode(status *wire.ClusterStatus, addressOrID string) *wire.NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Address == addressOrID || strconv.FormatUint(uint64(node.Id), 10) == addressOrID {
+			return node
+		}
+	}
+	return nil
+}

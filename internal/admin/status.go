@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/clusterstatus"
+)
+
+// GetStatus returns the metadata leader's view of the cluster, which is about a second old. If that
+// group has no leader, it assembles the status from the nodes that answer.
+func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	clusterMap, err := c.fetchClusterMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
+	response, err := c.callLeader(ctx, request, queryTimeout)
+	if !errors.Is(err, ErrUnavailable) {
+		return response.GetClusterStatus(), err
+	}
+	addresses := listAddresses(clusterMap)
+	reports := make([]*wire.NodeReport, len(addresses))
+	runConcurrently(len(addresses), func(index int) (err error) {
+		reports[index], err = c.fetchNodeReport(ctx, addresses[index])
+		return err // The status lists the node as not live.
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return clusterstatus.Assemble(clusterMap, reports), nil
+}
+
+// WaitUntilReady waits until every group has a serving leader and all its replicas. If ctx ends
+// first, the error names the first problem.
+func (c *Client) WaitUntilReady(ctx context.Context) error {
+	return pollUntil(ctx, func() (bool, error) {
+		status, err := c.GetStatus(ctx)
+		if err != nil || status.GetReady() {
+			return err == nil, err
+		}
+		return false, fmt.Errorf("the cluster is not ready: %s", describeProblems(status.GetProblems()))
+	})
+}
+
+func describeProblems(problems []*wire.Problem) string {
+	const maxCount = 3
+	var descriptions []string
+	for _, problem := range problems[:min(len(problems), maxCount)] {
+		descriptions = append(descriptions, problem.Description)
+	}
+	if len(problems) > maxCount {
+		descriptions = append(descriptions, fmt.Sprintf("%d more problems", len(problems)-maxCount))
+	}
+	return strings.Join(descriptions, "; ")
+}
+
+// fetchClusterMap returns the map of the first initialized endpoint that answers, and passes it to
+// the router.
+func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) {
+	type result struct {
+		clusterMap *wire.ClusterMap
+		err        error
+	}
+	results := make(chan result, len(c.endpoints))
+	for _, endpoint := range c.endpoints {
+		go func() {
+			clusterMap, err := c.fetchNodeMap(ctx, endpoint)
+			results <- result{clusterMap, err}
+		}()
+	}
+	err := errors.New("no endpoint is configured")
+	for range c.endpoints {
+		switch next := <-results; {
+		case next.err == nil:
+			c.loop.Post(func() { c.router.SetClusterMap(next.clusterMap) })
+			return next.clusterMap, nil
+		case !errors.Is(err, ErrNotInitialized):
+			err = next.err
+		}
+	}
+	return nil, err
+}
+
+func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.ClusterMap, error) {
+	node, err := c.probeNode(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if node.Phase != wire.InitPhase_PHASE_INITIALIZED {
+		return nil, fmt.Errorf("node %s: %w; run `primakv init`", address, ErrNotInitialized)
+	}
+	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
+	response, err := c.callNode(ctx, address, request, queryTimeout)
+	return response.GetClusterMap(), err
+}
+
+func (c *Client) fetchNodeReport(ctx context.Context, address string) (*wire.NodeReport, error) {
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: new(wire.GetNodeReportRequest)}}
+	response, err := c.callNode(ctx, address, wrapRequest(request), queryTimeout)
+	return response.GetAdmin().GetNodeReport(), err
+}

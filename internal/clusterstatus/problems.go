@@ -1,0 +1,137 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// maxNamedShards bounds the shards that one problem lists by number.
+const maxNamedShards = 8
+
+// diagnosis is a problem without its subject, so that the groups that share it are listed together.
+type diagnosis struct{ condition, action string }
+
+// listProblems returns the problems of groups without a leader, of nodes, and of other groups.
+func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
+	d := diagnoser{clusterMap: clusterMap, isLive: make(map[uint32]bool)}
+	var nodeProblems []*wire.Problem
+	for _, node := range status.Nodes {
+		if d.isLive[node.Id] = node.Live; !node.Live {
+			nodeProblems = append(nodeProblems, &wire.Problem{
+				Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
+				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
+			})
+		}
+	}
+	groups := ListGroups(status)
+	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas))
+}
+
+// diagnoseGroups returns one problem for each distinct diagnosis that is not zero.
+func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus) diagnosis) (problems []*wire.Problem) {
+	var order []diagnosis
+	affected := make(map[diagnosis][]keyspace.GroupID)
+	for _, group := range groups {
+		if found := diagnose(group); found != (diagnosis{}) {
+			if affected[found] = append(affected[found], group.Group); len(affected[found]) == 1 {
+				order = append(order, found)
+			}
+		}
+	}
+	for _, found := range order {
+		problems = append(problems, &wire.Problem{Description: nameGroups(affected[found]) + ": " + found.condition, Action: found.action})
+	}
+	return problems
+}
+
+type diagnoser struct {
+	clusterMap *wire.ClusterMap
+	isLive     map[uint32]bool
+}
+
+func diagnoseViolations(group *wire.GroupStatus) diagnosis {
+	if group.Report.GetInvariantViolations() == 0 {
+		return diagnosis{}
+	}
+	return diagnosis{"the leader on " + group.LeaderAddress + " refused requests that violate an invariant", "keep that node's log and report a bug"}
+}
+
+func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
+	if group.LeaderNodeId != 0 {
+		return diagnosis{}
+	}
+	var downIDs, recoveringIDs []uint32
+	for _, nodeID := range slices.Sorted(slices.Values(group.NodeIds)) {
+		if !d.isLive[nodeID] {
+			downIDs = append(downIDs, nodeID)
+		} else if findReplica(group, nodeID).GetRecovering() {
+			recoveringIDs = append(recoveringIDs, nodeID)
+		}
+	}
+	switch {
+	case len(downIDs) > 0 && len(recoveringIDs) > 0:
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s have restarted and may be old copies, and those on %s are down", d.nameNodes(recoveringIDs), d.nameNodes(downIDs)),
+			fmt.Sprintf("start %s; if that is impossible, run `primakv recover --node ADDRESS` for %s, which first states what could be lost", d.nameNodes(downIDs), d.nameNodes(recoveringIDs)),
+		}
+	case len(downIDs) > 0:
+		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
+	}
+	for _, replica := range group.Replicas {
+		if replica.WaitReason != "" {
+			return diagnosis{"no leader; " + replica.WaitReason, "wait for the election; if it does not end, check the network between the nodes"}
+		}
+	}
+	return diagnosis{"no leader", "wait for the election; if it does not end, check the network between the nodes"}
+}
+
+// diagnoseReplicas skips the replicas on nodes that are down, which the node's problem covers.
+func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
+	if group.Ready || group.LeaderNodeId == 0 {
+		return diagnosis{}
+	}
+	const action = "wait; if it does not end, read the logs of the group's nodes"
+	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), func(nodeID uint32) bool { return !d.isLive[nodeID] }); {
+	case len(nodeIDs) > 0:
+		slices.Sort(nodeIDs)
+		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}
+	case !placement.IsSettled(group.NodeIds, GetLeader(group)):
+		return diagnosis{"a change of replicas is in progress", action}
+	default:
+		return diagnosis{}
+	}
+}
+
+func (d diagnoser) nameNodes(nodeIDs []uint32) string {
+	addresses := make([]string, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		addresses[index] = placement.FindNode(d.clusterMap, nodeID).GetAddress()
+	}
+	return strings.Join(addresses, ", ")
+}
+
+// nameGroups names groups, which are in ascending order and not empty.
+func nameGroups(groups []keyspace.GroupID) string {
+	switch {
+	case groups[0] == keyspace.MetadataGroup && len(groups) == 1:
+		return "the metadata group"
+	case groups[0] == keyspace.MetadataGroup:
+		return "the metadata group and " + nameGroups(groups[1:])
+	case len(groups) == 1:
+		return fmt.Sprintf("shard %d", groups[0])
+	}
+	var numbers []string
+	for _, group := range groups[:min(len(groups), maxNamedShards)] {
+		numbers = append(numbers, strconv.Itoa(int(group)))
+	}
+	if len(groups) > maxNamedShards {
+		return fmt.Sprintf("shards %s and %d more", strings.Join(numbers, ", "), len(groups)-maxNamedShards)
+	}
+	return "shards " + strings.Join(numbers, ", ")
+}

@@ -1,0 +1,130 @@
+// Package clusterstatus derives the state of a cluster, and what is wrong with it, from its map and
+// the reports of its live nodes. The metadata leader and, without one, the admin client share it.
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// Assemble returns the status of the cluster without its watermarks. reports holds at most one
+// report per live node, in ascending order of node ID, and may have nil elements.
+func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.ClusterStatus {
+	status := &wire.ClusterStatus{ClusterId: clusterMap.ClusterId, MapVersion: clusterMap.Version, Ready: true}
+	nodes := make([]*wire.NodeStatus, len(clusterMap.Nodes)) // Indexed by node ID - 1.
+	for index, node := range clusterMap.Nodes {
+		nodes[index] = &wire.NodeStatus{Id: node.Id, Address: node.Address, Zone: node.Zone, State: node.State}
+	}
+	groups := make([]*wire.GroupStatus, len(clusterMap.Groups))
+	for group, assigned := range clusterMap.Groups {
+		groups[group] = &wire.GroupStatus{Group: keyspace.GroupID(group), NodeIds: assigned.NodeIds}
+	}
+	for _, report := range reports {
+		if node := placement.FindNode(clusterMap, report.GetNodeId()); node != nil {
+			nodes[node.Id-1].Live = true
+			addReplicas(groups, node, report)
+		}
+	}
+	for _, group := range groups {
+		leader := GetLeader(group)
+		group.Ready = placement.IsSettled(group.NodeIds, leader) && len(listUnconfirmedNodes(group)) == 0
+		status.Ready = status.Ready && group.Ready
+		countReplicas(nodes, group, leader)
+	}
+	status.Metadata, status.Shards = groups[0], groups[1:]
+	status.Nodes = slices.DeleteFunc(nodes, func(node *wire.NodeStatus) bool { return node.State == wire.NodeState_REMOVED })
+	status.Problems = listProblems(clusterMap, status)
+	return status
+}
+
+// addReplicas adds the replicas of node to their groups. A leader counts only if no replica that
+// knows a leader has a higher term.
+func addReplicas(groups []*wire.GroupStatus, node *wire.Node, report *wire.NodeReport) {
+	for _, replica := range report.Replicas {
+		status := replica.GetStatus()
+		if status == nil || int(status.Group) >= len(groups) {
+			continue
+		}
+		group := groups[status.Group]
+		group.Replicas = append(group.Replicas, status)
+		if status.Term > group.Term && status.LeaderNodeId != 0 {
+			group.Term, group.LeaderNodeId, group.LeaderAddress, group.Report = status.Term, 0, "", nil
+		}
+		if status.Serving && status.Term == group.Term {
+			group.LeaderNodeId, group.LeaderAddress, group.Report = node.Id, node.Address, replica.Shard
+		}
+	}
+}
+
+// GetNodeID returns the node that holds replica.
+func GetNodeID(replica *wire.ReplicaStatus) uint32 {
+	const nodeIDBits = 20
+	return uint32(replica.ReplicaId & (1<<nodeIDBits - 1))
+}
+
+// GetLeader returns the serving leader of group, or nil.
+func GetLeader(group *wire.GroupStatus) *wire.ReplicaStatus {
+	return findReplica(group, group.LeaderNodeId)
+}
+
+// ListGroups returns the metadata group and the shards, indexed by group.
+func ListGroups(status *wire.ClusterStatus) []*wire.GroupStatus {
+	return append([]*wire.GroupStatus{status.Metadata}, status.Shards...)
+}
+
+func findReplica(group *wire.GroupStatus, nodeID uint32) *wire.ReplicaStatus {
+	for _, replica := range group.Replicas {
+		if nodeID != 0 && GetNodeID(replica) == nodeID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// IsConfirmedVoter reports whether replica, which may be nil, knows a leader and counts toward its
+// quorum.
+func IsConfirmedVoter(replica *wire.ReplicaStatus) bool {
+	return replica != nil && !replica.Recovering && replica.LeaderNodeId != 0 && slices.Contains(replica.VoterNodeIds, GetNodeID(replica)) &&
+		replica.Role != wire.ReplicaRole_ROLE_LEARNER
+}
+
+// listUnconfirmedNodes returns the nodes that should hold a confirmed voter of group but do not.
+func listUnconfirmedNodes(group *wire.GroupStatus) []uint32 {
+	return slices.DeleteFunc(slices.Clone(group.NodeIds), func(nodeID uint32) bool { return IsConfirmedVoter(findReplica(group, nodeID)) })
+}
+
+func countReplicas(nodes []*wire.NodeStatus, group *wire.GroupStatus, leader *wire.ReplicaStatus) {
+	nodeIDs := slices.Concat(group.NodeIds, leader.GetVoterNodeIds(), leader.GetLearnerNodeIds())
+	slices.Sort(nodeIDs)
+	for _, nodeID := range slices.Compact(nodeIDs) {
+		switch {
+		case nodeID < 1 || int(nodeID) > len(nodes): // The report is newer than the map.
+		case group.Group == keyspace.MetadataGroup:
+			nodes[nodeID-1].HoldsMetadata = true
+		default:
+			nodes[nodeID-1].ReplicaCount++
+			if nodeID == group.LeaderNodeId {
+				nodes[nodeID-1].LeaderCount++
+			}
+		}
+	}
+}
+
+// CheckDrained returns an error unless it is certain that no group needs the node with nodeID.
+func CheckDrained(status *wire.ClusterStatus, nodeID uint32) error {
+	for _, node := range status.Nodes {
+		if node.Id == nodeID && (node.ReplicaCount > 0 || node.HoldsMetadata) {
+			return fmt.Errorf("node %s still holds replicas (shards: %d, metadata: %t)", node.Address, node.ReplicaCount, node.HoldsMetadata)
+		}
+	}
+	for _, group := range ListGroups(status) {
+		if group.LeaderNodeId == 0 {
+			return fmt.Errorf("%s has no leader, so node %d may still be one of its voters", nameGroups([]keyspace.GroupID{group.Group}), nodeID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/oracle"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// maxWaitingCalls bounds the pins and the membership changes that wait for a quorum.
+const maxWaitingCalls = 1 << 14
+
+// leader is the unreplicated state of one term.
+type leader struct {
+	*Group
+	oracle    *oracle.Oracle
+	retention *retention
+	// proposal holds the changes for the next entry, or is nil.
+	proposal *wire.MetadataState
+	// latestMap includes the proposed changes. Only state.ClusterMap may leave the leader.
+	latestMap  *wire.ClusterMap
+	mapWaiters []mapWaiter
+	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
+	unconfirmedPins []rpc.Call
+	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
+}
+
+func (l *leader) start() {
+	now := l.config.Loop.Now()
+	if l.state.ClusterMap != nil {
+		l.setLatestMap(l.state.ClusterMap)
+	} else {
+		l.setLatestMap(l.config.FirstMap)
+		l.editProposal().ClusterMap = l.latestMap
+	}
+	l.oracle = oracle.Start(l.config.Loop, l, l.state.OracleLimit)
+	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
+	l.tick()
+}
+
+func (l *leader) stop() {
+	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
+	l.oracle.Stop(failure)
+	for _, call := range l.unconfirmedPins {
+		call.Fail(failure)
+	}
+	for _, waiter := range l.mapWaiters {
+		waiter.call.Fail(failure)
+	}
+}
+
+func (l *leader) tick() {
+	if l.Group.leader != l {
+		return
+	}
+	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
+	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
+	l.probeSilentNodes()
+	l.rebalance()
+}
+
+// editProposal returns the next entry, which the caller changes.
+func (l *leader) editProposal() *wire.MetadataState {
+	if l.proposal == nil {
+		l.proposal = new(wire.MetadataState)
+		l.config.Loop.Defer(func() {
+			if l.Group.leader == l {
+				l.config.Replica.RequestProposal()
+			}
+		})
+	}
+	return l.proposal
+}
+
+// ProposeLimit implements oracle.Group.
+func (l *leader) ProposeLimit(limit keyspace.Timestamp) { l.editProposal().OracleLimit = limit }
+
+// ConfirmLeadership implements oracle.Group.
+func (l *leader) ConfirmLeadership(done func()) { l.config.Replica.ConfirmLeadership(done) }
+
+func (l *leader) handleApplied() {
+	l.oracle.SetDurableLimit(l.state.OracleLimit)
+	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
+}
+
+func (l *leader) handleCall(call rpc.Call) {
+	switch body := call.Request.Body.(type) {
+	case *wire.Request_GetTimestamps:
+		l.oracle.HandleCall(call)
+	case *wire.Request_Ping:
+		call.Reply(new(wire.Response))
+	case *wire.Request_Pin:
+		l.handlePin(call, body.Pin)
+	case *wire.Request_Admin:
+		l.handleAdmin(call, body.Admin)
+	default:
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the metadata group does not serve %T", body))
+	}
+}
+
+func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
+	switch body := request.GetBody().(type) {
+	case *wire.AdminRequest_Report:
+		l.handleReport(call, body.Report)
+	case *wire.AdminRequest_RegisterNode:
+		l.changeMembership(call, func() *wire.Error { return l.registerNode(body.RegisterNode) })
+	case *wire.AdminRequest_SetNodeState:
+		l.changeMembership(call, func() *wire.Error { return l.setNodeState(body.SetNodeState) })
+	case *wire.AdminRequest_GetClusterStatus:
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: l.getStatus()}})
+	default:
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the metadata group does not serve %T", body))
+	}
+}
+
+// handlePin acknowledges only as a confirmed leader. Otherwise a client could keep renewing its pin
+// at a deposed leader until the new leader's hold on the safe point had ended.
+func (l *leader) handlePin(call rpc.Call, request *wire.PinRequest) {
+	if len(l.unconfirmedPins) >= maxWaitingCalls || !l.retention.setPin(request, l.config.Loop.Now()) {
+		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the metadata leader has too many pins"))
+		return
+	}
+	l.unconfirmedPins = append(l.unconfirmedPins, call)
+	l.ConfirmLeadership(func() {
+		// Any confirmation that started after the oldest pin arrived serves it.
+		oldest := l.unconfirmedPins[0]
+		l.unconfirmedPins = l.unconfirmedPins[1:]
+		oldest.Reply(new(wire.Response))
+	})
+}

@@ -1,0 +1,136 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// maxMoves bounds the groups that copy a replica at one time.
+const maxMoves = 8
+
+// mapWaiter is a call that is answered once the map with version is committed.
+type mapWaiter struct {
+	call    rpc.Call
+	version uint64
+}
+
+func (l *leader) setLatestMap(clusterMap *wire.ClusterMap) {
+	l.latestMap = clusterMap
+	for len(l.nodes) < len(clusterMap.Nodes) {
+		l.nodes = append(l.nodes, nodeRecord{heardAt: l.config.Loop.Now()})
+	}
+}
+
+// proposeMap takes ownership of next, a changed copy of latestMap.
+func (l *leader) proposeMap(next *wire.ClusterMap) {
+	next.Version++
+	l.setLatestMap(next)
+	l.editProposal().ClusterMap = next
+}
+
+func (l *leader) editMap(edit func(next *wire.ClusterMap)) {
+	next := l.latestMap.CloneVT()
+	edit(next)
+	l.proposeMap(next)
+}
+
+// changeMembership runs change, which may edit the map, and answers call with the committed result.
+func (l *leader) changeMembership(call rpc.Call, change func() *wire.Error) {
+	if len(l.mapWaiters) >= maxWaitingCalls {
+		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d membership changes are pending", maxWaitingCalls))
+	} else if failure := change(); failure != nil {
+		call.Fail(failure)
+	} else if waiter := (mapWaiter{call, l.latestMap.Version}); !l.answerMapWaiter(waiter) {
+		l.mapWaiters = append(l.mapWaiters, waiter)
+	}
+}
+
+// answerMapWaiter answers waiter if its map is committed, and reports whether it did.
+func (l *leader) answerMapWaiter(waiter mapWaiter) bool {
+	isCommitted := l.state.ClusterMap.GetVersion() >= waiter.version
+	if isCommitted {
+		waiter.call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterMap{ClusterMap: l.state.ClusterMap}})
+	}
+	return isCommitted
+}
+
+func (l *leader) registerNode(request *wire.RegisterNodeRequest) *wire.Error {
+	if _, _, err := net.SplitHostPort(request.GetAddress()); err != nil {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register a node: %v", err)
+	}
+	if placement.FindAddress(l.latestMap, request.Address) != nil {
+		return nil
+	}
+	if len(l.latestMap.Nodes) >= placement.MaxNodeCount {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: all %d node IDs are used", request.Address, placement.MaxNodeCount)
+	}
+	node := &wire.Node{Id: uint32(len(l.latestMap.Nodes) + 1), Address: request.Address, Zone: request.Zone}
+	l.config.Logger.Info("adding a node", "node_id", node.Id, "address", node.Address, "zone", node.Zone)
+	l.editMap(func(next *wire.ClusterMap) { next.Nodes = append(next.Nodes, node) })
+	return nil
+}
+
+func (l *leader) setNodeState(request *wire.SetNodeStateRequest) *wire.Error {
+	node := placement.FindNode(l.latestMap, request.GetNodeId())
+	if node == nil {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, request.GetNodeId())
+	}
+	if node.State == request.State {
+		return nil
+	}
+	if err := l.checkTransition(node, request.State); err != nil {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot set node %d to %v: %v", node.Id, request.State, err)
+	}
+	l.config.Logger.Info("changing a node's state", "node_id", node.Id, "address", node.Address, "state", request.State)
+	l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].State = request.State })
+	return nil
+}
+
+func (l *leader) checkTransition(node *wire.Node, state wire.NodeState) error {
+	if node.State == wire.NodeState_REMOVED {
+		return errors.New("it has been removed; to add it again, start it on an empty data directory")
+	}
+	switch state {
+	case wire.NodeState_ACTIVE:
+		return nil
+	case wire.NodeState_DRAINING:
+		remaining := slices.DeleteFunc(slices.Clone(l.latestMap.Nodes), func(other *wire.Node) bool {
+			return other == node || other.State != wire.NodeState_ACTIVE
+		})
+		if replicaCount := placement.GetReplicaCount(1, len(remaining)+1); len(remaining) < replicaCount {
+			return fmt.Errorf("%d active nodes would remain for %d replicas of each shard; add a node first", len(remaining), replicaCount)
+		}
+		return nil
+	case wire.NodeState_REMOVED:
+		if node.State != wire.NodeState_DRAINING {
+			return errors.New("it must be drained first")
+		}
+		return clusterstatus.CheckDrained(l.getStatus(), node.Id)
+	default:
+		return errors.New("the state is unknown")
+	}
+}
+
+func (l *leader) rebalance() {
+	observation := placement.Observation{GetHealth: l.getHealth}
+	for _, group := range clusterstatus.ListGroups(l.getStatus()) {
+		observation.Leaders = append(observation.Leaders, clusterstatus.GetLeader(group))
+	}
+	next := placement.Rebalance(l.latestMap, observation, maxMoves)
+	if next == nil {
+		return
+	}
+	for group, assigned := range next.Groups {
+		if previous := l.latestMap.Groups[group].NodeIds; !slices.Equal(previous, assigned.NodeIds) {
+			l.config.Logger.Info("reassigning a group", "group", group, "from_node_ids", previous, "to_node_ids", assigned.NodeIds)
+		}
+	}
+	l.proposeMap(next)
+}

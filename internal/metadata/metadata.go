@@ -1,0 +1,127 @@
+// Package metadata is the state machine of the metadata group: the cluster map, the oracle's limit
+// and the garbage collection watermarks.
+//
+// The leader computes each new value and replicates it whole, so applying an entry only copies
+// fields. Reports and pins are not replicated: a new leader holds the watermarks and moves no
+// replica until it has them again. Every request is idempotent. The package performs no I/O and
+// runs on one event loop.
+package metadata
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const formatVersion = 1
+
+var stateKey = []byte("state")
+
+// Config holds the dependencies of a Group.
+type Config struct {
+	Loop     eventloop.Loop
+	Space    engine.Space
+	Replica  multiraft.Replica
+	Settings Settings
+	Logger   *slog.Logger
+	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case
+	// no node has any but the one that init created.
+	FirstMap *wire.ClusterMap
+	// OnClusterMap receives each committed map.
+	OnClusterMap func(*wire.ClusterMap)
+	// ProbeNode tells a silent node that the cluster exists, in case it has lost its disk.
+	ProbeNode func(address string)
+}
+
+// Group implements multiraft.StateMachine.
+type Group struct {
+	config Config
+	state  *wire.MetadataState // Its submessages are immutable.
+	leader *leader             // nil unless the replica leads.
+}
+
+// Open loads the last checkpoint in config.Space.
+func Open(config Config) *Group {
+	config.Settings = config.Settings.WithDefaults()
+	g := &Group{config: config, state: new(wire.MetadataState)}
+	if checkpoint, found := config.Space.Get(stateKey, nil); found {
+		g.Apply(checkpoint, false)
+	}
+	return g
+}
+
+// Apply implements multiraft.StateMachine.
+func (g *Group) Apply(data []byte, _ bool) {
+	update := new(wire.MetadataState)
+	if err := update.UnmarshalVT(data); err != nil {
+		panic(fmt.Errorf("decode metadata state: %w", err))
+	}
+	if update.FormatVersion != formatVersion {
+		panic(fmt.Errorf("metadata state has format version %d, but this build supports %d", update.FormatVersion, formatVersion))
+	}
+	g.state.OracleLimit = max(g.state.OracleLimit, update.OracleLimit)
+	if update.Retention != nil {
+		g.state.Retention = update.Retention
+	}
+	if update.ClusterMap != nil {
+		g.state.ClusterMap = update.ClusterMap
+		g.config.OnClusterMap(update.ClusterMap)
+	}
+	if g.leader != nil {
+		g.leader.handleApplied()
+	}
+}
+
+// StartLeading implements multiraft.StateMachine.
+func (g *Group) StartLeading() {
+	g.leader = &leader{Group: g}
+	g.leader.start()
+}
+
+// StopLeading implements multiraft.StateMachine.
+func (g *Group) StopLeading() {
+	g.leader.stop()
+	g.leader = nil
+}
+
+// HandleCall implements multiraft.StateMachine.
+func (g *Group) HandleCall(call rpc.Call) { g.leader.handleCall(call) }
+
+// TakeProposal implements multiraft.StateMachine.
+func (g *Group) TakeProposal() []byte {
+	if g.leader == nil || g.leader.proposal == nil {
+		return nil
+	}
+	data := encodeState(g.leader.proposal)
+	g.leader.proposal = nil
+	return data
+}
+
+// NeedsCheckpoint implements multiraft.StateMachine. The state does not grow with the log.
+func (g *Group) NeedsCheckpoint() bool { return false }
+
+// IsFull implements multiraft.StateMachine.
+func (g *Group) IsFull() bool { return false }
+
+// BeginCheckpoint implements multiraft.StateMachine.
+func (g *Group) BeginCheckpoint() (write func(engine.Batch), end func()) {
+	data := encodeState(g.state)
+	return func(batch engine.Batch) { batch.Set(stateKey, data) }, func() {}
+}
+
+// Close implements multiraft.StateMachine.
+func (g *Group) Close() {}
+
+func encodeState(state *wire.MetadataState) []byte {
+	state.FormatVersion = formatVersion
+	data, err := state.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode metadata state: %w", err))
+	}
+	return data
+}

@@ -1,0 +1,89 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const maxPinCount = 1 << 18
+
+// retention computes the watermarks during one term.
+type retention struct {
+	pinLifetime time.Duration
+	watermarks  *wire.Watermarks // The last proposed.
+	// clockOffset converts the loop's time to RetentionState.clock_ns. The time between the last
+	// entry of one term and the start of the next is not counted, which only lengthens retention.
+	clockOffset time.Duration
+
+	// recentPositions starts empty in each term, which holds the safe point for one window. Every
+	// pin that the previous leader would still honour is renewed in that time.
+	recentPositions history
+	oldPositions    history // Replicated.
+	horizons        history // Replicated.
+
+	pins map[uint64]pin // By client ID.
+	// recordFloors holds the highest report of each shard, or 0 before the first. A report from any
+	// replica stays true, since it describes committed state and floors only rise.
+	recordFloors []keyspace.Timestamp
+}
+
+type pin struct {
+	startTS   keyspace.Timestamp
+	renewedAt time.Duration
+}
+
+// startRetention continues from state, which is nil in a new cluster.
+func startRetention(settings Settings, state *wire.RetentionState, shardCount int, now time.Duration) *retention {
+	return &retention{
+		pinLifetime:     settings.VersionRetention,
+		watermarks:      state.GetWatermarks(),
+		clockOffset:     time.Duration(state.GetClockNs()) - now,
+		recentPositions: history{delay: settings.VersionRetention},
+		oldPositions:    history{delay: settings.MaxPinAge, samples: state.GetOracleSamples()},
+		horizons:        history{delay: settings.OutcomeRetention, samples: state.GetHorizonSamples()},
+		pins:            make(map[uint64]pin),
+		recordFloors:    make([]keyspace.Timestamp, shardCount),
+	}
+}
+
+// setPin replaces or releases a client's pin. It returns false if there are too many.
+func (r *retention) setPin(request *wire.PinRequest, now time.Duration) bool {
+	delete(r.pins, request.GetClientId())
+	if request.GetRelease() {
+		return true
+	}
+	if len(r.pins) >= maxPinCount {
+		return false
+	}
+	r.pins[request.GetClientId()] = pin{startTS: request.GetStartTs(), renewedAt: now}
+	return true
+}
+
+func (r *retention) setRecordFloor(shard keyspace.GroupID, floor keyspace.Timestamp) {
+	if shard >= 1 && int(shard) <= len(r.recordFloors) {
+		r.recordFloors[shard-1] = max(r.recordFloors[shard-1], floor)
+	}
+}
+
+// advance returns the state to replicate, given the oracle's current position.
+func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wire.RetentionState {
+	clock := now + r.clockOffset
+	safePoint, minPinTS := r.recentPositions.advance(clock, position), r.oldPositions.advance(clock, position)
+	for clientID, pin := range r.pins {
+		if now-pin.renewedAt > r.pinLifetime {
+			delete(r.pins, clientID)
+		} else if pin.startTS >= minPinTS {
+			safePoint = min(safePoint, pin.startTS)
+		}
+	}
+	safePoint = max(r.watermarks.GetSafePoint(), safePoint)
+	horizon := max(r.watermarks.GetHorizon(), min(safePoint, slices.Min(r.recordFloors)))
+	// Every transaction below a horizon was decided by then, so its outcome is kept for the full
+	// retention after the decision, however long it ran.
+	outcomeHorizon := max(r.watermarks.GetOutcomeHorizon(), r.horizons.advance(clock, horizon))
+	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon}
+	return &wire.RetentionState{Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples}
+}

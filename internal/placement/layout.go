@@ -1,0 +1,149 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// layout is a cluster map with the counts that placement decisions compare.
+type layout struct {
+	nodes       []*node // Indexed by node ID - 1.
+	groups      []*group
+	activeCount int
+	// Whether there are enough zones and hosts to separate the replicas of a shard.
+	separatesZones, separatesHosts bool
+}
+
+// domain is a zone or a host.
+type domain struct{ replicaCount int }
+
+type node struct {
+	id         uint32
+	zone, host *domain
+	isTarget   bool // May receive replicas.
+	isLeaving  bool // Must give up its replicas.
+	isLive     bool
+	// Of shards only: the metadata group has little data, and must not displace a shard.
+	replicaCount, leaderCount int
+}
+
+type group struct {
+	id      keyspace.GroupID
+	members []*node // The first is the preferred leader.
+}
+
+func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health) *layout {
+	l := new(layout)
+	zones, hosts := make(map[string]*domain), make(map[string]*domain)
+	usableZones, usableHosts := make(map[*domain]bool), make(map[*domain]bool)
+	for _, entry := range clusterMap.Nodes {
+		health, isActive := getHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
+		n := &node{
+			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
+			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isLive: health == Live,
+		}
+		if isActive {
+			l.activeCount++
+		}
+		if !n.isLeaving {
+			usableZones[n.zone], usableHosts[n.host] = true, true
+		}
+		l.nodes = append(l.nodes, n)
+	}
+	l.separatesZones, l.separatesHosts = len(usableZones) >= shardReplicaCount, len(usableHosts) >= shardReplicaCount
+	for id, placement := range clusterMap.Groups {
+		g := &group{id: keyspace.GroupID(id)}
+		for _, nodeID := range placement.NodeIds {
+			g.addMember(l.nodes[nodeID-1])
+		}
+		l.groups = append(l.groups, g)
+	}
+	return l
+}
+
+func getDomain(domains map[string]*domain, name string) *domain {
+	if domains[name] == nil {
+		domains[name] = new(domain)
+	}
+	return domains[name]
+}
+
+func (l *layout) storeGroups(clusterMap *wire.ClusterMap) {
+	for id, g := range l.groups {
+		placement := new(wire.Placement)
+		for _, member := range g.members {
+			placement.NodeIds = append(placement.NodeIds, member.id)
+		}
+		clusterMap.Groups[id] = placement
+	}
+}
+
+// conflicts counts the other members of a group that share a node's zone and its host.
+type conflicts [2]int
+
+func (l *layout) countConflicts(g *group, candidate, excluded *node) (result conflicts) {
+	for _, member := range g.members {
+		if member != excluded && l.separatesZones && member.zone == candidate.zone {
+			result[0]++
+		}
+		if member != excluded && l.separatesHosts && member.host == candidate.host {
+			result[1]++
+		}
+	}
+	return result
+}
+
+// chooseNode returns the best node to add to g in place of excluded, which may be nil, or nil if
+// there is none. Among equal nodes it takes the next after the last member, which varies the peers.
+func (l *layout) chooseNode(g *group, excluded *node) (best *node) {
+	start := 0
+	if len(g.members) > 0 {
+		start = int(g.members[len(g.members)-1].id)
+	}
+	var bestCost [6]int
+	for offset := range l.nodes {
+		candidate := l.nodes[(start+offset)%len(l.nodes)]
+		if !candidate.isTarget || slices.Contains(g.members, candidate) {
+			continue
+		}
+		shared := l.countConflicts(g, candidate, excluded)
+		cost := [...]int{shared[0], shared[1], candidate.replicaCount, candidate.host.replicaCount, candidate.zone.replicaCount, candidate.leaderCount}
+		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = candidate, cost
+		}
+	}
+	return best
+}
+
+// setMembers replaces the members of g and updates the counts.
+func (g *group) setMembers(members []*node) {
+	g.addCounts(-1)
+	g.members = members
+	g.addCounts(+1)
+}
+
+func (g *group) addCounts(delta int) {
+	if g.id == keyspace.MetadataGroup || len(g.members) == 0 {
+		return
+	}
+	g.members[0].leaderCount += delta
+	for _, member := range g.members {
+		member.replicaCount += delta
+		member.host.replicaCount += delta
+		member.zone.replicaCount += delta
+	}
+}
+
+func (g *group) addMember(member *node) { g.setMembers(append(slices.Clone(g.members), member)) }
+
+func (g *group) removeMember(member *node) {
+	g.setMembers(slices.DeleteFunc(slices.Clone(g.members), func(other *node) bool { return other == member }))
+}
+
+// replaceMember puts target last, so that a replica with data is the preferred leader.
+func (g *group) replaceMember(source, target *node) {
+	g.removeMember(source)
+	g.addMember(target)
+}

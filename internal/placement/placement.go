@@ -1,0 +1,118 @@
+// Package placement decides which nodes hold the replicas of each group, as pure functions of the
+// cluster map.
+//
+// A group never has two replicas on one node. Where there are at least 3 zones, it has as few as
+// possible in any one, and likewise for hosts, which are the host parts of the addresses. Within
+// those constraints, the replicas and the preferred leaders of shards are spread evenly.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// Limits on the size of a cluster.
+const (
+	MaxNodeCount  = 4096
+	MaxShardCount = 4096
+)
+
+const (
+	shardReplicaCount    = 3
+	metadataReplicaCount = 5
+)
+
+// GetReplicaCount returns the number of replicas that group should have on nodeCount active nodes.
+func GetReplicaCount(group keyspace.GroupID, nodeCount int) int {
+	if group == keyspace.MetadataGroup && nodeCount >= metadataReplicaCount {
+		return metadataReplicaCount
+	}
+	return min(shardReplicaCount, nodeCount)
+}
+
+// CreateMap returns the first map of a cluster. It takes ownership of nodes, which need only
+// distinct addresses and their zones, and numbers them in the order of their addresses.
+func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.ClusterMap {
+	slices.SortFunc(nodes, compareAddresses)
+	clusterMap := &wire.ClusterMap{ClusterId: clusterID, Version: 1, Nodes: nodes, Groups: make([]*wire.Placement, shardCount+1)}
+	for index, node := range nodes {
+		node.Id = uint32(index + 1)
+	}
+	for group := range clusterMap.Groups {
+		clusterMap.Groups[group] = new(wire.Placement)
+	}
+	l := newLayout(clusterMap, func(uint32) Health { return Live })
+	// The first round places all preferred leaders, so that they are even by themselves.
+	for range GetReplicaCount(1, len(nodes)) {
+		for _, shard := range l.groups[1:] {
+			shard.addMember(l.chooseNode(shard, nil))
+		}
+	}
+	for range GetReplicaCount(keyspace.MetadataGroup, len(nodes)) {
+		metadata := l.groups[keyspace.MetadataGroup]
+		metadata.addMember(l.chooseNode(metadata, nil))
+	}
+	// The last choices of a round are the most constrained, and may have been uneven.
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for _, shard := range l.groups[1:] {
+			isChanged = l.improveMembers(shard) || shard.improveLeader() || isChanged
+		}
+	}
+	l.storeGroups(clusterMap)
+	return clusterMap
+}
+
+// compareAddresses orders by host and then by numeric port.
+func compareAddresses(a, b *wire.Node) int {
+	return cmp.Or(cmp.Compare(getHost(a), getHost(b)), cmp.Compare(len(a.Address), len(b.Address)), cmp.Compare(a.Address, b.Address))
+}
+
+func getHost(node *wire.Node) string {
+	if host, _, err := net.SplitHostPort(node.Address); err == nil {
+		return host
+	}
+	return node.Address
+}
+
+// FindNode returns the node with nodeID, or nil. A map's node IDs are consecutive from 1.
+func FindNode(clusterMap *wire.ClusterMap, nodeID uint32) *wire.Node {
+	if nodeID < 1 || int(nodeID) > len(clusterMap.Nodes) {
+		return nil
+	}
+	return clusterMap.Nodes[nodeID-1]
+}
+
+// FindAddress returns the node that has address and is not removed, or nil.
+func FindAddress(clusterMap *wire.ClusterMap, address string) *wire.Node {
+	for _, node := range clusterMap.Nodes {
+		if node.Address == address && node.State != wire.NodeState_REMOVED {
+			return node
+		}
+	}
+	return nil
+}
+
+// CheckMap returns an error unless clusterMap is well formed, as the other functions assume.
+func CheckMap(clusterMap *wire.ClusterMap) error {
+	if clusterMap.GetClusterId() == "" || len(clusterMap.Groups) < 2 {
+		return fmt.Errorf("the cluster map has ID %q and %d groups, but needs an ID and a shard", clusterMap.GetClusterId(), len(clusterMap.GetGroups()))
+	}
+	for index, node := range clusterMap.Nodes {
+		if int(node.Id) != index+1 {
+			return fmt.Errorf("the cluster map has node ID %d at index %d", node.Id, index)
+		}
+	}
+	for group, placement := range clusterMap.Groups {
+		nodeIDs := slices.Compact(slices.Sorted(slices.Values(placement.NodeIds)))
+		if len(nodeIDs) == 0 || len(nodeIDs) < len(placement.NodeIds) || nodeIDs[0] < 1 || int(slices.Max(nodeIDs)) > len(clusterMap.Nodes) {
+			return fmt.Errorf("the cluster map assigns group %d to nodes %v of %d", group, placement.NodeIds, len(clusterMap.Nodes))
+		}
+	}
+	return nil
+}
