@@ -7,6 +7,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 // MaxWait is the longest that a leader holds a request behind a lock or in a retry queue before it
 // answers BLOCKED. A longer silence therefore suggests a failed leader.
 const MaxWait = 500 * time.Millisecond
+
+// ErrClusterMismatch is the cause of a disconnect from a node of another cluster.
+var ErrClusterMismatch = errors.New("cluster ID mismatch")
 
 // Sender sends messages to nodes and connects on demand.
 type Sender interface {
