@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/bench"
+)
+
+const benchDescription = `Run a workload, verify what it stored and print its throughput and latency.
+
+Only acknowledged write transactions count. Progress goes to standard error. The exit code is 1
+after a violation or a remaining lock.
+
+To share a run among several generators, give each the same options, its own --generator-index and
+an --output file, and pass these files to "primakv bench merge".`
+
+// benchFunc runs one workload.
+type benchFunc func(context.Context, *primakv.Client, bench.Options) (bench.Result, error)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "bench", Short: "Measure and verify a workload", Long: benchDescription,
+		Example: `  primakv bench claim --distribution uniform --workers 256
+  primakv bench load --keys 1000000
+  primakv bench jobqueue --rate 20000 --duration 1m --resident-keys 1000000 --json`,
+	}
+	connection := addConnectionFlags(command)
+	command.AddCommand(
+		newWorkloadCommand("claim", "Read 3 keys and write 5 per transaction", connection, bench.RunClaim, addClaimFlags),
+		newWorkloadCommand("jobqueue", "Run jobs through the reference job queue", connection, bench.RunJobQueue, addJobQueueFlags),
+		newWorkloadCommand("load", "Write the resident keys for jobqueue", connection, bench.RunLoad, addLoadFlags),
+		newMergeCommand(connection))
+	return command
+}
+
+func newWorkloadCommand(name, summary string, connection *connectionFlags, run benchFunc, addFlags func(*pflag.FlagSet, *bench.Options)) *cobra.Command {
+	var options bench.Options
+	var outputPath string
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Validate(); err != nil {
+			return usageError{err}
+		}
+		if name == "load" && options.Keys == 0 {
+			return newUsageError("--keys is required")
+		}
+		if err := checkOutputPath(outputPath); err != nil {
+			return err
+		}
+		client, err := connection.openClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		options.Progress = command.ErrOrStderr()
+		result, err := run(command.Context(), client, options)
+		if err != nil {
+			return err
+		}
+		return reportBenchResult(command, result, outputPath, connection.json)
+	}
+	flags := command.Flags()
+	addFlags(flags, &options)
+	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "index of this generator, from 0")
+	flags.IntVar(&options.GeneratorCount, "generator-count", 1, "number of generators that share the run")
+	flags.Func("start-at", "earliest start `time`, in Unix seconds or RFC 3339", func(text string) (err error) {
+		options.StartAt, err = parseStartTime(text)
+		return err
+	})
+	flags.StringVar(&options.PIDFile, "pid-file", "", "`file` with the IDs of the server processes on this machine, for their CPU time")
+	addOutputFlag(flags, &outputPath)
+	return command
+}
+
+func addTrafficFlags(flags *pflag.FlagSet, options *bench.Options, defaultAbandon float64) {
+	flags.DurationVar(&options.Duration, "duration", bench.DefaultDuration, "measured time")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "unmeasured time before --duration")
+	flags.DurationVar(&options.Timeout, "timeout", bench.DefaultTimeout, "time after which a transaction counts as failed")
+	flags.Float64Var(&options.Rate, "rate", 0, "open loop: write transactions per second, of all generators together")
+	flags.IntVar(&options.Workers, "workers", 0, fmt.Sprintf(
+		"transactions in flight per generator: exactly (default %d), or with --rate at most (default %d)", bench.DefaultWorkers, bench.DefaultMaxInFlight))
+	flags.StringVar((*string)(&options.Distribution), "distribution", string(bench.Zipf), "distribution of traffic over tenants: uniform or zipf")
+	flags.IntVar(&options.Tenants, "tenants", bench.DefaultTenants, "number of tenants; with 1, no queue or counter is partitioned")
+	flags.Float64Var(&options.Abandon, "abandon", defaultAbandon, "`fraction` of commits that stop as if the client had crashed")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the random choices of tenants and operations")
+	flags.StringVar(&options.RunID, "run-id", "", "new name that the generators of a run share (default: from --start-at, or random)")
+}
+
+func addClaimFlags(flags *pflag.FlagSet, options *bench.Options) { addTrafficFlags(flags, options, 0) }
+
+func addJobQueueFlags(flags *pflag.FlagSet, options *bench.Options) {
+	addTrafficFlags(flags, options, 0.01)
+	flags.IntVar(&options.Backlog, "backlog", 10_000, "jobs that are ready at the start")
+	flags.IntVar(&options.Partitions, "partitions", bench.DefaultPartitions, "partitions of the busiest Zipf tenant's queue; other tenants get them in proportion")
+	flags.DurationVar(&options.EndedRetention, "retention", bench.DefaultEndedRetention, "time until a finished job is deleted")
+	flags.Int64Var(&options.ResidentKeys, "resident-keys", 0, "number of keys from \"bench load\"; 10% of transactions rewrite one")
+	flags.BoolVar(&options.Plain, "plain", false, "use plain scans, reads and puts instead of SkipLocked and Add")
+}
+
+func addLoadFlags(flags *pflag.FlagSet, options *bench.Options) {
+	flags.Int64Var(&options.Keys, "keys", 0, "number of keys, of all generators together (required)")
+	flags.IntVar(&options.Workers, "workers", bench.DefaultLoadWorkers, "transactions in flight per generator")
+}
+
+func addOutputFlag(flags *pflag.FlagSet, target *string) {
+	flags.StringVar(target, "output", "", "`file` for the result as JSON with its histograms")
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	return time.Parse(time.RFC3339, text)
+}
+
+func newMergeCommand(connection *connectionFlags) *cobra.Command {
+	var outputPath string
+	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the --output files of the generators of one run", Args: cobra.MinimumNArgs(1)}
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		results := make([]bench.Result, len(paths))
+		for index, path := range paths {
+			content, err := os.ReadFile(path)
+			if err == nil {
+				err = json.Unmarshal(content, &results[index])
+			}
+			if err != nil {
+				return newUsageError("read result %s: %w", path, err)
+			}
+		}
+		merged, err := bench.Merge(results)
+		if err != nil {
+			return usageError{err}
+		}
+		return reportBenchResult(command, merged, outputPath, connection.json)
+	}
+	addOutputFlag(command.Flags(), &outputPath)
+	return command
+}
+
+// checkOutputPath fails before a run whose result could not be saved. It keeps an existing file.
+func checkOutputPath(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return newUsageError("--output: %w", err)
+	}
+	return file.Close()
+}
+
+func reportBenchResult(command *cobra.Command, result bench.Result, outputPath string, asJSON bool) error {
+	var saveErr error
+	if outputPath != "" {
+		var content []byte
+		if content, saveErr = json.Marshal(result); saveErr == nil {
+			saveErr = os.WriteFile(outputPath, append(content, '\n'), 0o644)
+		}
+	}
+	if asJSON {
+		return errors.Join(saveErr, json.NewEncoder(command.OutOrStdout()).Encode(result.WithoutHistograms()), result.Err())
+	}
+	return errors.Join(saveErr, result.WriteText(command.OutOrStdout()), result.Err())
+}

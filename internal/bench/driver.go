@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// openLoopWorkerLifetime is the number of transactions after which an open-loop worker exits, so
+	// that the pool shrinks again after an outage has grown it.
+	openLoopWorkerLifetime = 1000
+	maxLoggedFailures      = 5
+)
+
+// errExhausted is returned by a stepFunc that has no work left.
+var errExhausted = errors.New("workload is exhausted")
+
+// stepFunc runs one transaction. An error other than errExhausted ends the run.
+type stepFunc func(w *worker, now time.Time) (sample, error)
+
+// driver calls a stepFunc in an open or a closed loop and records the samples.
+type driver struct {
+	options        *Options
+	step           stepFunc
+	recorder       *recorder
+	loggedFailures atomic.Int32
+}
+
+// worker is the state of one goroutine of a driver.
+type worker struct {
+	*driver
+	index  int
+	random *rand.Rand
+	runCtx context.Context
+
+	// ctx bounds the current transaction. Consecutive transactions share it, which saves a timer for
+	// each: it has between 1 and 1.1 times Options.Timeout left when one starts.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	renewAt time.Time
+}
+
+func (d *driver) newWorker(ctx context.Context, index int) *worker {
+	source := rand.NewPCG(d.options.Seed, hashUint64(uint64(d.options.GeneratorIndex)<<40|uint64(index)))
+	return &worker{driver: d, index: index, random: rand.New(source), runCtx: ctx, cancel: func() {}}
+}
+
+func (w *worker) renewContext(now time.Time) {
+	if now.Before(w.renewAt) {
+		return
+	}
+	w.cancel()
+	w.renewAt = now.Add(w.options.Timeout / 10)
+	w.ctx, w.cancel = context.WithDeadline(w.runCtx, w.renewAt.Add(w.options.Timeout))
+}
+
+// fillSlot runs transactions until one is acknowledged or fails, and returns when it ended. Its
+// latency starts at scheduled, and leaves out the other transactions that ran in between.
+func (w *worker) fillSlot(scheduled, now time.Time) (time.Time, error) {
+	if now.Sub(scheduled) > w.options.Timeout {
+		w.logFailure(errors.New("timeout before a worker was available"))
+		w.recorder.record(w.index, sample{operation: operationFailed}, scheduled, now)
+		return now, nil
+	}
+	for {
+		w.renewContext(now)
+		s, err := w.step(w, now)
+		if err != nil {
+			return now, err
+		}
+		ended := time.Now()
+		w.recorder.record(w.index, s, scheduled, ended)
+		if s.operation.hasLatency() || !ended.Before(w.recorder.end) {
+			return ended, nil
+		}
+		scheduled, now = scheduled.Add(ended.Sub(now)), ended
+	}
+}
+
+func (w *worker) logFailure(err error) {
+	if w.runCtx.Err() == nil && w.loggedFailures.Load() < maxLoggedFailures && w.loggedFailures.Add(1) <= maxLoggedFailures {
+		w.options.logProgress("transaction failed: %v", err)
+	}
+}
+
+func (d *driver) runClosedLoop(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range d.options.Workers {
+		group.Go(func() (err error) {
+			w := d.newWorker(ctx, index)
+			defer func() { w.cancel() }()
+			for now := time.Now(); err == nil && now.Before(d.recorder.end); {
+				if now, err = w.fillSlot(now, now); err == nil {
+					err = ctx.Err()
+				}
+			}
+			if errors.Is(err, errExhausted) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// runOpenLoop schedules evenly spaced transactions from start. Their times are computed, not
+// queued, so an overloaded run needs no more memory than a healthy one.
+func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	slots := make(chan time.Time)
+	workerTokens := make(chan struct{}, d.options.Workers)
+	spacing := float64(time.Second) / d.options.Rate
+	for slot := d.options.GeneratorIndex; groupCtx.Err() == nil; slot += d.options.GeneratorCount {
+		offset := float64(slot) * spacing
+		if offset >= float64(d.recorder.end.Sub(start)) {
+			break
+		}
+		scheduled := start.Add(time.Duration(offset))
+		sleepUntil(groupCtx, scheduled)
+		select {
+		case slots <- scheduled: // Prefer an idle worker to a new one.
+			continue
+		default:
+		}
+		select {
+		case slots <- scheduled:
+		case workerTokens <- struct{}{}:
+			group.Go(func() error {
+				defer func() { <-workerTokens }()
+				return d.newWorker(groupCtx, slot/d.options.GeneratorCount).fillSlots(scheduled, slots)
+			})
+		}
+	}
+	close(slots)
+	sleepUntil(groupCtx, d.recorder.end)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (w *worker) fillSlots(scheduled time.Time, slots <-chan time.Time) error {
+	defer func() { w.cancel() }()
+	for count, isOpen := 1, true; isOpen; count++ {
+		if _, err := w.fillSlot(scheduled, time.Now()); err != nil || count == openLoopWorkerLifetime {
+			return err
+		}
+		scheduled, isOpen = <-slots
+	}
+	return nil
+}
+
+// sleepUntil returns at wakeTime, or earlier if ctx ends.
+func sleepUntil(ctx context.Context, wakeTime time.Time) {
+	const cancellationCheckInterval = 50 * time.Millisecond
+	for delay := time.Until(wakeTime); delay > 0 && ctx.Err() == nil; delay = time.Until(wakeTime) {
+		time.Sleep(min(delay, cancellationCheckInterval))
+	}
+}

@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+const backlogBatchSize = 100
+
+// jobQueueRun is one generator of the jobqueue workload. All generators of a run share its queues.
+type jobQueueRun struct {
+	options     *Options
+	client      *primakv.Client
+	config      jobqueue.Config
+	queue       *jobqueue.Queue
+	tenants     tenantSampler
+	tenantNames []string
+	lanes       [laneCount]jobQueueLane
+	damage      damageLog
+	lockTimeout time.Duration
+}
+
+// RunJobQueue runs the jobqueue workload under a key prefix of its own, which it leaves in place.
+func RunJobQueue(ctx context.Context, client *primakv.Client, options Options) (Result, error) {
+	run, err := newJobQueueRun(client, options)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := run.generateLoad(ctx)
+	if err == nil {
+		err = run.verify(ctx, &result)
+	}
+	return result, err
+}
+
+func newJobQueueRun(client *primakv.Client, options Options) (*jobQueueRun, error) {
+	if err := options.normalize(); err != nil {
+		return nil, err
+	}
+	run := &jobQueueRun{
+		options: &options, client: client, lockTimeout: lockCleanupTimeout,
+		tenants: newTenantSampler(options.Distribution, options.Tenants),
+		config: jobqueue.Config{
+			Prefix: "q/" + options.RunID + "/", LeaseDuration: options.LeaseDuration,
+			Partitions: computePartitions(&options), Plain: options.Plain,
+		},
+	}
+	for tenant := range options.Tenants {
+		run.tenantNames = append(run.tenantNames, formatTenant(tenant))
+	}
+	var err error
+	run.queue, err = jobqueue.New(run.config)
+	return run, err
+}
+
+func (r *jobQueueRun) generateLoad(ctx context.Context) (Result, error) {
+	if count := r.options.ResidentKeys; count > 0 {
+		if err := checkResidentKeys(ctx, r.client, []residentVersion{{index: 0}, {index: count - 1}}); err != nil {
+			return Result{}, fmt.Errorf("--resident-keys %d needs a previous \"bench load --keys %d\": %w", count, count, err)
+		}
+	}
+	if err := joinRun(ctx, r.client, r.options, "jobqueue"); err != nil {
+		return Result{}, err
+	}
+	if err := r.enqueueBacklog(ctx); err != nil {
+		return Result{}, fmt.Errorf("enqueue the backlog: %w", err)
+	}
+	start, err := agreeOnStart(ctx, r.client, r.options)
+	if err != nil {
+		return Result{}, err
+	}
+	return measure(ctx, r.options, "jobqueue", start, r.step, newIntervalLogger(r.options, start))
+}
+
+// enqueueBacklog stores jobs that get no taskClaim, so that the ready indexes keep their length.
+func (r *jobQueueRun) enqueueBacklog(ctx context.Context) error {
+	r.options.logProgress("enqueueing a backlog of %d jobs under the prefix %s", r.options.Backlog, r.config.Prefix)
+	config := r.config
+	config.Plain = false // Concurrent batches would all conflict on the counters.
+	queue, err := jobqueue.New(config)
+	if err != nil {
+		return err
+	}
+	return processShare(ctx, r.options, countBatches(r.options.Backlog, backlogBatchSize), func(ctx context.Context, batchIndex int) error {
+		random := rand.New(rand.NewPCG(r.options.Seed, hashUint64(^uint64(batchIndex))))
+		jobs := make([]jobqueue.Job, min(backlogBatchSize, r.options.Backlog-batchIndex*backlogBatchSize))
+		for index := range jobs {
+			jobs[index] = generateJob(random, r.tenantNames[r.tenants.drawTenant(random)], time.Now())
+		}
+		err := updateUntilCommitted(ctx, r.client, func(txn *primakv.Txn) (err error) {
+			for index := 0; index < len(jobs) && err == nil; index++ {
+				jobs[index], err = queue.Enqueue(ctx, txn, jobs[index])
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		lane := &r.lanes[batchIndex%laneCount]
+		lane.mutex.Lock()
+		defer lane.mutex.Unlock()
+		for _, job := range jobs {
+			lane.recordTransition(transition{to: job.Entry()})
+		}
+		return nil
+	})
+}

@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+const (
+	retryFraction    = 0.10 // Of the first attempts.
+	stallFraction    = 0.02 // Of the claims.
+	residentFraction = 0.10 // Of the write transactions.
+)
+
+// transition is the effect of one transaction on one job.
+type transition struct {
+	// from is the state that the worker believes it ends. For a lease it comes from the worker and not
+	// from the store, so the ledger exposes a store that accepts a revoked lease.
+	from, to    jobqueue.Entry // Zero before an enqueue and after a deletion.
+	attempt     uint32         // Set if to is Running.
+	maxAttempts uint32
+	resident    residentVersion // Zero if no resident key was rewritten.
+}
+
+var taskOperations = [...]operation{
+	taskHeartbeat: operationHeartbeat, taskComplete: operationComplete, taskRetry: operationRetry,
+	taskLateComplete: operationComplete, taskStallCheck: operationRequeue, taskDeleteFinished: operationDelete,
+	taskDeleteDead: operationDelete, taskPoll: operationEmptyPoll, taskClaim: operationClaim, taskEnqueue: operationEnqueue,
+}
+
+// step runs the next task of a random lane, records its effect and schedules what follows from it.
+func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
+	lane := &r.lanes[w.random.IntN(laneCount)]
+	current := lane.takeTask(now)
+	var change transition
+	residentIndex := int64(-1)
+	if r.options.ResidentKeys > 0 && w.random.Float64() < residentFraction {
+		residentIndex = w.random.Int64N(r.options.ResidentKeys)
+	}
+	if current.kind == taskEnqueue {
+		current.tenant = int32(r.tenants.drawTenant(w.random))
+	}
+	result, err := w.runTxn(r.client, func(txn *primakv.Txn) (err error) {
+		if change, err = r.applyTask(w, txn, current, now); err == nil && residentIndex >= 0 {
+			change.resident, err = rewriteResidentKey(w.ctx, txn, residentIndex)
+		}
+		return err
+	})
+	if err != nil {
+		return sample{}, err
+	}
+	tenant := int(current.tenant)
+	if result.isCommitted {
+		if tenant, err = r.parseTenant(change); err != nil {
+			return sample{}, err
+		}
+	}
+	lane.mutex.Lock()
+	if result.isCommitted {
+		lane.recordTransition(change)
+		r.scheduleSuccessors(w, lane, current, change, int32(tenant), result.isAcknowledged(), now)
+	} else {
+		r.scheduleRecovery(lane, current, result.err, now)
+	}
+	lane.mutex.Unlock()
+	return r.classifyResult(w, current, change, tenant, result), nil
+}
+
+func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Time) (transition, error) {
+	tenant, partition := r.tenantNames[t.tenant], int(t.partition)
+	held := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.attempt, Expiry: time.Unix(0, t.time)}
+	switch t.kind {
+	case taskEnqueue:
+		job, err := r.queue.Enqueue(w.ctx, txn, generateJob(w.random, tenant, now))
+		return transition{to: job.Entry()}, err
+	case taskClaim:
+		return r.claimJob(w.ctx, txn, tenant, partition, now)
+	case taskPoll:
+		// With a backlog no queue is empty, so a poll asks for jobs older than the one just claimed.
+		// It crosses the same deleted entries as a claim, and discards a job that it does find.
+		if _, _, err := r.queue.Claim(w.ctx, txn, tenant, partition, time.Unix(0, t.time)); err != nil {
+			return transition{}, err
+		}
+		return transition{}, jobqueue.ErrEmpty
+	case taskHeartbeat:
+		renewed, err := r.queue.Heartbeat(w.ctx, txn, held, now)
+		return transition{from: held.Entry(), to: renewed.Entry(), attempt: held.Attempt}, err
+	case taskComplete, taskLateComplete:
+		job, err := r.queue.Complete(w.ctx, txn, held, now)
+		return transition{from: held.Entry(), to: job.Entry()}, err
+	case taskRetry:
+		job, err := r.queue.Retry(w.ctx, txn, held, now, r.options.JobDuration)
+		return transition{from: held.Entry(), to: job.Entry()}, err
+	case taskStallCheck:
+		job, revoked, err := r.queue.RequeueStalled(w.ctx, txn, partition, now)
+		return transition{from: revoked.Entry(), to: job.Entry()}, err
+	default:
+		state := jobqueue.Finished
+		if t.kind == taskDeleteDead {
+			state = jobqueue.Dead
+		}
+		entry, err := r.queue.DeleteOldest(w.ctx, txn, state, partition, now.Add(-r.options.EndedRetention))
+		return transition{from: entry}, err
+	}
+}
+
+func (r *jobQueueRun) claimJob(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time) (transition, error) {
+	job, lease, err := r.queue.Claim(ctx, txn, tenant, partition, now)
+	if err != nil {
+		return transition{}, err
+	}
+	if err := checkPayload(job); err != nil {
+		return transition{}, err
+	}
+	change := transition{
+		from: jobqueue.Entry{State: jobqueue.Ready, Time: job.ReadyAt, JobID: job.ID, Tenant: job.Tenant},
+		to:   lease.Entry(), attempt: job.Attempt, maxAttempts: job.MaxAttempts,
+	}
+	if job.State == jobqueue.Dead {
+		change.to = job.Entry()
+	}
+	return change, nil
+}
+
+// parseTenant returns the index of the tenant of the changed job.
+func (r *jobQueueRun) parseTenant(change transition) (int, error) {
+	name := max(change.from.Tenant, change.to.Tenant) // They are equal, or one is empty.
+	tenant, err := strconv.Atoi(name)
+	if err != nil || tenant < 0 || tenant >= r.options.Tenants {
+		return 0, fmt.Errorf("stored tenant is %q, expected 0 to %d: %w", name, r.options.Tenants-1, jobqueue.ErrCorrupt)
+	}
+	return tenant, nil
+}
+
+func (r *jobQueueRun) classifyResult(w *worker, t task, change transition, tenant int, result txnResult) sample {
+	switch {
+	case result.err == nil && change.to.State == jobqueue.Dead:
+		return w.newSample(operationExpire, tenant, result)
+	case errors.Is(result.err, jobqueue.ErrEmpty) && t.kind == taskPoll:
+		return sample{operation: operationEmptyPoll}
+	case errors.Is(result.err, jobqueue.ErrEmpty):
+		return sample{operation: operationEmptyScan}
+	case errors.Is(result.err, jobqueue.ErrLeaseLost):
+		return sample{operation: operationLeaseLost}
+	}
+	_ = r.damage.record(result.err) // Any error is also a failed transaction.
+	return w.newSample(taskOperations[t.kind], tenant, result)
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/jobqueue"
+)
+
+// taskKind is what a worker of the job queue does next.
+type taskKind uint8
+
+// The kinds, in order of priority. An enqueue is what remains when no task is due, so the jobs in
+// progress are bounded by the rate times their life span.
+const (
+	taskHeartbeat taskKind = iota
+	taskComplete
+	taskRetry
+	taskLateComplete // A stalled worker resumes after its lease has expired.
+	taskStallCheck
+	taskDeleteFinished
+	taskDeleteDead
+	taskPoll
+	taskClaim
+	taskEnqueue
+)
+
+// task holds no pointer, so the millions that wait cost the garbage collector nothing.
+type task struct {
+	dueAt     int64 // Unix nanoseconds, like time.
+	time      int64 // The lease's expiry, or for taskPoll the latest ready time.
+	jobID     jobqueue.ID
+	attempt   uint32
+	tenant    int32
+	partition int32
+	kind      taskKind
+	endKind   taskKind // The task that follows a taskHeartbeat.
+}
+
+// taskQueue is a FIFO of tasks with about equal delays, and so in about the order of dueAt.
+type taskQueue []task
+
+// jobQueueLane is one of the independent parts of a generator's state. A task and its successors
+// stay in one lane.
+type jobQueueLane struct {
+	mutex sync.Mutex
+	// queues holds per kind the tasks with the usual delay, and those that are repeated or postponed.
+	queues [taskEnqueue]struct{ regular, postponed taskQueue }
+	ledger indexDigests
+	// residentSamples holds the latest committed rewrites of resident keys, at rewriteCount modulo
+	// its length.
+	residentSamples [256]residentVersion
+	rewriteCount    int
+}
+
+// takeTask removes and returns the most urgent due task.
+func (l *jobQueueLane) takeTask(now time.Time) task {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	nowNanoseconds := now.UnixNano()
+	for kind := range l.queues {
+		for _, queue := range [...]*taskQueue{&l.queues[kind].postponed, &l.queues[kind].regular} {
+			if len(*queue) > 0 && (*queue)[0].dueAt <= nowNanoseconds {
+				next := (*queue)[0]
+				*queue = (*queue)[1:]
+				return next
+			}
+		}
+	}
+	return task{kind: taskEnqueue}
+}
+
+// schedule adds next with the usual delay of its kind. The caller holds the mutex.
+func (l *jobQueueLane) schedule(next task, kind taskKind, dueAt time.Time) {
+	next.kind, next.dueAt = kind, dueAt.UnixNano()
+	l.queues[kind].regular = append(l.queues[kind].regular, next)
+}
+
+// postpone adds next with another delay than the usual one. The caller holds the mutex.
+func (l *jobQueueLane) postpone(next task, kind taskKind, dueAt time.Time) {
+	next.kind, next.dueAt = kind, dueAt.UnixNano()
+	l.queues[kind].postponed = append(l.queues[kind].postponed, next)
+}

@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+const (
+	tenantsPerCensusPart    = 16
+	partitionsPerCensusPart = 4
+	idPrefixCount           = 256
+)
+
+// census summarizes the stored keys of a run. Censuses of disjoint key ranges add up, so the
+// generators scan in parallel and none holds more than a page of keys.
+type census struct {
+	Indexes indexDigests
+	// Records holds the entries that the job records imply, and the leases for Running.
+	Records indexDigests
+	// RunningJobs and Leases hold pairs of job and attempt.
+	RunningJobs, Leases digest
+	// Recount and Counters hold per state each tenant once per job.
+	Recount, Counters indexDigests
+	Damage            []string
+}
+
+// censusPart adds one key range to a census.
+type censusPart func(ctx context.Context, txn *primakv.Txn, c *census) error
+
+// verify waits until all generators have stopped, and compares the stored keys with their ledgers.
+func (r *jobQueueRun) verify(ctx context.Context, result *Result) error {
+	r.options.logProgress("verifying")
+	var ownLedger, ledger indexDigests
+	var residentSamples []residentVersion
+	for index := range r.lanes {
+		lane := &r.lanes[index]
+		ownLedger.merge(lane.ledger)
+		residentSamples = append(residentSamples, lane.residentSamples[:min(lane.rewriteCount, len(lane.residentSamples))]...)
+	}
+	ledgers, err := exchange(ctx, r.client, r.options, "ledger", ownLedger)
+	if err != nil {
+		return err
+	}
+	isOwnKey := func(key []byte) bool { return bytes.HasPrefix(key, []byte(r.config.Prefix)) }
+	if result.LocksLeft, err = countRemainingLocks(ctx, r.client, r.lockTimeout, isOwnKey); err != nil {
+		return err
+	}
+	if err := r.damage.record(checkResidentKeys(ctx, r.client, residentSamples)); err != nil {
+		return fmt.Errorf("read resident keys: %w", err)
+	}
+	ownCensus, err := r.takeCensus(ctx)
+	if err != nil {
+		return fmt.Errorf("read the job queue: %w", err)
+	}
+	censuses, err := exchange(ctx, r.client, r.options, "census", ownCensus)
+	if err != nil {
+		return err
+	}
+	var total census
+	for index := range censuses {
+		ledger.merge(ledgers[index])
+		total.merge(censuses[index])
+	}
+	r.options.logProgress("counted %d ready, %d running, %d finished and %d dead jobs", total.Recount[jobqueue.Ready].Count,
+		total.Recount[jobqueue.Running].Count, total.Recount[jobqueue.Finished].Count, total.Recount[jobqueue.Dead].Count)
+	result.addViolations(total.findViolations(ledger)...)
+	return nil
+}
+
+// takeCensus reads this generator's share of the keys. Nothing writes them any more, so the parts
+// need no common snapshot.
+func (r *jobQueueRun) takeCensus(ctx context.Context) (total census, err error) {
+	var mutex sync.Mutex
+	parts := r.listCensusParts()
+	err = processShare(ctx, r.options, len(parts), func(ctx context.Context, index int) error {
+		var partial census
+		err := r.client.View(ctx, func(txn *primakv.Txn) error {
+			partial = census{}
+			return parts[index](ctx, txn, &partial)
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		total.merge(partial)
+		return r.damage.record(err)
+	})
+	total.Damage = r.damage.messages
+	return total, err
+}
+
+func (r *jobQueueRun) listCensusParts() (parts []censusPart) {
+	for idPrefix := range idPrefixCount {
+		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) error {
+			if err := visitItems(r.queue.ListJobs(ctx, txn, []byte{byte(idPrefix)}), c.addJob); err != nil {
+				return err
+			}
+			return visitItems(r.queue.ListLeases(ctx, txn, []byte{byte(idPrefix)}), c.addLease)
+		})
+	}
+	for state := jobqueue.Running; state <= jobqueue.Dead; state++ {
+		for first := 0; first < jobqueue.SharedPartitionCount; first += partitionsPerCensusPart {
+			parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) (err error) {
+				for partition := first; partition < first+partitionsPerCensusPart && err == nil; partition++ {
+					err = visitItems(r.queue.ListIndex(ctx, txn, state, "", partition), c.addEntry)
+				}
+				return err
+			})
+		}
+	}
+	// A part takes tenants at a stride, so that the busiest ones are in different parts.
+	stride := countBatches(len(r.tenantNames), tenantsPerCensusPart)
+	for first := range stride {
+		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) (err error) {
+			for tenant := first; tenant < len(r.tenantNames) && err == nil; tenant += stride {
+				err = c.addTenant(ctx, txn, r.queue, r.tenantNames[tenant])
+			}
+			return err
+		})
+	}
+	return parts
+}
+
+func visitItems[T jobqueue.Job | jobqueue.Lease | jobqueue.Entry](items iter.Seq2[T, error], visit func(T) error) error {
+	for item, err := range items {
+		if err == nil {
+			err = visit(item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *census) addJob(job jobqueue.Job) error {
+	c.Recount[job.State].add(xxh3.HashString(job.Tenant), 1)
+	if job.State == jobqueue.Running {
+		c.RunningJobs.add(fingerprintJob(job.ID, job.Tenant, uint64(job.Attempt)), 1)
+	} else {
+		c.Records.add(job.Entry(), 1)
+	}
+	return checkPayload(job)
+}
+
+func (c *census) addLease(lease jobqueue.Lease) error {
+	c.Leases.add(fingerprintJob(lease.JobID, lease.Tenant, uint64(lease.Attempt)), 1)
+	c.Records.add(lease.Entry(), 1)
+	return nil
+}
+
+func (c *census) addEntry(entry jobqueue.Entry) error {
+	c.Indexes.add(entry, 1)
+	return nil
+}
+
+func (c *census) addTenant(ctx context.Context, txn *primakv.Txn, queue *jobqueue.Queue, tenant string) error {
+	counts, err := queue.GetCounts(ctx, txn, tenant)
+	for state, count := range counts {
+		c.Counters[state].add(xxh3.HashString(tenant), count)
+	}
+	for partition := 0; partition < queue.PartitionCount(tenant) && err == nil; partition++ {
+		err = visitItems(queue.ListIndex(ctx, txn, jobqueue.Ready, tenant, partition), c.addEntry)
+	}
+	return err
+}
+
+func (c *census) merge(other census) {
+	c.Indexes.merge(other.Indexes)
+	c.Records.merge(other.Records)
+	c.RunningJobs.merge(other.RunningJobs)
+	c.Leases.merge(other.Leases)
+	c.Recount.merge(other.Recount)
+	c.Counters.merge(other.Counters)
+	c.Damage = append(c.Damage, other.Damage...)
+}
+
+func (c *census) findViolations(ledger indexDigests) []string {
+	violations := c.Damage
+	compare := func(state jobqueue.State, actualName string, actual digest, expectedName string, expected digest) {
+		if actual != expected {
+			violations = append(violations, fmt.Sprintf("%v jobs: %s (count %d, checksum %016x) differ from %s (count %d, checksum %016x)",
+				state, actualName, actual.Count, actual.Sum, expectedName, expected.Count, expected.Sum))
+		}
+	}
+	for state := jobqueue.Ready; state <= jobqueue.Dead; state++ {
+		compare(state, "records", c.Records[state], "committed transactions", ledger[state])
+		compare(state, "index entries", c.Indexes[state], "records", c.Records[state])
+		compare(state, "counters", c.Counters[state], "a recount", c.Recount[state])
+	}
+	compare(jobqueue.Running, "leases", c.Leases, "job records", c.RunningJobs)
+	return violations
+}

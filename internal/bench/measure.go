@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"context"
+	"time"
+)
+
+// intervalsPerProgressLine sets the period of the progress lines.
+const intervalsPerProgressLine = 4
+
+// measurement follows a driver from the start of the warm-up until its workers have returned.
+type measurement struct {
+	options  *Options
+	recorder *recorder
+	report   func(Interval)
+	result   Result
+
+	intervalStart time.Time
+	startCPU      cpuUsage
+}
+
+// measure runs step from start until the end of Options.Duration or of the work. It passes some of
+// the intervals to report.
+func measure(ctx context.Context, options *Options, workload string, start time.Time, step stepFunc, report func(Interval)) (Result, error) {
+	if _, err := readCPUUsage(options.PIDFile); err != nil {
+		return Result{}, err
+	}
+	sleepUntil(ctx, start)
+	// Rebase start on the monotonic clock, so that a clock step distorts no latency.
+	now := time.Now()
+	start = now.Add(start.Sub(now))
+	measuredStart := start.Add(options.Warmup)
+	d := &driver{options: options, step: step, recorder: newRecorder(measuredStart, measuredStart.Add(options.Duration))}
+	m := &measurement{options: options, recorder: d.recorder, report: report, intervalStart: start.Truncate(intervalDuration)}
+	m.result = Result{
+		Version: resultVersion, Workload: workload, RunID: options.RunID, StartUnix: convertToUnixSeconds(measuredStart),
+		Generators: []int{options.GeneratorIndex}, GeneratorCount: options.GeneratorCount,
+	}
+	done := make(chan error, 1)
+	go func() {
+		if options.Rate > 0 {
+			done <- d.runOpenLoop(ctx, start)
+		} else {
+			done <- d.runClosedLoop(ctx)
+		}
+	}()
+	err := m.followDriver(done)
+	return m.result, err
+}
+
+func (m *measurement) followDriver(done <-chan error) error {
+	startTimer, endTimer := time.After(time.Until(m.recorder.start)), time.After(time.Until(m.recorder.end))
+	for {
+		select {
+		case <-startTimer:
+			m.startCPU = m.sampleCPU()
+			if m.options.OnStart != nil {
+				m.options.OnStart()
+			}
+		case <-endTimer:
+			m.endMeasuredTime(m.options.Duration)
+		case <-time.After(time.Until(m.intervalStart.Add(intervalDuration))):
+			if interval := m.closeInterval(); len(m.result.Series)%intervalsPerProgressLine == 0 {
+				m.report(interval)
+			}
+		case err := <-done:
+			if m.result.DurationSeconds == 0 {
+				m.endMeasuredTime(min(m.options.Duration, time.Since(m.recorder.start)))
+			}
+			m.closeInterval()
+			m.recorder.fillResult(&m.result)
+			return err
+		}
+	}
+}
+
+func (m *measurement) closeInterval() Interval {
+	interval := m.recorder.closeInterval(m.intervalStart)
+	m.result.Series = append(m.result.Series, interval)
+	m.intervalStart = m.intervalStart.Add(intervalDuration)
+	return interval
+}
+
+func (m *measurement) endMeasuredTime(duration time.Duration) {
+	m.result.DurationSeconds = duration.Seconds()
+	if endCPU := m.sampleCPU(); !m.startCPU.sampledAt.IsZero() && !endCPU.sampledAt.IsZero() {
+		m.result.ClientCores, m.result.ServerCores = endCPU.computeCoresSince(m.startCPU)
+	}
+}
+
+// sampleCPU returns zero after an error, which is not worth the loss of a run.
+func (m *measurement) sampleCPU() cpuUsage {
+	usage, err := readCPUUsage(m.options.PIDFile)
+	if err != nil {
+		m.options.logProgress("CPU usage is not reported: %v", err)
+	}
+	return usage
+}
+
+// newIntervalLogger returns a report function for measure that writes progress lines.
+func newIntervalLogger(options *Options, start time.Time) func(Interval) {
+	return func(interval Interval) {
+		options.logProgress("%5.0f s %8.0f txn/s   p50 %7.2f ms   p99 %7.2f ms   %d failed",
+			time.Since(start).Seconds(), interval.TxnPerSecond, interval.P50Milliseconds, interval.P99Milliseconds, interval.Failed)
+	}
+}

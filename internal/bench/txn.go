@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/primakvtest"
+)
+
+const (
+	// controlTimeout bounds each request that is not measured: loading, verifying and settling.
+	controlTimeout = 2 * time.Minute
+	// controlConcurrency is the number of such requests that one generator has in flight.
+	controlConcurrency = 64
+	pollInterval       = 100 * time.Millisecond
+)
+
+var abandonPhases = [...]primakvtest.Phase{
+	primakvtest.AfterPartialPrewrite, primakvtest.AfterFullPrewrite, primakvtest.AfterPrimaryCommit,
+}
+
+// txnResult is the settled outcome of a transaction, with all of its attempts.
+type txnResult struct {
+	err          error // What the application saw. It can be set although the last attempt committed.
+	isCommitted  bool
+	isAbandoned  bool
+	attemptCount int
+}
+
+func (r txnResult) isAcknowledged() bool { return r.err == nil && !r.isAbandoned }
+
+// runTxn commits body, or abandons the commit with the probability Options.Abandon. It returns an
+// error only if it cannot learn the outcome.
+func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (txnResult, error) {
+	var result txnResult
+	countedBody := func(txn *primakv.Txn) error {
+		result.attemptCount++
+		return body(txn)
+	}
+	if result.isAbandoned = w.random.Float64() < w.options.Abandon; result.isAbandoned {
+		phase := abandonPhases[w.random.IntN(len(abandonPhases))]
+		result.err = abandonTxn(w.ctx, client, countedBody, phase)
+		result.isAbandoned = result.err == nil
+		result.isCommitted = result.isAbandoned && phase == primakvtest.AfterPrimaryCommit
+	}
+	if !result.isAbandoned && (result.err == nil || isRetryable(result.err)) {
+		result.err = client.Update(w.ctx, countedBody)
+		result.isCommitted = result.err == nil
+	}
+	var err error
+	if unknown, isUnknown := errors.AsType[*primakv.OutcomeUnknownError](result.err); isUnknown {
+		result.isCommitted, err = settleTxn(w.runCtx, client, unknown.ID)
+	}
+	return result, err
+}
+
+// newSample describes a transaction that was to be an operation of kind.
+func (w *worker) newSample(kind operation, tenant int, result txnResult) sample {
+	if result.isAbandoned {
+		kind = operationAbandoned
+	} else if result.err != nil {
+		kind = operationFailed
+		w.logFailure(result.err)
+	}
+	return sample{kind, result.attemptCount, tenant == busiestTenant}
+}
+
+func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.Txn) error, phase primakvtest.Phase) error {
+	txn, err := client.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	if err := body(txn); err != nil {
+		_ = txn.Rollback(ctx) // No lock exists before the commit.
+		return err
+	}
+	return primakvtest.Abandon(ctx, txn, phase)
+}
+
+// isRetryable reports whether err means that the attempt cannot commit and that another might.
+func isRetryable(err error) bool {
+	return !errors.Is(err, primakv.ErrOutcomeUnknown) &&
+		(errors.Is(err, primakv.ErrConflict) || errors.Is(err, primakv.ErrTxnAborted) ||
+			errors.Is(err, primakv.ErrOverloaded) || errors.Is(err, primakv.ErrUnavailable))
+}
+
+// settleTxn aborts the transaction id unless it has committed.
+func settleTxn(ctx context.Context, client *primakv.Client, id primakv.TxnID) (isCommitted bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	for {
+		outcome, err := client.Abort(ctx, id)
+		if outcome.State == primakv.Committed || errors.Is(err, primakv.ErrTxnCommitted) {
+			return true, nil
+		}
+		if outcome.State == primakv.Aborted {
+			return false, nil
+		}
+		if ctx.Err() != nil {
+			return false, fmt.Errorf("settle the unknown outcome of txn %v: %w", id, errors.Join(err, ctx.Err()))
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// updateUntilCommitted commits body exactly once, also through unknown outcomes.
+func updateUntilCommitted(ctx context.Context, client *primakv.Client, body func(*primakv.Txn) error) error {
+	for {
+		err := client.Update(ctx, body)
+		unknown, isUnknown := errors.AsType[*primakv.OutcomeUnknownError](err)
+		if !isUnknown || ctx.Err() != nil {
+			return err
+		}
+		if isCommitted, err := settleTxn(ctx, client, unknown.ID); isCommitted || err != nil {
+			return err
+		}
+	}
+}
+
+func readKeys(ctx context.Context, client *primakv.Client, keys [][]byte) (values [][]byte, err error) {
+	err = client.View(ctx, func(txn *primakv.Txn) error {
+		values, err = txn.BatchGet(ctx, keys)
+		return err
+	})
+	return values, err
+}
+
+// processShare calls process concurrently for this generator's share of the indexes below count.
+func processShare(ctx context.Context, options *Options, count int, process func(ctx context.Context, index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(controlConcurrency)
+	for index := options.GeneratorIndex; index < count && groupCtx.Err() == nil; index += options.GeneratorCount {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(groupCtx, controlTimeout)
+			defer cancel()
+			return process(ctx, index)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func countBatches[T int | int64](itemCount, batchSize T) T {
+	return (itemCount + batchSize - 1) / batchSize
+}
