@@ -1,0 +1,295 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+func TestCommitPath(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.read(txn, key1, &wire.Value{})
+	h.read(txn, key3, &wire.Value{})
+	lowKey := makeKey(2, "a")
+	committed, _ := h.commit(h.put(txn, key2, key1, lowKey))
+
+	prewrites := h.expectSent("prewrite@1", "prewrite@2")
+	first, second := prewrites[0].GetPrewrite(), prewrites[1].GetPrewrite()
+	require.Equal(t, key2, first.Primary)
+	require.Equal(t, []uint32{1, 2}, first.Participants)
+	require.Equal(t, first.Digest, second.Digest)
+	require.EqualValues(t, 50, first.TtlMs)
+	require.Equal(t, [][]byte{lowKey, key2}, [][]byte{second.Mutations[0].Key, second.Mutations[1].Key})
+
+	h.answer(preparedResponse, "prewrite@1")
+	require.Equal(t, txn.id.StartTS, h.oracleTS, "CommitTS was requested before the last prewrite response")
+	h.answer(preparedResponse, "prewrite@2")
+	validate := h.expectSent("validate@3")[0].GetValidate()
+	require.Equal(t, [][]byte{key3}, validate.Keys)
+	require.Equal(t, h.oracleTS, validate.CommitTs)
+
+	h.answer(emptyResponse, "validate@3")
+	require.Equal(t, validate.CommitTs, h.expectSent("commit@2")[0].GetCommit().CommitTs)
+	require.False(t, committed.isDone)
+	h.answer(committedResponse, "commit@2")
+	committed.expect()
+	require.EqualValues(t, scriptedCommitTS, h.expectSent("finalize(COMMITTED)@1")[0].GetFinalize().CommitTs)
+
+	repeated, _ := h.commit(txn)
+	repeated.expect()
+	rolledBack := h.newResult()
+	txn.Rollback(rolledBack.set)
+	rolledBack.expect(ErrTxnCommitted)
+	h.expectSent()
+}
+
+func TestValidationSkipRule(t *testing.T) {
+	for name, test := range map[string]struct {
+		options  Options
+		write    func(*Txn) error
+		expected string
+	}{
+		"put":      {write: func(txn *Txn) error { return txn.Put(key1, nil) }, expected: "commit@1"},
+		"delete":   {write: func(txn *Txn) error { return txn.Delete(key1) }, expected: "commit@1"},
+		"add":      {write: func(txn *Txn) error { return txn.Add(key1, 1) }, expected: "validate@1"},
+		"snapshot": {Options{SnapshotIsolation: true}, func(txn *Txn) error { return txn.Add(key1, 1) }, "commit@1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			txn := h.begin(test.options)
+			h.read(txn, key1, &wire.Value{})
+			require.NoError(t, test.write(txn))
+			h.commit(txn)
+			h.answer(preparedResponse, "prewrite@1")
+			h.expectSent("prewrite@1", test.expected)
+		})
+	}
+}
+
+func TestCommitWithoutWritesSendsNothing(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.read(txn, key1, &wire.Value{Changed: true})
+	committed, _ := h.commit(txn)
+	committed.expect()
+	h.expectSent()
+}
+
+func TestUnwrittenPrimaryGetsEmptyPrewrite(t *testing.T) {
+	h := newHarness(t)
+	h.commit(h.put(h.begin(Options{Primary: key3}), key1))
+	require.Empty(t, h.expectSent("prewrite@1", "prewrite@3")[1].GetPrewrite().Mutations)
+}
+
+func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
+	for code, expected := range map[wire.ErrorCode]error{
+		wire.ErrorCode_CONFLICT:    ErrConflict,
+		wire.ErrorCode_OVERLOADED:  ErrOverloaded,
+		wire.ErrorCode_UNAVAILABLE: ErrUnavailable,
+		wire.ErrorCode_TXN_ABORTED: ErrTxnAborted,
+		wire.ErrorCode_NOT_INTEGER: ErrNotInteger,
+		wire.ErrorCode_TXN_TOO_OLD: ErrTxnTooOld,
+	} {
+		h := newHarness(t)
+		txn := h.put(h.begin(Options{}), key1, key2, key3)
+		committed, _ := h.commit(txn)
+		h.skipSent()
+		h.answer(newFailure(code), "prewrite@2")
+		committed.expect(expected)
+		h.expectSent("abort@1", "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+		require.Equal(t, code != wire.ErrorCode_NOT_INTEGER && code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
+	}
+}
+
+func TestOracleFailureAfterPrewriteAborts(t *testing.T) {
+	h := newHarness(t)
+	committed, _ := h.commit(h.put(h.begin(Options{LockTTL: time.Minute}), key1))
+	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
+	h.answer(preparedResponse, "prewrite@1")
+	committed.expect(ErrUnavailable)
+	h.expectSent("prewrite@1", "abort@1")
+
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
+	h.advance(resendDelay)
+	h.expectSent("abort@1")
+}
+
+func TestUndecidedCommitResponseIsNeverAnAbort(t *testing.T) {
+	for code, expected := range map[wire.ErrorCode]error{
+		wire.ErrorCode_NOT_PREPARED: ErrNotPrepared,
+		wire.ErrorCode_TXN_TOO_OLD:  ErrTxnTooOld,
+	} {
+		h := newHarness(t)
+		txn, committed, _ := h.reachCommit()
+		h.answer(newFailure(code), "commit@1")
+		committed.expect(ErrOutcomeUnknown, expected)
+		require.False(t, isRetryable(committed.err))
+		txn.Discard(ErrConflict)
+		require.False(t, txn.IsRetryable())
+		h.expectSent()
+	}
+}
+
+func TestUnansweredCommitIsRepeatedUntilCancelled(t *testing.T) {
+	h := newHarness(t)
+	txn, committed, task := h.reachCommit()
+	commitTS := h.oracleTS
+	for _, code := range []wire.ErrorCode{wire.ErrorCode_UNAVAILABLE, wire.ErrorCode_OVERLOADED} {
+		h.answer(newFailure(code), "commit@1")
+		h.advance(resendDelay)
+		require.Equal(t, commitTS, h.expectSent("commit@1")[0].GetCommit().CommitTs)
+		require.False(t, committed.isDone)
+	}
+	task.Cancel(context.Canceled)
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "commit@1")
+	h.advance(time.Second)
+	h.expectSent()
+	committed.expect(ErrOutcomeUnknown, context.Canceled)
+	require.False(t, txn.IsRetryable())
+
+	repeated, _ := h.commit(txn)
+	require.Equal(t, commitTS, h.expectSent("commit@1")[0].GetCommit().CommitTs)
+	h.answer(committedResponse, "commit@1", "finalize(COMMITTED)@2")
+	repeated.expect()
+}
+
+func TestCancelledCommitStillFinalizes(t *testing.T) {
+	h := newHarness(t)
+	_, committed, task := h.reachCommit()
+	task.Cancel(context.Canceled)
+	h.answer(committedResponse, "commit@1")
+	committed.expect(ErrOutcomeUnknown)
+	h.expectSent("finalize(COMMITTED)@2")
+}
+
+func TestCancelBeforeCommitAborts(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.read(txn, key3, &wire.Value{})
+	committed, task := h.commit(h.put(txn, key1, key2))
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	h.skipSent()
+	task.Cancel(context.Canceled)
+	h.answer(emptyResponse, "validate@3")
+	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	committed.expect(context.Canceled)
+	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
+}
+
+func TestCommitRefusedAsAbortedIsRetryable(t *testing.T) {
+	h := newHarness(t)
+	txn, committed, _ := h.reachCommit()
+	h.answer(newRefusal(wire.ErrorCode_TXN_ABORTED, abortedResponse), "commit@1")
+	committed.expect(ErrTxnAborted)
+	require.True(t, txn.IsRetryable())
+	h.expectSent("finalize(ABORTED)@2")
+}
+
+func TestNoPrewriteWhileParticipantIsUnreachable(t *testing.T) {
+	h := newHarness(t)
+	h.unreachable[2] = true
+	committed, _ := h.commit(h.put(h.begin(Options{}), key1, key2))
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "inspectlock@2")
+	committed.expect(ErrUnavailable)
+	h.expectSent("inspectlock@2")
+
+	h.commit(h.put(h.begin(Options{}), key1, key2))
+	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2")
+	h.expectSent("inspectlock@2", "prewrite@1", "prewrite@2")
+}
+
+func TestHeartbeatsLastUntilPrepareReturns(t *testing.T) {
+	h := newHarness(t)
+	txn, prepared := h.put(h.begin(Options{LockTTL: 90 * time.Millisecond}), key1, key2), h.newResult()
+	txn.Prepare(prepared.set)
+	require.EqualValues(t, 90, h.expectSent("prewrite@1", "prewrite@2")[0].GetPrewrite().TtlMs)
+	h.loop.Advance(60 * time.Millisecond)
+	h.expectSent("heartbeat@1", "heartbeat@2", "heartbeat@1", "heartbeat@2")
+
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	prepared.expect()
+	require.Equal(t, PreparedTxn{TxnID{keyspace.TimestampStep, key1}, h.oracleTS, []uint32{1, 2}}, txn.Prepared())
+	h.loop.Advance(time.Minute)
+	h.expectSent()
+
+	// Anybody may commit now, so no secondary is finalized before the primary has answered.
+	rolledBack := h.newResult()
+	txn.Rollback(rolledBack.set)
+	h.expectSent("abort@1")
+	h.answer(newRefusal(wire.ErrorCode_TXN_COMMITTED, newStatus(wire.TxnState_COMMITTED, scriptedCommitTS, 1, 2)), "abort@1")
+	h.answer(committedResponse, "finalize(COMMITTED)@2")
+	rolledBack.expect(ErrTxnCommitted)
+}
+
+func TestTTLGrowsWithLatencyAndAttempts(t *testing.T) {
+	h := newHarness(t)
+	m := &commit{Coordinator: h.coordinator, txn: &Txn{attempt: 1}, lastPhase: afterFinalize}
+	require.Equal(t, 2*minAdaptiveTTL, m.chooseTTL())
+	for range 200 {
+		h.coordinator.observeCommitLatency(20 * time.Millisecond)
+	}
+	require.InDelta(t, 320*time.Millisecond, m.chooseTTL(), float64(2*time.Millisecond))
+	m.txn.attempt = 1000
+	require.Equal(t, maxAdaptiveTTL, m.chooseTTL())
+	m.lastPhase = afterValidation
+	require.Equal(t, preparedTTL, m.chooseTTL())
+}
+
+func TestAbandonSendsNothingAfterPhase(t *testing.T) {
+	for phase, requestCount := range map[Phase]int{AfterPartialPrewrite: 2, AfterFullPrewrite: 4, AfterPrimaryCommit: 5} {
+		h := newHarness(t)
+		txn, abandoned := h.put(h.begin(Options{}), key1, key2, key3, key4), h.newResult()
+		txn.Abandon(phase, abandoned.set)
+		h.loop.Advance(0)
+		for index := 0; !abandoned.isDone; index++ {
+			response := preparedResponse
+			if h.exchanges[index].request.GetCommit() != nil {
+				response = committedResponse
+			}
+			h.answer(response, h.exchanges[index].name)
+		}
+		abandoned.expect()
+		txn.Rollback(func(err error) { require.Error(t, err) })
+		h.loop.Advance(time.Minute)
+		require.Len(t, h.exchanges, requestCount)
+	}
+}
+
+func TestDrainAbortsUnsentCommitsAndWaitsForTheOthers(t *testing.T) {
+	h := newHarness(t)
+	_, sent, _ := h.reachCommit()
+	unsent, _ := h.commit(h.put(h.begin(Options{}), key3))
+	isDrained := false
+	h.coordinator.Drain(func() { isDrained = true })
+	h.expectSent("prewrite@3", "abort@3")
+	unsent.expect(ErrClosed)
+
+	h.answer(abortedResponse, "abort@3")
+	require.False(t, isDrained)
+	h.answer(committedResponse, "commit@1")
+	h.expectSent("finalize(COMMITTED)@2")
+	sent.expect()
+	require.True(t, isDrained)
+}
+
+func TestPinFollowsOldestOpenTxn(t *testing.T) {
+	h := newHarness(t)
+	older, younger := h.begin(Options{}), h.begin(Options{})
+	h.loop.Advance(pinInterval)
+	require.Equal(t, older.id.StartTS, h.expectSent("pin@0")[0].GetPin().StartTs)
+	older.Discard(errRolledBack)
+	h.loop.Advance(pinInterval)
+	require.Equal(t, younger.id.StartTS, h.expectSent("pin@0")[0].GetPin().StartTs)
+
+	h.loop.Advance(maxPinDuration)
+	require.True(t, h.exchanges[len(h.exchanges)-1].request.GetPin().Release)
+	h.skipSent()
+	h.loop.Advance(time.Minute)
+	h.expectSent()
+}

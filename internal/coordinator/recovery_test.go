@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+var testID = TxnID{StartTS: keyspace.TimestampStep, Primary: key1}
+
+func TestAbortFinalizesNamedAndListedShards(t *testing.T) {
+	h := newHarness(t)
+	aborted := h.newResult()
+	h.coordinator.Abort(testID, [][]byte{key2}, aborted.setOutcome)
+	h.expectSent("abort@1")
+	h.answer(newStatus(wire.TxnState_ABORTED, 0, 1, 3), "abort@1")
+	h.expectSent("finalize(ABORTED)@2", "finalize(ABORTED)@3")
+	h.answer(newStatus(wire.TxnState_ABORTED, 0, 1, 2, 3, 4), "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+	h.expectSent("finalize(ABORTED)@4")
+	require.False(t, aborted.isDone)
+
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "finalize(ABORTED)@4")
+	aborted.expect(ErrCleanupPending)
+	require.Equal(t, Outcome{State: Aborted}, aborted.outcome)
+}
+
+func TestAbortOfCommittedTxnFinalizesParticipantsOnly(t *testing.T) {
+	h := newHarness(t)
+	aborted := h.newResult()
+	task := h.coordinator.Abort(testID, [][]byte{key2}, aborted.setOutcome)
+	h.answer(newRefusal(wire.ErrorCode_TXN_COMMITTED, newStatus(wire.TxnState_COMMITTED, scriptedCommitTS, 1, 3)), "abort@1")
+	task.Cancel(context.Canceled)
+	h.expectSent("abort@1", "finalize(COMMITTED)@3")
+	aborted.expect(ErrTxnCommitted, ErrCleanupPending, context.Canceled)
+	require.Equal(t, Outcome{Committed, scriptedCommitTS}, aborted.outcome)
+}
+
+func TestUndecidedPrimaryResponseFinalizesNothing(t *testing.T) {
+	for code, expected := range map[wire.ErrorCode]error{
+		wire.ErrorCode_TXN_TOO_OLD:   ErrTxnTooOld,
+		wire.ErrorCode_WRONG_PRIMARY: ErrWrongPrimary,
+		wire.ErrorCode_UNAVAILABLE:   ErrUnavailable,
+	} {
+		h := newHarness(t)
+		aborted, resolved := h.newResult(), h.newResult()
+		h.coordinator.Abort(testID, [][]byte{key2}, aborted.setOutcome)
+		h.coordinator.Resolve(testID, [][]byte{key2}, resolved.setOutcome)
+		h.answer(newFailure(code), "abort@1", "getstatus@1")
+		h.expectSent("abort@1", "getstatus@1")
+		aborted.expect(expected)
+		resolved.expect(expected)
+		require.Zero(t, aborted.outcome)
+	}
+}
+
+func TestResolveAbortsOnlyForExpiredLock(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		h := newHarness(t)
+		resolved := h.newResult()
+		h.coordinator.Resolve(testID, [][]byte{key2}, resolved.setOutcome)
+		h.answer(newStatus(wire.TxnState_NONE, 0), "getstatus@1")
+		h.answer(newStatus(wire.TxnState_PREPARED, 0, 1, 2, 3), "inspectlock@2")
+		h.expectSent("getstatus@1", "inspectlock@2", "inspectlock@3")
+		lock := newStatus(wire.TxnState_PREPARED, 0, 1, 2, 3)
+		lock.GetStatus().LockExpired = isExpired
+		h.answer(lock, "inspectlock@3")
+		expected := Outcome{State: Pending}
+		if isExpired {
+			h.answer(abortedResponse, "abort@1", "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+			expected.State = Aborted
+		}
+		resolved.expect()
+		require.Equal(t, expected, resolved.outcome)
+	}
+}
+
+func TestTimestampAheadOfOracleIsRefused(t *testing.T) {
+	h := newHarness(t)
+	future := TxnID{StartTS: 1 << 40, Primary: key1}
+	for _, start := range []func(*result){
+		func(r *result) { h.coordinator.Abort(future, nil, r.setOutcome) },
+		func(r *result) { h.coordinator.Resolve(future, nil, r.setOutcome) },
+		func(r *result) { h.coordinator.GetStatus(future, r.setOutcome) },
+		func(r *result) { h.coordinator.Resume(future, ReadSet{}, Options{}, r.set) },
+		func(r *result) { h.coordinator.CommitPrepared(PreparedTxn{testID, 1 << 40, []uint32{1}}, r.setOutcome) },
+	} {
+		refused := h.newResult()
+		start(refused)
+		h.expectSent()
+		refused.expect(ErrInvalidArgument)
+	}
+}
+
+func TestTextForms(t *testing.T) {
+	id := TxnID{StartTS: 512, Primary: []byte("job/\x00\xff")}
+	require.Equal(t, "t1.512.am9iLwD_", id.String())
+	parsedID, err := ParseTxnID(id.String())
+	require.NoError(t, err)
+	require.Equal(t, id, parsedID)
+	for _, text := range []string{"", "512.am9i", "t2.512.am9i", "t1.512", "t1.x.am9i", "t1.512.!"} {
+		_, err := ParseTxnID(text)
+		require.ErrorIs(t, err, ErrInvalidArgument, text)
+	}
+
+	prepared := PreparedTxn{id, 768, []uint32{1, 70000}}
+	text := prepared.String()
+	parsed, err := ParsePreparedTxn(text)
+	require.NoError(t, err)
+	require.Equal(t, prepared, parsed)
+	for index := range text {
+		for _, damaged := range []string{text[:index], text[:index] + string(text[index]^1) + text[index+1:]} {
+			_, err := ParsePreparedTxn(damaged)
+			require.ErrorIs(t, err, ErrInvalidArgument, damaged)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+func TestPredictedConflict(t *testing.T) {
+	changed, queued := &wire.Value{Changed: true}, &wire.Value{Queued: true}
+	for name, test := range map[string]struct {
+		usesRetry bool
+		values    [3]*wire.Value
+		expected  []byte
+	}{
+		"lowest changed key":     {false, [3]*wire.Value{{}, changed, changed}, key2},
+		"queued before changed":  {true, [3]*wire.Value{changed, queued, queued}, key2},
+		"queued without retries": {false, [3]*wire.Value{{}, queued, {}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			txn := h.begin(Options{UsesRetry: test.usesRetry})
+			for index, key := range [][]byte{key1, key2, key3} {
+				h.read(txn, key, test.values[index])
+			}
+			committed, _ := h.commit(h.put(txn, key3, key2, key1))
+			if test.expected == nil {
+				h.expectSent("prewrite@1", "prewrite@2", "prewrite@3")
+				return
+			}
+			h.expectSent()
+			conflict, _ := errors.AsType[*conflictError](committed.err)
+			require.Equal(t, test.expected, conflict.key)
+		})
+	}
+}
+
+// retryAfterConflict fails an attempt that wrote key1 and retries it.
+func (h *harness) retryAfterConflict(txn *Txn) (*Txn, *result) {
+	h.commit(txn)
+	h.answer(newConflict(key1), "prewrite@1")
+	h.skipSent()
+	require.True(h.t, txn.IsRetryable())
+	begun := h.newResult()
+	return txn.Retry(begun.set), begun
+}
+
+func TestRetryWaitsForTurn(t *testing.T) {
+	h := newHarness(t)
+	first := h.put(h.begin(Options{UsesRetry: true}), key1)
+	second, begun := h.retryAfterConflict(first)
+	acquire := h.expectSent("acquireturn@1")[0].GetAcquireTurn()
+	require.Equal(t, first.id.StartTS, acquire.Ticket)
+	require.False(t, acquire.Shared)
+	require.Equal(t, first.id.StartTS, h.oracleTS, "StartTS was requested before the turn")
+
+	h.answer(emptyResponse, "acquireturn@1")
+	begun.expect()
+	h.read(second, key1, &wire.Value{Queued: true})
+	h.commit(h.put(second, key1, key2))
+	for _, request := range h.expectSent("prewrite@1", "prewrite@2") {
+		require.Equal(t, acquire.Ticket, request.GetPrewrite().TurnTicket)
+	}
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	require.Equal(t, acquire.Ticket, h.expectSent("commit@1", "releaseturn@1")[1].GetReleaseTurn().Ticket)
+
+	h.answer(newRefusal(wire.ErrorCode_TXN_ABORTED, abortedResponse), "commit@1")
+	h.expectSent("finalize(ABORTED)@2")
+	begun = h.newResult()
+	third := second.Retry(begun.set)
+	h.advance(maxBackoff)
+	begun.expect()
+	require.Equal(t, acquire.Ticket, third.ticket)
+	h.expectSent()
+}
+
+func TestAddOnlyRetryTakesSharedTurn(t *testing.T) {
+	h := newHarness(t)
+	first := h.begin(Options{UsesRetry: true})
+	require.NoError(t, first.Add(key1, 1))
+	second, _ := h.retryAfterConflict(first)
+	require.True(t, h.expectSent("acquireturn@1")[0].GetAcquireTurn().Shared)
+	h.answer(emptyResponse, "acquireturn@1")
+	second.Discard(errRolledBack)
+	h.expectSent()
+}
+
+func TestFailedAcquireSkipsTurn(t *testing.T) {
+	h := newHarness(t)
+	second, begun := h.retryAfterConflict(h.put(h.begin(Options{UsesRetry: true}), key1))
+	h.answer(newFailure(wire.ErrorCode_OVERLOADED), "acquireturn@1")
+	h.advance(maxBackoff)
+	begun.expect()
+	h.commit(h.put(second, key1))
+	require.Zero(t, h.expectSent("acquireturn@1", "prewrite@1")[1].GetPrewrite().TurnTicket)
+}
+
+func TestTurnGrantedAfterCancelIsReleased(t *testing.T) {
+	h := newHarness(t)
+	second, _ := h.retryAfterConflict(h.put(h.begin(Options{UsesRetry: true}), key1))
+	second.CancelBegin()
+	h.answer(emptyResponse, "acquireturn@1")
+	h.expectSent("acquireturn@1", "releaseturn@1")
+	require.True(t, h.coordinator.pin.txns.isEmpty())
+}
+
+func TestRollbackIsNotRetried(t *testing.T) {
+	h := newHarness(t)
+	txn := h.put(h.begin(Options{UsesRetry: true}), key1)
+	txn.Rollback(h.newResult().set)
+	committed, _ := h.commit(txn)
+	committed.expect(ErrTxnAborted)
+	require.False(t, txn.IsRetryable())
+}
