@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/security"
 )
 
-const (
-	defaultAddress = "127.0.0.1:7400"
-	connectTimeout = 3 * time.Second
-)
+const defaultAddress = "127.0.0.1:7400"
 
 // connectionFlags are the flags of every command that talks to a cluster.
 type connectionFlags struct {
@@ -44,12 +40,9 @@ func (c *connectionFlags) openClient(ctx context.Context) (*primakv.Client, erro
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	client, err := primakv.Open(ctx, primakv.Config{Endpoints: c.endpoints, TLS: tlsConfig})
 	if err != nil {
-		return nil, fmt.Errorf("cannot reach a cluster at %s: %w\nCheck --endpoints, or start a cluster with 'primakv local'",
-			strings.Join(c.endpoints, ","), err)
+		return nil, fmt.Errorf("%w\nCheck --endpoints %s, or start a cluster with 'primakv local'", err, strings.Join(c.endpoints, ","))
 	}
 	return client, nil
 }

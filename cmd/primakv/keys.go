@@ -69,20 +69,30 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(arguments) == 1 {
-			input, err := readInput(command, maxEncodedValueSize)
-			if err != nil {
-				return fmt.Errorf("read a value of at most %d bytes: %w", primakv.MaxValueSize, err)
-			}
-			arguments = append(arguments, input)
+		var value []byte
+		if len(arguments) == 2 {
+			value, err = decodeValue(*encoding, arguments[1])
+		} else {
+			value, err = readValue(command, *encoding)
 		}
-		value, err := decodeValue(*encoding, arguments[1])
 		if err != nil {
 			return err
 		}
 		return commitOperations(command, flags, *encoding, []operation{{kind: operationPut, key: key, value: value}})
 	}
 	return command
+}
+
+// readValue refuses empty input, so that a script with a missing argument does not erase a value.
+func readValue(command *cobra.Command, encoding encoding) ([]byte, error) {
+	input, err := readInput(command, maxEncodedValueSize)
+	if err != nil {
+		return nil, fmt.Errorf("read a value of at most %d bytes: %w", primakv.MaxValueSize, err)
+	}
+	if input == "" {
+		return nil, newUsageError(`missing argument VALUE, and standard input is empty; pass "" to store an empty value`)
+	}
+	return decodeValue(encoding, input)
 }
 
 func newDeleteCommand() *cobra.Command {

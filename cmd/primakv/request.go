@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -27,12 +28,14 @@ func addRequestFlags(command *cobra.Command, defaultTimeout time.Duration) *requ
 
 // withClient calls operation with a connected client and a context that ends at --timeout.
 func (r *requestFlags) withClient(ctx context.Context, operation func(context.Context, *primakv.Client) error) error {
-	client, err := r.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	return r.withTimeout(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+	return r.withTimeout(ctx, func(ctx context.Context) error {
+		client, err := r.openClient(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return operation(ctx, client)
+	})
 }
 
 // withAdmin is withClient for administrative operations.
@@ -49,7 +52,7 @@ func (r *requestFlags) withTimeout(ctx context.Context, operation func(context.C
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	err := operation(ctx)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("not finished within --timeout %v: %w", r.timeout, err)
 	}
 	return err

@@ -70,13 +70,13 @@ func (s *scanFlags) decodeBound(flagName, text string) ([]byte, error) {
 
 // printRange streams the entries. It uses Begin, because a rerun by View would print entries twice.
 func (s *scanFlags) printRange(ctx context.Context, output io.Writer, start, end []byte) error {
-	client, err := s.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	ctx, timeout := newIdleTimeout(ctx, s.timeout)
 	defer timeout.stop()
+	client, err := s.openClient(ctx)
+	if err != nil {
+		return timeout.describe(err)
+	}
+	defer client.Close()
 	txn, err := client.Begin(ctx, primakv.WithIsolation(primakv.Snapshot))
 	if err != nil {
 		return timeout.describe(err)

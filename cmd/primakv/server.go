@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/security"
 	"github.com/primakv/primakv/internal/server"
 )
@@ -26,11 +27,12 @@ type nodeSettings struct {
 
 func addNodeSettings(command *cobra.Command) *nodeSettings {
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	defaults := metadata.Settings{}.WithDefaults()
 	settings := &nodeSettings{
 		flags:            flags,
 		memoryLimit:      server.DefaultMemoryLimit,
-		outcomeRetention: node.DefaultOutcomeRetention,
-		replaceAfter:     node.DefaultReplaceAfter,
+		outcomeRetention: defaults.OutcomeRetention,
+		replaceAfter:     defaults.ReplaceAfter,
 	}
 	flags.Var(&settings.memoryLimit, "memory-limit", "memory budget of one node, such as 512MiB or 4GiB")
 	flags.Var((*positiveDuration)(&settings.outcomeRetention), "outcome-retention", "how long the outcome of a transaction can still be queried")
@@ -89,6 +91,7 @@ hands over its leaderships and exits; a second signal ends it at once.`,
 			return err
 		}
 		config.Logger = settings.newLogger(command.ErrOrStderr())
+		server.TuneGarbageCollector(config.MemoryLimit)
 		running, err := server.Start(config)
 		if err != nil {
 			return err

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/localcluster"
+)
+
+// spreadScript writes enough keys to touch every shard of a small cluster.
+var spreadScript = "put " + strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz", ""), " value\nput ") + " value\n"
+
+func waitForStatus(t *testing.T, cli cli, text string) result {
+	t.Helper()
+	var status result
+	defer func() {
+		if t.Failed() {
+			t.Log(status)
+		}
+	}()
+	waitUntil(t, "the status contains "+text, func() bool {
+		status = cli.run("status")
+		return strings.Contains(status.stdout, text)
+	})
+	return status
+}
+
+func TestStatusFollowsAPausedNode(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{})
+	require.Contains(t, cli.requireSuccess("status"), "8 of 8 serving")
+	require.Equal(t, true, decodeLastLine[map[string]any](t, cli.requireSuccess("status", "--json"))["ready"])
+
+	require.NoError(t, cluster.Pause(1))
+	cli.withInput(spreadScript).requireSuccess("txn", "--timeout", "1m")
+	status := waitForStatus(t, cli, "2 of 3 live")
+	require.Regexp(t, `(?s)PROBLEMS.*`+cluster.Endpoints()[1]+`.*Action: `, status.stdout)
+
+	require.NoError(t, cluster.Resume(1))
+	waitForStatus(t, cli, "is healthy")
+}
+
+func TestRecoverAfterOverlappingFailures(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{})
+	cli.withInput(spreadScript).requireSuccess("txn")
+	expected := cli.requireSuccess("scan")
+	address := cluster.Endpoints()[1]
+	require.Contains(t, cli.requireSuccess("recover", "--node", address), "0 unconfirmed replicas")
+
+	require.NoError(t, cluster.Kill(0))
+	require.NoError(t, cluster.Kill(1))
+	require.NoError(t, cluster.Restart(1))
+	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "primakv recover").exitCode)
+
+	preview := cli.requireFailure(exitUsage, "--yes", "recover", "--node", address)
+	require.Contains(t, preview.stdout, "9 unconfirmed replicas")
+	cli.requireFailure(exitUnavailable, "", "put", "refused", "value", "--timeout", "1s")
+
+	require.Contains(t, cli.requireSuccess("recover", "--node", address, "--yes"), "recovered 9 replicas")
+	waitForStatus(t, cli, "is degraded")
+	require.Equal(t, expected, cli.requireSuccess("scan"))
+}
+
+func TestAddDrainAndRemoveNode(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 4})
+	cli.withInput(spreadScript).requireSuccess("txn")
+	expected := cli.requireSuccess("scan")
+	cli.requireFailure(exitFailure, `"99"`, "node", "drain", "99")
+
+	_, err := cluster.AddNode()
+	require.NoError(t, err)
+	waitForStatus(t, cli, "4 of 4 live")
+	require.Equal(t, "node 1 is drained\n", cli.requireSuccess("node", "drain", "1"))
+	require.Regexp(t, `live, draining +0 +0\n`, cli.requireSuccess("status"))
+	require.NoError(t, cluster.StopNode(0))
+	cli.requireSuccess("node", "remove", cluster.Endpoints()[0])
+
+	require.NotContains(t, waitForStatus(t, cli, "is healthy").stdout, cluster.Endpoints()[0])
+	require.Equal(t, expected, cli.requireSuccess("scan"))
+}
+
+func TestNodeWithAnEmptyDiskIsRebuilt(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 4})
+	require.NoError(t, cluster.Kill(0))
+	cli.withInput(spreadScript).requireSuccess("txn", "--timeout", "1m")
+	expected := cli.requireSuccess("scan")
+	waitForStatus(t, cli, "2 of 3 live")
+
+	require.NoError(t, os.RemoveAll(cluster.NodeDirectory(0)))
+	require.NoError(t, cluster.Restart(0))
+	waitForStatus(t, cli, "is healthy")
+
+	// The rebuilt node is now needed for every quorum.
+	require.NoError(t, cluster.Kill(1))
+	cli.withInput(spreadScript).requireSuccess("txn", "--timeout", "1m")
+	require.Equal(t, expected, cli.requireSuccess("scan"))
+}

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
+	cli := newCLI(t)
+	require.Contains(t, cli.requireSuccess("--help"), "Exit codes:")
+	for _, command := range []string{
+		"demo", "local", "server", "init", "get", "put", "delete", "scan", "txn", "status", "locks", "resolve", "abort",
+		"recover", "cert ca", "cert node", "cert admin", "cert client", "node drain", "node remove", "version",
+	} {
+		require.Contains(t, cli.requireSuccess(append(strings.Fields(command), "--help")...), "Examples:", command)
+	}
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	cli := newCLI(t)
+	require.Regexp(t, `^primakv \S+ go1\.`, cli.requireSuccess("version"))
+	require.NotEmpty(t, decodeLastLine[map[string]string](t, cli.withVariable("PRIMAKV_JSON", "true").requireSuccess("version"))["version"])
+	for _, shell := range []string{"bash", "zsh", "fish"} {
+		require.Contains(t, cli.requireSuccess("completion", shell), "primakv")
+	}
+	require.Contains(t, cli.requireSuccess("__complete", "get", "--encoding", ""), "base64")
+}
+
+// The endpoint has no listener, so exitUsage also shows that the input is checked before any request.
+func TestInvalidInputIsAUsageError(t *testing.T) {
+	cli, directory := newCLI(t), t.TempDir()
+	for _, test := range []struct{ commandLine, input, message string }{
+		{"gte key", "", "Did you mean this?"},
+		{"node drian 1", "", "unknown command"},
+		{"get", "", "missing argument KEY"},
+		{"put key", "", "missing argument VALUE"},
+		{"put key two words", "", `unexpected argument "words"`},
+		{"get key --color", "", "unknown flag"},
+		{"get key --endpoints localhost", "", "host:port"},
+		{"get key --endpoints=", "", "--endpoints is empty"},
+		{"get key --timeout 0s", "", "positive duration"},
+		{"get key --encoding rot13", "", "text, hex or base64"},
+		{"get xyz --encoding hex", "", "not valid hex"},
+		{"get key --cert-dir " + directory, "", "--cert-dir"},
+		{"get " + strings.Repeat("k", 8<<10+1), "", "key is too large"},
+		{"put key", strings.Repeat("v", 1<<20+1), "value is too large"},
+		{"put key", strings.Repeat("v", 4<<20), "too large"},
+		{"scan --prefix a --start b", "", "prefix"},
+		{"scan --limit -1", "", "--limit"},
+		{"txn", "put a 1\nfrobnicate\n", "line 2"},
+		{"txn", "\xff\xfeg\x00e\x00t\x00", "UTF-16"},
+		{"resolve nonsense", "", "nonsense"},
+		{"abort", "", "arg"},
+		{"init --nodes 3", "", `"shards" not set`},
+		{"recover", "", `"node" not set`},
+		{"server", "", `"data-dir" not set`},
+		{"server --memory-limit lots --data-dir " + directory, "", "positive size"},
+		{"server --listen 7400 --data-dir " + directory, "", "host:port"},
+		{"local --nodes 0 --data-dir " + directory, "", "integer from 1"},
+		{"local --base-port 65535 --data-dir " + directory, "", "exceed port 65535"},
+	} {
+		result := cli.withInput(test.input).requireFailure(exitUsage, test.message, strings.Fields(test.commandLine)...)
+		require.Empty(t, result.stdout)
+	}
+	cli.withVariable("PRIMAKV_TIMEOUT", "soon").requireFailure(exitUsage, "PRIMAKV_TIMEOUT", "get", "key")
+	require.NotContains(t, cli.requireFailure(exitUsage, `\x1b`, "get", "--\x1b[2J").stderr, "\x1b")
+}
+
+func TestUnreachableCluster(t *testing.T) {
+	for name, address := range map[string]string{"refused": findFreeAddress(t), "silent": occupyAddress(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var processes []*process
+			for _, commandLine := range []string{
+				"get key", "put key value", "scan", "locks", "status", "node drain 1",
+				"recover --node " + address, "init --nodes 1 --shards 1 --timeout 3s",
+			} {
+				processes = append(processes, newCLI(t).withEndpoints(address).start(strings.Fields(commandLine)...))
+			}
+			for _, process := range processes {
+				result := process.wait()
+				require.Equal(t, exitUnavailable, result.exitCode, "%s", result)
+				require.Contains(t, result.stderr, address, "%s", result)
+			}
+		})
+	}
+}
