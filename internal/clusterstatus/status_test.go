@@ -1,0 +1,68 @@
+package clusterstatus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// newHealthyCluster returns 3 nodes and 10 shards, all led by node 1.
+func newHealthyCluster() (*wire.ClusterMap, []*wire.NodeReport) {
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 10)
+	var reports []*wire.NodeReport
+	for _, node := range clusterMap.Nodes {
+		report := &wire.NodeReport{NodeId: node.Id}
+		for group := range clusterMap.Groups {
+			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: &wire.ShardReport{LockCount: uint64(node.Id)}, Status: &wire.ReplicaStatus{
+				Group: uint32(group), ReplicaId: 7<<20 | uint64(node.Id), Term: 2, LeaderNodeId: 1, Serving: node.Id == 1, VoterNodeIds: []uint32{1, 2, 3},
+			}})
+		}
+		reports = append(reports, report)
+	}
+	return clusterMap, reports
+}
+
+func TestHealthyClusterIsReady(t *testing.T) {
+	status := Assemble(newHealthyCluster())
+	require.True(t, status.Ready)
+	require.Empty(t, status.Problems)
+	require.EqualValues(t, 10, status.Nodes[0].LeaderCount)
+	require.EqualValues(t, 10, status.Nodes[2].ReplicaCount)
+	require.Equal(t, "a:1", status.Shards[9].LeaderAddress)
+	require.EqualValues(t, 1, status.Shards[9].Report.LockCount)
+}
+
+func TestLeaderOfEarlierTermDoesNotCount(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	follower := reports[2].Replicas[4].Status
+	follower.Term, follower.LeaderNodeId = 3, 2
+	status := Assemble(clusterMap, reports)
+	require.False(t, status.Ready)
+	require.Equal(t, "shard 4: no leader", status.Problems[0].Description)
+	require.ErrorContains(t, CheckDrained(status, 4), "shard 4 has no leader")
+}
+
+func TestUnconfirmedReplicaIsNotReady(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	reports[1].Replicas[2].Status.Recovering = true
+	reports[1].Replicas = reports[1].Replicas[:10]
+	status := Assemble(clusterMap, reports)
+	require.False(t, status.Ready)
+	require.Equal(t, "shards 2, 10: the replicas on b:1 are catching up", status.Problems[0].Description)
+}
+
+func TestOverlappingFailuresSuggestRecover(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	reports[0] = nil
+	for _, replica := range reports[1].Replicas {
+		replica.Status.Recovering = true
+	}
+	problems := Assemble(clusterMap, reports).Problems
+	require.Len(t, problems, 2)
+	require.Contains(t, problems[0].Description, "the metadata group and shards 1, 2, 3, 4, 5, 6, 7, 8 and 2 more: no leader")
+	require.Contains(t, problems[0].Action, "start a:1; if that is impossible, run `primakv recover --node ADDRESS` for b:1")
+	require.Contains(t, problems[1].Action, "primakv node remove a:1")
+}

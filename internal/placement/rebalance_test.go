@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const testMaxMoves = 4
+
+// observeSettled describes a cluster that has completed every move of clusterMap.
+func observeSettled(clusterMap *wire.ClusterMap, health map[uint32]Health) Observation {
+	observation := Observation{GetHealth: func(nodeID uint32) Health { return health[nodeID] }}
+	for _, assigned := range clusterMap.Groups {
+		observation.Leaders = append(observation.Leaders, &wire.ReplicaStatus{VoterNodeIds: slices.Sorted(slices.Values(assigned.NodeIds))})
+	}
+	return observation
+}
+
+// rebalanceFully completes moves until there are none, and checks the limits of each round.
+func rebalanceFully(t *testing.T, clusterMap *wire.ClusterMap, health map[uint32]Health) (result *wire.ClusterMap, copyCount int) {
+	t.Helper()
+	for range 1000 {
+		observation := observeSettled(clusterMap, health)
+		next := Rebalance(clusterMap, observation, testMaxMoves)
+		if next == nil {
+			return clusterMap, copyCount
+		}
+		require.NoError(t, CheckMap(next))
+		roundCount := 0
+		for group, assigned := range next.Groups {
+			added := slices.DeleteFunc(slices.Clone(assigned.NodeIds), func(id uint32) bool { return slices.Contains(clusterMap.Groups[group].NodeIds, id) })
+			require.LessOrEqual(t, len(added), 1)
+			roundCount += len(added)
+		}
+		require.LessOrEqual(t, roundCount, testMaxMoves)
+		clusterMap, copyCount = next, copyCount+roundCount
+	}
+	require.FailNow(t, "rebalancing does not end")
+	return nil, 0
+}
+
+func addNode(clusterMap *wire.ClusterMap, zone string) {
+	id := uint32(len(clusterMap.Nodes) + 1)
+	clusterMap.Nodes = append(clusterMap.Nodes, &wire.Node{Id: id, Address: fmt.Sprintf("new%d:1", id), Zone: zone})
+}
+
+func countGroupsOn(clusterMap *wire.ClusterMap, nodeID uint32) (count int) {
+	for _, assigned := range clusterMap.Groups {
+		if slices.Contains(assigned.NodeIds, nodeID) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNewNodeTakesItsShare(t *testing.T) {
+	clusterMap := topology{3, 1, 1, 128}.createMap()
+	addNode(clusterMap, "0")
+	clusterMap, copyCount := rebalanceFully(t, clusterMap, nil)
+	require.Equal(t, 96, copyCount)
+	require.Zero(t, getSpread(clusterMap, getAddress, 3))
+	require.LessOrEqual(t, getSpread(clusterMap, getAddress, 1), 1)
+}
+
+func TestNewNodeTakesReplicasOnlyFromItsZone(t *testing.T) {
+	clusterMap := topology{3, 1, 3, 16}.createMap()
+	addNode(clusterMap, "1")
+	clusterMap, copyCount := rebalanceFully(t, clusterMap, nil)
+	require.Equal(t, 8, copyCount)
+	requireSeparated(t, clusterMap, getZone)
+}
+
+func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
+	clusterMap := topology{1, 1, 1, 10}.createMap()
+	for range 4 {
+		addNode(clusterMap, "0")
+	}
+	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+	require.Len(t, clusterMap.Groups[0].NodeIds, 5)
+	require.Zero(t, getSpread(clusterMap, getAddress, 3))
+
+	clusterMap.Nodes[0].State = wire.NodeState_DRAINING
+	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+	require.Zero(t, countGroupsOn(clusterMap, 1))
+	for _, assigned := range clusterMap.Groups {
+		require.Len(t, assigned.NodeIds, 3)
+	}
+}
+
+func TestOnlyDeadNodeIsReplaced(t *testing.T) {
+	first := topology{9, 1, 3, 32}.createMap()
+	victim := first.Groups[0].NodeIds[0]
+	require.Nil(t, Rebalance(first, observeSettled(first, map[uint32]Health{victim: Silent}), testMaxMoves))
+
+	clusterMap, copyCount := rebalanceFully(t, first, map[uint32]Health{victim: Dead})
+	require.Zero(t, countGroupsOn(clusterMap, victim))
+	require.InDelta(t, countGroupsOn(first, victim), copyCount, 2)
+	requireSeparated(t, clusterMap, getZone)
+
+	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+	require.LessOrEqual(t, getSpread(clusterMap, getAddress, 3), 1, "the node takes its share when it returns")
+}
+
+func TestMovesWaitForEarlierMovesAndForLeaders(t *testing.T) {
+	first := topology{3, 1, 1, 32}.createMap()
+	addNode(first, "0")
+	observation := observeSettled(first, nil)
+	second := Rebalance(first, observation, testMaxMoves)
+	require.Equal(t, testMaxMoves, countGroupsOn(second, 4))
+	if third := Rebalance(second, observation, testMaxMoves); third != nil {
+		require.Equal(t, testMaxMoves, countGroupsOn(third, 4))
+	}
+	clear(observation.Leaders)
+	require.Nil(t, Rebalance(first, observation, testMaxMoves))
+}
+
+func TestMoveToDeadNodeIsRedirected(t *testing.T) {
+	first := topology{3, 1, 1, 32}.createMap()
+	addNode(first, "0")
+	second := Rebalance(first, observeSettled(first, nil), testMaxMoves)
+	third := Rebalance(second, observeSettled(first, map[uint32]Health{4: Dead}), testMaxMoves)
+	require.Zero(t, countGroupsOn(third, 4))
+	for _, assigned := range third.Groups {
+		require.ElementsMatch(t, []uint32{1, 2, 3}, assigned.NodeIds)
+	}
+}
