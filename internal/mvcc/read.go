@@ -108,7 +108,10 @@ func (s *Store) readValue(current *item, ts Timestamp) (value []byte, found bool
 	if hasLateDelta {
 		return binary.LittleEndian.AppendUint64(s.counterBuffer[:0], decodeCounter(state.value)+lateSum), true
 	}
-	return state.value, state.isLive
+	if !state.isLive {
+		return nil, false
+	}
+	return state.value, true
 }
 
 // readBlindBase returns the state of key before the blind write at address. The checkpoint that
