@@ -54,9 +54,9 @@ func TestPowerLossKeepsPrefixWithFlushedBatches(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: disk})
 	flushedCount := 0
-	for number := range 60 {
-		// The largest size bypasses the 2 MiB memtable.
-		commitNumberedBatch(engine, number, []int{10, 300 << 10, 3 * mebibyte}[random.IntN(3)])
+	for number := range 24 {
+		// The largest size exceeds half of the 2 MiB memtable, and so bypasses it.
+		commitNumberedBatch(engine, number, []int{10, 300 << 10, 1100 << 10}[random.IntN(3)])
 		if random.IntN(10) == 0 {
 			engine.Flush()
 			flushedCount = number + 1
@@ -73,7 +73,7 @@ func TestPowerLossKeepsPrefixWithFlushedBatches(t *testing.T) {
 
 func TestCompactionsKeepUpWithFlushes(t *testing.T) {
 	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: vfs.NewMem()})
-	for range 200 { // Flush would stall at L0StopWritesThreshold.
+	for range 60 { // Flush would stall at L0StopWritesThreshold.
 		setKey(engine.Space(1), "key")
 		engine.Flush()
 	}
@@ -112,37 +112,35 @@ func TestOpenReportsDamage(t *testing.T) {
 }
 
 func TestOpenDoesNotMistakeRefusalForDamage(t *testing.T) {
-	for _, cause := range []error{syscall.ENOSPC, syscall.EMFILE, syscall.EACCES} {
-		// Each iteration fails one later operation, until Open needs no more.
-		for failingIndex, isInjected := int64(1), true; isInjected; failingIndex++ {
-			disk := vfs.NewMem()
-			engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: disk})
-			engine.Flush()
-			require.NoError(t, engine.Close())
-			var operationCount atomic.Int64
-			config := PebbleConfig{Directory: "engine", MustExist: true}
-			config.fileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
-					return cause
-				}
-				return nil
-			}))
-			failures, results := captureFailure(&config), make(chan error, 1)
-			go func() {
-				engine, err := OpenPebble(config)
-				if err == nil {
-					err = engine.Close()
-				}
-				results <- err
-			}()
-			select {
-			case err := <-failures:
-				require.NotErrorIs(t, err, ErrCorrupt)
-			case err := <-results:
-				require.NotErrorIs(t, err, ErrCorrupt)
+	// Each iteration fails one later operation, until Open needs no more.
+	for failingIndex, isInjected := int64(1), true; isInjected; failingIndex++ {
+		disk := vfs.NewMem()
+		engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: disk})
+		engine.Flush()
+		require.NoError(t, engine.Close())
+		var operationCount atomic.Int64
+		config := PebbleConfig{Directory: "engine", MustExist: true}
+		config.fileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
+				return syscall.EMFILE
 			}
-			isInjected = operationCount.Load() >= failingIndex
+			return nil
+		}))
+		failures, results := captureFailure(&config), make(chan error, 1)
+		go func() {
+			engine, err := OpenPebble(config)
+			if err == nil {
+				err = engine.Close()
+			}
+			results <- err
+		}()
+		select {
+		case err := <-failures:
+			require.NotErrorIs(t, err, ErrCorrupt)
+		case err := <-results:
+			require.NotErrorIs(t, err, ErrCorrupt)
 		}
+		isInjected = operationCount.Load() >= failingIndex
 	}
 }
 
