@@ -1,0 +1,103 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/primakv/primakv/internal/durable"
+)
+
+const (
+	lockFileName   = "LOCK"
+	formatFileName = "FORMAT"
+	formatTemplate = "primakv data format %d\n"
+	formatVersion  = 1
+)
+
+// dataDirectory is a locked directory of the current format:
+//
+//	LOCK, FORMAT
+//	store/wal, store/engine   created together, in store.tmp
+//	damaged-TIME/             a former store, which only an operator deletes
+type dataDirectory struct {
+	path string
+	lock io.Closer
+}
+
+// openDataDirectory creates the directory if needed. It writes nothing to one that it cannot use.
+func openDataDirectory(path string) (*dataDirectory, error) {
+	directory := &dataDirectory{}
+	if err := directory.open(path); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) open(path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if err := durable.MakeDirectory(vfs.Default, path); err != nil {
+		return err
+	}
+	// Within one process, vfs detects a second lock by its path.
+	if d.path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	isNew, err := d.checkFormat()
+	if err != nil {
+		return err
+	}
+	d.lock, err = vfs.Default.Lock(d.getPath(lockFileName))
+	if _, isOpenError := errors.AsType[*fs.PathError](err); isOpenError {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("in use by another server: %w", err)
+	}
+	if isNew {
+		if err := durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion)); err != nil {
+			return errors.Join(err, d.lock.Close())
+		}
+	}
+	return nil
+}
+
+func (d *dataDirectory) checkFormat() (isNew bool, err error) {
+	content, err := os.ReadFile(d.getPath(formatFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, d.checkEmpty()
+	}
+	if err != nil {
+		return false, err
+	}
+	var version int
+	if _, err := fmt.Sscanf(string(content), formatTemplate, &version); err != nil || version < 1 {
+		return false, fmt.Errorf("not a PrimaKV data directory: its %s file holds %.40q", formatFileName, content)
+	}
+	if version > formatVersion {
+		return false, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv", version, formatVersion)
+	}
+	return false, nil
+}
+
+// checkEmpty allows what a mount point or an interrupted first start holds.
+func (d *dataDirectory) checkEmpty() error {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if !slices.Contains([]string{"lost+found", lockFileName, formatFileName + durable.TemporarySuffix}, entry.Name()) {
+			return fmt.Errorf("not empty and not a PrimaKV data directory: it holds %q but no %s file", entry.Name(), formatFileName)
+		}
+	}
+	return err
+}
+
+func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+// reportFailure stops the server. Only the first failure counts, since it may cause the others.
+func (s *Server) reportFailure(err error) {
+	s.failureOnce.Do(func() {
+		s.failure = err
+		close(s.failed)
+	})
+}
+
+// haltOnFailure is the failure handler of the log and the engine. It blocks forever, so that its
+// caller neither acknowledges a failed write nor uses a failed read.
+func (s *Server) haltOnFailure(err error) {
+	s.reportFailure(err)
+	s.haltOnce.Do(func() { close(s.halted) })
+	select {}
+}
+
+// runUntilHalt runs work, which haltOnFailure may block forever, and reports whether it returned.
+func (s *Server) runUntilHalt(work func()) bool {
+	finished := make(chan struct{})
+	go func() {
+		work()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return true
+	case <-s.halted:
+		return false
+	}
+}
+
+// explainFailure moves a corrupt store aside, and adds to the failure what an operator should do.
+// It returns nil if there was no failure.
+func (s *Server) explainFailure() error {
+	switch {
+	case !isClosed(s.failed):
+		return nil
+	case isCorruption(s.failure):
+		path, err := s.directory.moveStoreAside()
+		if err != nil {
+			return errors.Join(s.failure, err)
+		}
+		return fmt.Errorf("node stopped and moved its damaged data to %s; start it again to rebuild it from its peers: %w", path, s.failure)
+	case errors.Is(s.failure, syscall.ENOSPC), errors.Is(s.failure, syscall.EDQUOT):
+		return fmt.Errorf("node stopped because the disk of %s is full; free some space and start it again: %w", s.directory.path, s.failure)
+	}
+	return fmt.Errorf("node stopped: %w", s.failure)
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"syscall"
+)
+
+// listen binds config.Listen, and returns the listener and the advertised address.
+func listen(config Config) (net.Listener, string, error) {
+	address, err := resolveListenAddress(config)
+	if err != nil {
+		return nil, "", err
+	}
+	host, port, err := splitAdvertisedAddress(cmp.Or(config.Advertise, config.Listen))
+	if err != nil {
+		return nil, "", err
+	}
+	var listener net.Listener
+	listener, err = net.ListenTCP("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, "", fmt.Errorf("port %d is in use; stop its process or choose another --listen address: %w", address.Port, err)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
+	if config.TLS != nil {
+		tlsConfig := config.TLS.Clone()
+		tlsConfig.NextProtos = []string{"http/1.1"} // HTTP/2 has no Upgrade.
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	return listener, net.JoinHostPort(host, strconv.Itoa(port)), nil
+}
+
+// resolveListenAddress refuses an address that would expose the node without authentication.
+func resolveListenAddress(config Config) (*net.TCPAddr, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("invalid listen address %q: %w", config.Listen, err)
+	}
+	hasMutualTLS := config.TLS != nil && config.TLS.ClientAuth == tls.RequireAndVerifyClientCert
+	if !address.IP.IsLoopback() && !hasMutualTLS && !config.Insecure {
+		return nil, fmt.Errorf("listen address %q is not loopback: use mutual TLS (--cert-dir), "+
+			"or --insecure to give full access to whoever reaches it", config.Listen)
+	}
+	return address, nil
+}
+
+func splitAdvertisedAddress(address string) (string, int, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", 0, fmt.Errorf("invalid advertised address %q: %w", address, err)
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return "", 0, fmt.Errorf("invalid advertised address %q: the port must be a number up to 65535", address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", 0, fmt.Errorf("other nodes cannot connect to wildcard address %q: set --advertise to this node's host:port", address)
+	}
+	return host, int(port), nil
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/transport"
+)
+
+const (
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+// network is a node's listener and its connections to other nodes. It runs before the node exists,
+// so that a peer is refused at once instead of waiting for the node's recovery.
+type network struct {
+	logger     *slog.Logger
+	pool       *transport.Pool
+	httpServer *http.Server
+	serving    sync.WaitGroup
+	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
+}
+
+type attachedNode struct {
+	node      *node.Node
+	transport *transport.Server
+	mux       *http.ServeMux
+}
+
+func startNetwork(listener net.Listener, config Config, onFailure func(error)) *network {
+	n := &network{logger: config.Logger}
+	n.pool = transport.NewPool(transport.PoolConfig{TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID})
+	n.httpServer = &http.Server{
+		Handler:           n,
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	n.serving.Go(func() {
+		if err := n.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			onFailure(fmt.Errorf("accept connections on %s: %w", listener.Addr(), err))
+		}
+	})
+	return n
+}
+
+// attachNode mounts the node's endpoints.
+func (n *network) attachNode(started *node.Node) {
+	attached := &attachedNode{
+		node:      started,
+		transport: transport.NewServer(transport.ServerConfig{Handler: started, ClusterID: started.ClusterID, Logger: n.logger}),
+		mux:       http.NewServeMux(),
+	}
+	attached.mux.Handle(transport.Path, attached.transport)
+	n.attached.Store(attached)
+}
+
+func (n *network) close() {
+	_ = n.httpServer.Close() // Serve reports a broken listener.
+	n.serving.Wait()
+	if attached := n.attached.Load(); attached != nil {
+		attached.transport.Close()
+	}
+	n.pool.Close()
+}
+
+// ServeHTTP implements http.Handler.
+func (n *network) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if attached := n.attached.Load(); attached != nil {
+		attached.mux.ServeHTTP(writer, request)
+		return
+	}
+	http.Error(writer, "the node is starting", http.StatusServiceUnavailable)
+}
+
+// ReceiveResponses implements rpc.Receiver. A response that precedes attachNode is lost.
+func (n *network) ReceiveResponses(address string, responses []*wire.Response) {
+	if attached := n.attached.Load(); attached != nil {
+		attached.node.ReceiveResponses(address, responses)
+	}
+}
+
+// ReceiveDisconnect implements rpc.Receiver.
+func (n *network) ReceiveDisconnect(address string, cause error) {
+	if attached := n.attached.Load(); attached != nil {
+		attached.node.ReceiveDisconnect(address, cause)
+	}
+}
+
+func (n *network) getClusterID() string {
+	if attached := n.attached.Load(); attached != nil {
+		return attached.node.ClusterID()
+	}
+	return ""
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"cmp"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/primakv/primakv/internal/engine"
+)
+
+// The default and the minimum of Config.MemoryLimit, in bytes.
+const (
+	DefaultMemoryLimit = 4 << 30
+	MinMemoryLimit     = 128 << 20
+)
+
+const (
+	maxEventLoopCount = 8
+
+	targetGCInterval = time.Second
+	minGCPercent     = 100
+	maxGCPercent     = 3200
+)
+
+// countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
+// More loops than needed only make the batches smaller.
+func countEventLoops(processorCount int) int {
+	return min(max(processorCount*3/4, 1), maxEventLoopCount)
+}
+
+// memorySplit divides a memory limit, in bytes.
+type memorySplit struct {
+	engine    int64 // Pebble's block cache and memtables.
+	node      int64 // Recent versions and Raft entries.
+	goRuntime int64 // The soft limit on all memory of the Go runtime, garbage included.
+}
+
+// splitMemory gives the engine and the node a quarter each. An eighth is for the executable and the
+// C allocator's overhead. The rest is for locks, buffers and garbage.
+func splitMemory(limit int64) memorySplit {
+	split := memorySplit{engine: limit / 4, node: limit / 4, goRuntime: limit - limit/8}
+	if !engine.PebbleUsesGoHeap {
+		split.goRuntime -= split.engine
+	}
+	return split
+}
+
+// TuneGarbageCollector configures the Go runtime of a process that runs one Server with memoryLimit.
+// Within that limit, the heap may grow by about one second of allocations between collections: a
+// busy node collects rarely and an idle one stays small. GOMEMLIMIT and GOGC take precedence.
+func TuneGarbageCollector(memoryLimit int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
+	}
+	if os.Getenv("GOGC") == "" {
+		retuneAfterNextGC(minGCPercent)
+	}
+}
+
+// retuneAfterNextGC needs no timer: a cleanup runs after the collection that frees its object.
+func retuneAfterNextGC(percent int) {
+	runtime.AddCleanup(new(*byte), func(start time.Time) {
+		nextPercent := computeGCPercent(percent, time.Since(start))
+		if nextPercent != percent {
+			debug.SetGCPercent(nextPercent)
+		}
+		retuneAfterNextGC(nextPercent)
+	}, time.Now())
+}
+
+// computeGCPercent returns the GOGC value after a cycle that took interval with percent. A change
+// stops the world, so an interval near the target causes none.
+func computeGCPercent(percent int, interval time.Duration) int {
+	switch {
+	case interval < targetGCInterval/2:
+		return min(2*percent, maxGCPercent)
+	case interval > 2*targetGCInterval:
+		return max(int(time.Duration(percent)*targetGCInterval/interval), minGCPercent)
+	}
+	return percent
+}

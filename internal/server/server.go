@@ -1,0 +1,196 @@
+// Package server runs one node on real disks and sockets: it owns the data directory, the listener
+// and the event loops, and divides the memory limit.
+//
+// A failed write or sync stops the node before it acknowledges anything that depends on it. Damaged
+// data is moved aside, never deleted, and the node's next start is that of an empty node, which its
+// peers rebuild. After a storage failure, some goroutines stay blocked and the data directory stays
+// locked until the process ends.
+package server
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/node"
+)
+
+// leadershipTransferTimeout bounds the wait in Close for other nodes to take over.
+const leadershipTransferTimeout = 2 * time.Second
+
+// Server is a running node.
+type Server struct {
+	config    Config
+	address   string
+	directory *dataDirectory
+	network   *network
+	store     *store
+	loops     []*eventloop.Runner
+	node      *node.Node
+
+	closeOnce      sync.Once
+	closeRequested chan struct{}
+	failureOnce    sync.Once
+	failure        error // Set before failed is closed.
+	failed         chan struct{}
+	haltOnce       sync.Once
+	halted         chan struct{} // Closed, after failed, once a storage goroutine is blocked forever.
+	err            error         // Set before done is closed.
+	done           chan struct{}
+}
+
+// Start recovers the node's data and returns once the node serves requests. A new node then waits
+// for a cluster to be initialized or joins the one at config.Join.
+func Start(config Config) (*Server, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	listener, address, err := listen(config)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	s := &Server{
+		config:         config,
+		address:        address,
+		directory:      directory,
+		closeRequested: make(chan struct{}),
+		failed:         make(chan struct{}),
+		halted:         make(chan struct{}),
+		done:           make(chan struct{}),
+	}
+	if err := s.start(listener); err != nil {
+		return nil, err
+	}
+	config.Logger.Info("node started", "address", address, "data_directory", directory.path, "event_loops", len(s.loops))
+	go s.supervise()
+	return s, nil
+}
+
+func (s *Server) start(listener net.Listener) error {
+	s.network = startNetwork(listener, s.config, s.reportFailure)
+	var err error
+	if !s.runUntilHalt(func() { err = s.startNodeOnIntactStore() }) {
+		s.network.close()
+		return s.explainFailure()
+	}
+	if err != nil {
+		s.network.close()
+		return errors.Join(err, s.directory.lock.Close())
+	}
+	s.network.attachNode(s.node)
+	return nil
+}
+
+// startNodeOnIntactStore replaces a store that is corrupt with an empty one.
+func (s *Server) startNodeOnIntactStore() error {
+	err := s.startNode()
+	if !isCorruption(err) {
+		return err
+	}
+	path, moveErr := s.directory.moveStoreAside()
+	if moveErr != nil {
+		return errors.Join(err, moveErr)
+	}
+	s.config.Logger.Error("moved damaged data aside; this node starts empty and is rebuilt from its peers", "path", path, "error", err)
+	return s.startNode()
+}
+
+// startNode leaves nothing open if it fails.
+func (s *Server) startNode() error {
+	var err error
+	if s.store, err = s.openStore(); err != nil {
+		return err
+	}
+	s.loops = make([]*eventloop.Runner, countEventLoops(runtime.GOMAXPROCS(0)))
+	loops := make([]eventloop.Loop, len(s.loops))
+	for index := range s.loops {
+		s.loops[index] = eventloop.StartRunner()
+		loops[index] = s.loops[index]
+	}
+	s.node, err = node.Start(node.Config{
+		Address:          s.address,
+		Zone:             s.config.Zone,
+		Join:             s.config.Join,
+		Loops:            loops,
+		Log:              s.store.log,
+		Engine:           s.store.engine,
+		Sender:           s.network.pool,
+		MemoryLimit:      splitMemory(s.config.MemoryLimit).node,
+		Logger:           s.config.Logger,
+		OnFailure:        s.reportFailure,
+		OutcomeRetention: s.config.OutcomeRetention,
+		ReplaceAfter:     s.config.ReplaceAfter,
+	})
+	if err != nil {
+		return errors.Join(err, s.stopNode())
+	}
+	return nil
+}
+
+// Address returns the advertised host:port.
+func (s *Server) Address() string { return s.address }
+
+// Done returns a channel that is closed once the server has stopped, by Close or by a failure.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Err returns the failure that stopped the server. It is nil before Done and after a clean Close.
+func (s *Server) Err() error {
+	if !isClosed(s.done) {
+		return nil
+	}
+	return s.err
+}
+
+// Close hands over the node's leaderships, stops it and returns Err. It may be called repeatedly.
+func (s *Server) Close() error {
+	s.closeOnce.Do(func() { close(s.closeRequested) })
+	<-s.done
+	return s.err
+}
+
+func (s *Server) supervise() {
+	defer close(s.done)
+	select {
+	case <-s.closeRequested:
+		s.transferLeaderships()
+	case <-s.failed:
+	}
+	s.network.close()
+	var err error
+	if s.runUntilHalt(func() { err = s.stopNode() }) && !isClosed(s.halted) {
+		s.err = errors.Join(s.explainFailure(), err, s.directory.lock.Close())
+	} else {
+		s.err = s.explainFailure()
+	}
+}
+
+func (s *Server) transferLeaderships() {
+	transferred := make(chan struct{})
+	s.node.Shutdown(func() { close(transferred) })
+	select {
+	case <-transferred:
+	case <-s.failed:
+	case <-time.After(leadershipTransferTimeout):
+		s.config.Logger.Warn("stopping before all leaderships were transferred", "timeout", leadershipTransferTimeout)
+	}
+}
+
+// stopNode stops the loops concurrently, since a failure may have blocked one of them.
+func (s *Server) stopNode() error {
+	var stopping sync.WaitGroup
+	for _, loop := range s.loops {
+		stopping.Go(loop.Stop)
+	}
+	stopping.Wait()
+	if isClosed(s.halted) {
+		return nil // A failed log or engine cannot be closed.
+	}
+	return s.store.close()
+}
