@@ -108,6 +108,8 @@ func (l *leader) dispatch(r request) {
 		l.handleReleaseTurn(r, body.ReleaseTurn)
 	case *wire.Request_ReleaseReservations:
 		l.handleReleaseReservations(r, body.ReleaseReservations)
+	case *wire.Request_Ping:
+		r.Reply(new(wire.Response))
 	default:
 		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "shard %d does not serve %T", l.config.Group, body))
 	}
