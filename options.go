@@ -10,7 +10,7 @@ import (
 type Isolation int
 
 const (
-	// Serializable, the default, commits only if everything that was read is still current.
+	// Serializable commits only if everything that was read is still current. It is the default.
 	Serializable Isolation = iota
 	// Snapshot checks only the keys that are put or deleted, and so permits write skew.
 	Snapshot

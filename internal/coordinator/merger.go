@@ -26,6 +26,7 @@ type shardCursor struct {
 	entries   []*wire.KeyValue
 	remainder *wire.KeyRange // Nil after the last page.
 	pageSize  int
+	node      listNode[wire.Request]
 }
 
 // locateRange returns the lowest and the highest of the shards that can hold keys of keyRange.
@@ -96,7 +97,12 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 		Ts: m.txn.id.StartTS, Range: cursor.remainder, Limit: uint32(limit),
 		Reverse: m.options.Reverse, KeysOnly: m.options.KeysOnly, SkipLocked: m.options.SkipLocked,
 	}
-	m.txn.callRead(&wire.Request{Group: cursor.shard, Body: &wire.Request_Scan{Scan: body}}, func(response *wire.Response) {
+	request, node := &wire.Request{Group: cursor.shard, Body: &wire.Request_Scan{Scan: body}}, &cursor.node
+	if !m.options.SkipLocked { // Otherwise the response is needed to release the reservations.
+		m.txn.pendingReads.pushBack(node, request)
+	}
+	m.txn.coordinator.call(request, func(response *wire.Response) {
+		m.txn.pendingReads.remove(node)
 		cursor.entries, cursor.remainder = response.GetScan().GetEntries(), response.GetScan().GetRemainder()
 		if m.options.SkipLocked {
 			m.txn.recordReservations(cursor.entries)

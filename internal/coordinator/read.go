@@ -13,40 +13,20 @@ import (
 // occupies a leader.
 const maxRequestKeyCount = 512
 
-// pendingReads tracks a transaction's read and scan requests. One whose caller has stopped waiting
-// would otherwise stay behind a lock for up to MaxLockTTL.
-type pendingReads struct {
-	requests []*wire.Request // Those sent since count was last 0.
-	count    int
-}
-
-func (t *Txn) callRead(request *wire.Request, done func(*wire.Response)) {
-	t.reads.requests, t.reads.count = append(t.reads.requests, request), t.reads.count+1
-	t.coordinator.call(request, func(response *wire.Response) {
-		if t.reads.count--; t.reads.count == 0 {
-			t.reads.requests = t.reads.requests[:0]
-		}
-		done(response)
-	})
-}
-
-// cancelReads spares skip-locked scans, whose responses name the reservations to release.
+// cancelReads ends the requests whose caller has stopped waiting, which could otherwise stay behind
+// a lock for up to MaxLockTTL.
 func (t *Txn) cancelReads() {
-	for _, request := range t.reads.requests {
-		if !request.GetScan().GetSkipLocked() {
-			t.coordinator.router.Cancel(request)
-		}
+	for request := range t.pendingReads.iterate {
+		t.coordinator.router.Cancel(request)
 	}
 }
 
 // Read is a lookup of some keys in the transaction's snapshot. Call Fetch, and after done(nil)
 // TakeValues. A caller may also drop a Read without waiting for done.
 type Read struct {
-	txn   *Txn
-	items []readItem // In the order of the caller's keys.
-	// remote holds the items that the write buffer does not answer, by shard, and keys their keys.
-	remote []*readItem
-	keys   [][]byte
+	txn    *Txn
+	items  []readItem // In the order of the caller's keys.
+	shards []shardRead
 	join   join
 }
 
@@ -56,70 +36,91 @@ type readItem struct {
 	value *wire.Value // Nil if the write buffer answers.
 }
 
+// shardRead is one shard's part of a Read. It embeds its messages to save allocations.
+type shardRead struct {
+	request wire.Request
+	body    wire.Request_Read
+	read    wire.ReadRequest
+	node    listNode[wire.Request]
+	items   []*readItem // Those without a value yet.
+	keys    [][]byte    // Of items.
+}
+
 // NewRead prepares a lookup of keys, which it copies.
 func (t *Txn) NewRead(keys [][]byte) (*Read, error) {
 	if err := cmp.Or(t.checkOpen(), checkKeys(keys)); err != nil {
 		return nil, err
 	}
-	r := &Read{txn: t, items: make([]readItem, len(keys)), remote: make([]*readItem, 0, len(keys))}
-	buffer := slices.Concat(keys...)
+	r := &Read{txn: t, items: make([]readItem, len(keys))}
+	buffer, remote := slices.Concat(keys...), make([]*readItem, 0, len(keys))
 	for index, key := range keys {
 		item := &r.items[index]
 		item.key, buffer = buffer[:len(key):len(key)], buffer[len(key):]
 		if !t.keys.get(key).isOverwritten() {
 			item.shard = t.coordinator.locateKey(key)
-			r.remote = append(r.remote, item)
+			remote = append(remote, item)
 		}
 	}
-	slices.SortFunc(r.remote, func(a, b *readItem) int { return cmp.Compare(a.shard, b.shard) })
-	r.keys = make([][]byte, len(r.remote))
-	for index, item := range r.remote {
-		r.keys[index] = item.key
-	}
+	r.splitByShard(remote)
 	return r, nil
+}
+
+func (r *Read) splitByShard(items []*readItem) {
+	slices.SortFunc(items, func(a, b *readItem) int { return cmp.Compare(a.shard, b.shard) })
+	r.shards = make([]shardRead, 0, min(len(items), r.txn.coordinator.shardCount))
+	keys, start := make([][]byte, len(items)), 0
+	for index, item := range items {
+		keys[index] = item.key
+		if end := index + 1; end == len(items) || items[end].shard != item.shard {
+			r.shards = r.shards[:len(r.shards)+1]
+			s := &r.shards[len(r.shards)-1]
+			s.request.Group, s.request.Body, s.body.Read, s.read.Ts = item.shard, &s.body, &s.read, r.txn.id.StartTS
+			s.items, s.keys, start = items[start:end], keys[start:end], end
+		}
+	}
 }
 
 // Fetch reads from all shards in parallel.
 func (r *Read) Fetch(done func(error)) {
-	if len(r.remote) == 0 {
+	if len(r.shards) == 0 {
 		done(nil)
 		return
 	}
-	r.join.done = done
+	r.join = join{pendingCount: len(r.shards), done: done}
 	r.txn.coordinator.loop.Post(func() {
-		start := 0
-		for index, item := range r.remote {
-			if end := index + 1; end == len(r.remote) || r.remote[end].shard != item.shard {
-				r.join.pendingCount++
-				r.fetchShard(start, end)
-				start = end
-			}
+		for index := range r.shards {
+			r.fetchShard(&r.shards[index])
 		}
 	})
 }
 
-// fetchShard reads r.remote[start:end], which share a shard, in as many requests as necessary.
-func (r *Read) fetchShard(start, end int) {
-	shard, keyCount := r.remote[start].shard, min(end-start, maxRequestKeyCount)
-	body := &wire.ReadRequest{Ts: r.txn.id.StartTS, Keys: r.keys[start : start+keyCount]}
-	r.txn.callRead(&wire.Request{Group: shard, Body: &wire.Request_Read{Read: body}}, func(response *wire.Response) {
-		values, err := response.GetRead().GetValues(), convertError(shard, response.Error)
-		if err == nil && (len(values) == 0 || len(values) > keyCount) {
-			err = fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, shard, len(values), keyCount)
-		}
-		if err != nil {
+// fetchShard sends as many requests as the shard needs to return all values.
+func (r *Read) fetchShard(s *shardRead) {
+	s.read.Keys = s.keys[:min(len(s.keys), maxRequestKeyCount)]
+	r.txn.pendingReads.pushBack(&s.node, &s.request)
+	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
+		r.txn.pendingReads.remove(&s.node)
+		if err := s.storeValues(response); err != nil || len(s.keys) == 0 {
 			r.join.complete(err)
-			return
-		}
-		for index, value := range values {
-			r.remote[start+index].value = value
-		}
-		if next := start + len(values); next < end {
-			r.fetchShard(next, end)
 		} else {
-			r.join.complete(nil)
+			r.fetchShard(s)
 		}
 	})
+}
+
+func (s *shardRead) storeValues(response *wire.Response) error {
+	values := response.GetRead().GetValues()
+	switch {
+	case response.Error != nil:
+		return convertError(s.request.Group, response.Error)
+	case len(values) == 0 || len(values) > len(s.read.Keys):
+		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
+	}
+	for index, value := range values {
+		s.items[index].value = value
+	}
+	s.items, s.keys = s.items[len(values):], s.keys[len(values):]
+	return nil
 }
 
 // TakeValues adds the keys to the read set and returns a copy of each value, or nil for an absent

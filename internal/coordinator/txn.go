@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -65,7 +66,7 @@ type Txn struct {
 	pinnedAt     time.Duration
 	turn         turn
 	reservedKeys [][]byte
-	reads        pendingReads
+	pendingReads list[wire.Request]
 	isReleased   bool
 }
 
