@@ -67,7 +67,9 @@ func (q *segmentQueue) pop() *segment {
 type arena struct {
 	segmentSize int
 	segments    []*segment // By ID. ID 0 is unused.
-	freeIDs     []uint32
+	// bases holds the start of each segment's data, which saves a cache miss on every access.
+	bases   []unsafe.Pointer
+	freeIDs []uint32
 	// New tombstones have their own queue, whose segments therefore expire as a whole.
 	values, tombstones segmentQueue
 
@@ -76,13 +78,22 @@ type arena struct {
 
 	dirtyBytes int
 	// deferredReleases are replaced items of frozen segments.
-	deferredReleases []itemAddress
+	deferredReleases  []itemAddress
+	hasFrozenSegments bool
+}
+
+func newArena(segmentSize int) arena {
+	return arena{segmentSize: segmentSize, segments: []*segment{nil}, bases: []unsafe.Pointer{nil}}
+}
+
+func (a *arena) isFrozen(current *item) bool {
+	return a.hasFrozenSegments && a.getSegment(a.addresses[current.slot]).isFrozen
 }
 
 func (a *arena) getSegment(address itemAddress) *segment { return a.segments[address>>itemOffsetBits] }
 
 func (a *arena) getItem(address itemAddress) *item {
-	return a.getSegment(address).getItem(int(address&(1<<itemOffsetBits-1)) * itemAlignment)
+	return (*item)(unsafe.Add(a.bases[address>>itemOffsetBits], address&(1<<itemOffsetBits-1)*itemAlignment))
 }
 
 func (a *arena) getSlotItem(slot slotID) *item { return a.getItem(a.addresses[slot]) }
@@ -128,18 +139,18 @@ func (a *arena) addSegment(queue *segmentQueue, size int) *segment {
 	added := &segment{queue: queue, data: make([]byte, 0, size)}
 	if last := len(a.freeIDs) - 1; last >= 0 {
 		added.id, a.freeIDs = a.freeIDs[last], a.freeIDs[:last]
-		a.segments[added.id] = added
 	} else {
 		added.id = uint32(len(a.segments))
-		a.segments = append(a.segments, added)
+		a.segments, a.bases = append(a.segments, nil), append(a.bases, nil)
 	}
+	a.segments[added.id], a.bases[added.id] = added, unsafe.Pointer(unsafe.SliceData(added.data))
 	queue.push(added)
 	return added
 }
 
 // freeSegment frees a segment that is in no queue and holds only released items.
 func (a *arena) freeSegment(freed *segment) {
-	a.segments[freed.id] = nil
+	a.segments[freed.id], a.bases[freed.id] = nil, nil
 	a.freeIDs = append(a.freeIDs, freed.id)
 }
 
@@ -183,6 +194,7 @@ func (a *arena) freeze() []*segment {
 			}
 		}
 	}
+	a.hasFrozenSegments = true
 	return frozen
 }
 
@@ -195,5 +207,5 @@ func (a *arena) unfreeze(frozen []*segment, cleanedBytes []int) {
 	for _, address := range a.deferredReleases {
 		a.release(address)
 	}
-	a.deferredReleases = nil
+	a.deferredReleases, a.hasFrozenSegments = nil, false
 }

@@ -18,7 +18,7 @@ type cache struct {
 
 // newCache returns a cache that holds only the empty key and knows nothing about other keys.
 func newCache(segmentSize int) *cache {
-	c := &cache{arena: arena{segmentSize: segmentSize, segments: []*segment{nil}}}
+	c := &cache{arena: newArena(segmentSize)}
 	c.hashed = hashIndex{items: &c.arena, seed: maphash.MakeSeed()}
 	c.ordered = orderedIndex{items: &c.arena, root: &node{}}
 	first := c.allocate(&c.values, c.allocateSlot(), nil, keyState{})
@@ -56,10 +56,10 @@ func (c *cache) insert(position *cursor, key []byte, state keyState, status item
 func (c *cache) update(current *item, state keyState) {
 	if current.isMarkedEmpty {
 		current.isMarkedEmpty = false
-		position := c.ordered.seek(current.key())
+		position := c.ordered.seekItem(current)
 		position.raiseEmptySince(never)
 	}
-	isFrozen := c.getSegment(c.addresses[current.slot]).isFrozen
+	isFrozen := c.isFrozen(current)
 	if !isFrozen && current.status == statusClean {
 		current.blindWrite = 0
 	}
@@ -99,7 +99,7 @@ func (c *cache) relocate(current *item) {
 // remove uncaches current, which is not frozen, and merges the gaps around it. If keepBoundary is
 // true and only one of these gaps is known to be empty, it changes nothing and returns false.
 func (c *cache) remove(current *item, keepBoundary bool) bool {
-	position := c.ordered.seek(current.key())
+	position := c.ordered.seekItem(current)
 	previous := position
 	previous.advance(backward)
 	before, after := previous.getGapSince(), position.getGapSince()

@@ -2,12 +2,7 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
-)
-
-const (
-	nodeCapacity    = 64
-	maxPrefixLength = 64
+	"slices"
 )
 
 // orderedIndex is a B+tree of the cached keys that also records what is known about the gaps
@@ -19,81 +14,31 @@ type orderedIndex struct {
 	root  *node
 }
 
-// node is a leaf, whose elements are entries, or an interior node, whose elements are children.
-// Invariant: count is below nodeCapacity between operations. A leaf may be empty.
-type node struct {
-	interior *interiorElements // Nil in a leaf.
-	count    int
-
-	// The keys of all elements start with the prefix, and heads holds their next 8 bytes, so a
-	// search rarely reads a key.
-	prefixLength int
-	prefix       [maxPrefixLength]byte
-	heads        [nodeCapacity]uint64
-
-	// emptySince is a timestamp since which the element is empty, or never. An entry includes the
-	// gap that follows it. Scans lower these values and writes raise them.
-	emptySince [nodeCapacity]Timestamp
-
-	slots [nodeCapacity]slotID
-	// gapSince is a timestamp since which the uncached keys between the entry and the next one are
-	// empty, or never.
-	gapSince [nodeCapacity]Timestamp
-}
-
-type interiorElements struct {
-	children    [nodeCapacity]*node
-	lowerBounds [nodeCapacity][]byte // Inclusive.
-}
-
-func (o *orderedIndex) getKey(n *node, index int) []byte {
-	if n.interior != nil {
-		return n.interior.lowerBounds[index]
+// seekLeaf returns the position before the first entry of the leaf in which key belongs.
+func (o *orderedIndex) seekLeaf(key []byte) (position cursor) {
+	n := o.root
+	for ; n.interior != nil; position.leafLevel++ {
+		index := o.findFloor(n, key)
+		position.path[position.leafLevel] = pathElement{n, index}
+		n = n.interior.children[index]
 	}
-	return o.items.getSlotItem(n.slots[index]).key()
-}
-
-func makeHead(suffix []byte) uint64 {
-	if len(suffix) >= 8 {
-		return binary.BigEndian.Uint64(suffix)
-	}
-	var padded [8]byte
-	copy(padded[:], suffix)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
-// findFloor returns the index of the last element of n at or below key, or -1.
-func (o *orderedIndex) findFloor(n *node, key []byte) int {
-	switch bytes.Compare(key[:min(len(key), n.prefixLength)], n.prefix[:n.prefixLength]) {
-	case -1:
-		return -1
-	case 1:
-		return n.count - 1
-	}
-	head := makeHead(key[n.prefixLength:])
-	low, high := 0, n.count
-	for low < high {
-		middle := int(uint(low+high) / 2)
-		if n.heads[middle] < head || n.heads[middle] == head && bytes.Compare(o.getKey(n, middle), key) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low - 1
+	*position.leaf() = pathElement{n, -1}
+	return position
 }
 
 // seek returns the position after which key belongs, in the leaf in which it belongs. Its index is
 // -1 if that leaf has no entry at or below key.
-func (o *orderedIndex) seek(key []byte) (position cursor) {
-	for n := o.root; ; position.leafLevel++ {
-		index := o.findFloor(n, key)
-		position.path[position.leafLevel] = pathElement{n, index}
-		if n.interior == nil {
-			return position
-		}
-		n = n.interior.children[index]
-	}
+func (o *orderedIndex) seek(key []byte) cursor {
+	position := o.seekLeaf(key)
+	position.leaf().index = o.findFloor(position.leaf().node, key)
+	return position
+}
+
+// seekItem returns the position of a cached item, without reading other items.
+func (o *orderedIndex) seekItem(current *item) cursor {
+	position := o.seekLeaf(current.key())
+	position.leaf().index = slices.Index(position.leaf().node.slots[:], current.slot)
+	return position
 }
 
 // seekFloor returns the position of the last entry at or below key.
@@ -188,65 +133,4 @@ func (o *orderedIndex) mergeChildren(parent *node, index int) bool {
 	parent.emptySince[index] = max(parent.emptySince[index], parent.emptySince[index+1])
 	parent.closeElement(index + 1)
 	return true
-}
-
-// setHead computes the head of a new element.
-func (o *orderedIndex) setHead(n *node, index int) {
-	if key := o.getKey(n, index); bytes.HasPrefix(key, n.prefix[:n.prefixLength]) {
-		n.heads[index] = makeHead(key[n.prefixLength:])
-	} else {
-		o.updatePrefix(n)
-	}
-}
-
-// updatePrefix computes the prefix of n. If it changed, it rebuilds the heads and returns true.
-func (o *orderedIndex) updatePrefix(n *node) bool {
-	first, last := o.getKey(n, 0), o.getKey(n, n.count-1)
-	length := 0
-	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
-		length++
-	}
-	if bytes.Equal(first[:length], n.prefix[:n.prefixLength]) {
-		return false
-	}
-	n.prefixLength = copy(n.prefix[:], first[:length])
-	o.rebuildHeads(n)
-	return true
-}
-
-func (o *orderedIndex) rebuildHeads(n *node) {
-	for index := range n.count {
-		n.heads[index] = makeHead(o.getKey(n, index)[n.prefixLength:])
-	}
-}
-
-// copyElements copies the elements [start, end) of source to index.
-func (n *node) copyElements(index int, source *node, start, end int) {
-	copy(n.heads[index:], source.heads[start:end])
-	copy(n.emptySince[index:], source.emptySince[start:end])
-	if n.interior != nil {
-		copy(n.interior.children[index:], source.interior.children[start:end])
-		copy(n.interior.lowerBounds[index:], source.interior.lowerBounds[start:end])
-	} else {
-		copy(n.slots[index:], source.slots[start:end])
-		copy(n.gapSince[index:], source.gapSince[start:end])
-	}
-}
-
-func (n *node) openElement(index int) {
-	n.copyElements(index+1, n, index, n.count)
-	n.count++
-}
-
-func (n *node) closeElement(index int) {
-	n.copyElements(index, n, index+1, n.count)
-	n.truncate(n.count - 1)
-}
-
-func (n *node) truncate(count int) {
-	if n.interior != nil {
-		clear(n.interior.children[count:n.count])
-		clear(n.interior.lowerBounds[count:n.count])
-	}
-	n.count = count
 }

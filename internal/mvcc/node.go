@@ -1,0 +1,151 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
+
+const (
+	nodeCapacity    = 64
+	maxPrefixLength = 64
+)
+
+// node is a leaf, whose elements are entries, or an interior node, whose elements are children.
+// Invariant: count is below nodeCapacity between operations. A leaf may be empty.
+type node struct {
+	interior *interiorElements // Nil in a leaf.
+	count    int
+
+	// The keys of all elements start with the prefix, and heads holds their next 8 bytes, so a
+	// search rarely reads a key.
+	prefixLength int
+	prefix       [maxPrefixLength]byte
+	heads        [nodeCapacity]uint64
+
+	// emptySince is a timestamp since which the element is empty, or never. An entry includes the
+	// gap that follows it. Scans lower these values and writes raise them.
+	emptySince [nodeCapacity]Timestamp
+
+	slots [nodeCapacity]slotID
+	// gapSince is a timestamp since which the uncached keys between the entry and the next one are
+	// empty, or never.
+	gapSince [nodeCapacity]Timestamp
+}
+
+type interiorElements struct {
+	children    [nodeCapacity]*node
+	lowerBounds [nodeCapacity][]byte // Inclusive.
+}
+
+func (o *orderedIndex) getKey(n *node, index int) []byte {
+	if n.interior != nil {
+		return n.interior.lowerBounds[index]
+	}
+	return o.items.getSlotItem(n.slots[index]).key()
+}
+
+func makeHead(suffix []byte) uint64 {
+	if len(suffix) >= 8 {
+		return binary.BigEndian.Uint64(suffix)
+	}
+	var padded [8]byte
+	copy(padded[:], suffix)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// findFloor returns the index of the last element of n at or below key, or -1.
+func (o *orderedIndex) findFloor(n *node, key []byte) int {
+	switch bytes.Compare(key[:min(len(key), n.prefixLength)], n.prefix[:n.prefixLength]) {
+	case -1:
+		return -1
+	case 1:
+		return n.count - 1
+	}
+	// Counting needs no branch, and loads the cache lines in parallel, unlike a binary search.
+	head := makeHead(key[n.prefixLength:])
+	var belowCount, aboveCount uint64
+	for _, other := range n.heads[:n.count] {
+		_, isBelow := bits.Sub64(other, head, 0)
+		_, isAbove := bits.Sub64(head, other, 0)
+		belowCount, aboveCount = belowCount+isBelow, aboveCount+isAbove
+	}
+	return o.findFloorByKeys(n, key, int(belowCount), n.count-int(aboveCount))
+}
+
+// findFloorByKeys is findFloor given that only the elements [low, high) have the head of key. Those
+// are typically one queue, which is accessed at its ends, so it compares with the ends first.
+func (o *orderedIndex) findFloorByKeys(n *node, key []byte, low, high int) int {
+	for index, isFirstProbe := high-1, true; low < high; isFirstProbe = false {
+		if bytes.Compare(o.getKey(n, index), key) <= 0 {
+			low = index + 1
+		} else {
+			high = index
+		}
+		if index = (low + high) / 2; isFirstProbe {
+			index = low
+		}
+	}
+	return low - 1
+}
+
+// setHead computes the head of a new element.
+func (o *orderedIndex) setHead(n *node, index int) {
+	if key := o.getKey(n, index); bytes.HasPrefix(key, n.prefix[:n.prefixLength]) {
+		n.heads[index] = makeHead(key[n.prefixLength:])
+	} else {
+		o.updatePrefix(n)
+	}
+}
+
+// updatePrefix computes the prefix of n. If it changed, it rebuilds the heads and returns true.
+func (o *orderedIndex) updatePrefix(n *node) bool {
+	first, last := o.getKey(n, 0), o.getKey(n, n.count-1)
+	length := 0
+	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
+		length++
+	}
+	if bytes.Equal(first[:length], n.prefix[:n.prefixLength]) {
+		return false
+	}
+	n.prefixLength = copy(n.prefix[:], first[:length])
+	o.rebuildHeads(n)
+	return true
+}
+
+func (o *orderedIndex) rebuildHeads(n *node) {
+	for index := range n.count {
+		n.heads[index] = makeHead(o.getKey(n, index)[n.prefixLength:])
+	}
+}
+
+// copyElements copies the elements [start, end) of source to index.
+func (n *node) copyElements(index int, source *node, start, end int) {
+	copy(n.heads[index:], source.heads[start:end])
+	copy(n.emptySince[index:], source.emptySince[start:end])
+	if n.interior != nil {
+		copy(n.interior.children[index:], source.interior.children[start:end])
+		copy(n.interior.lowerBounds[index:], source.interior.lowerBounds[start:end])
+	} else {
+		copy(n.slots[index:], source.slots[start:end])
+		copy(n.gapSince[index:], source.gapSince[start:end])
+	}
+}
+
+func (n *node) openElement(index int) {
+	n.copyElements(index+1, n, index, n.count)
+	n.count++
+}
+
+func (n *node) closeElement(index int) {
+	n.copyElements(index, n, index+1, n.count)
+	n.truncate(n.count - 1)
+}
+
+func (n *node) truncate(count int) {
+	if n.interior != nil {
+		clear(n.interior.children[count:n.count])
+		clear(n.interior.lowerBounds[count:n.count])
+	}
+	n.count = count
+}
