@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // Path is where a node's HTTP listener serves the Server.
@@ -44,6 +45,9 @@ func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, clusterID st
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // A partial reason is still useful.
+		if details, ok := bytes.CutPrefix(bytes.TrimSpace(reason), []byte(rpc.ErrClusterMismatch.Error())); ok {
+			return "", fmt.Errorf("refused with HTTP status %s: %w%s", response.Status, rpc.ErrClusterMismatch, details)
+		}
 		return "", fmt.Errorf("refused with HTTP status %s: %s", response.Status, bytes.TrimSpace(reason))
 	}
 	if err := checkProtocol(response.Header); err != nil {
@@ -94,7 +98,7 @@ func checkProtocol(header http.Header) error {
 // checkClusterID accepts an unknown ID on either side.
 func checkClusterID(localID, peerID string) error {
 	if localID != "" && peerID != "" && localID != peerID {
-		return fmt.Errorf("cluster ID mismatch: %s and %s are different clusters", localID, peerID)
+		return fmt.Errorf("%w: %s and %s are different clusters", rpc.ErrClusterMismatch, localID, peerID)
 	}
 	return nil
 }
