@@ -51,8 +51,11 @@ func (l *leader) stop() {
 	}
 }
 
+// isCurrent reports whether the term of l has not ended.
+func (l *leader) isCurrent() bool { return l.leader == l }
+
 func (l *leader) tick() {
-	if l.Group.leader != l {
+	if !l.isCurrent() {
 		return
 	}
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
@@ -66,7 +69,7 @@ func (l *leader) editProposal() *wire.MetadataState {
 	if l.proposal == nil {
 		l.proposal = new(wire.MetadataState)
 		l.config.Loop.Defer(func() {
-			if l.Group.leader == l {
+			if l.isCurrent() {
 				l.config.Replica.RequestProposal()
 			}
 		})
