@@ -1,0 +1,48 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/metadata"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+// Config holds the dependencies and settings of a Node. A zero duration selects the default of
+// metadata.Settings, which documents the durations.
+type Config struct {
+	Address string   // The advertised host:port.
+	Zone    string   // The failure domain. May be empty.
+	Join    []string // The nodes to probe until this one is initialized. May include Address.
+
+	Loops       []eventloop.Loop // From 1 to 256.
+	Log         wal.Log
+	Engine      engine.Engine
+	Sender      rpc.Sender // Its Receiver must be the Node.
+	MemoryLimit int64      // For recent versions and Raft entries, in bytes. Excludes the Engine.
+	Logger      *slog.Logger
+	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
+	// cluster, or Join names another cluster. If it is nil, the node panics.
+	OnFailure func(error)
+
+	Timing           multiraft.Timing
+	VersionRetention time.Duration
+	OutcomeRetention time.Duration
+	MaxPinAge        time.Duration
+	ReportInterval   time.Duration
+	ReplaceAfter     time.Duration
+}
+
+func (c Config) getSettings() metadata.Settings {
+	return metadata.Settings{
+		VersionRetention: c.VersionRetention, OutcomeRetention: c.OutcomeRetention, MaxPinAge: c.MaxPinAge,
+		ReportInterval: c.ReportInterval, ReplaceAfter: c.ReplaceAfter,
+	}.WithDefaults()
+}
+
+// getVersionMemoryLimit returns the share of MemoryLimit for recent versions. Raft gets the rest.
+func (c Config) getVersionMemoryLimit() int64 { return c.MemoryLimit - c.MemoryLimit/4 }

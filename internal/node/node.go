@@ -1,0 +1,196 @@
+// Package node is the core of a server process: it joins or creates a cluster, hosts replicas,
+// dispatches frames and reports to the metadata leader.
+//
+// It performs no I/O of its own and reads no clock, so the simulator runs it unchanged. The exported
+// methods may be called from any goroutine. Everything else runs on the first loop, the control
+// loop, except what belongs to a worker. A node stops when its loops do.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/metadata"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/router"
+)
+
+// Node implements rpc.Handler and rpc.Receiver.
+type Node struct {
+	config   Config
+	settings metadata.Settings
+	budget   *mvcc.Budget
+	workers  []*worker      // Indexed like config.Loops.
+	loop     eventloop.Loop // The control loop.
+	router   *router.Router // The control loop's.
+
+	clusterMap     atomic.Pointer[wire.ClusterMap] // nil until the node is a member of a cluster.
+	host           atomic.Pointer[multiraft.Host]  // nil until the node is initialized.
+	status         atomic.Pointer[Status]
+	isShuttingDown atomic.Bool
+
+	identity identity
+	joiner   joiner
+	reporter reporter
+	// uncheckedPeers is the rest of Join after the peers that belong to another cluster.
+	uncheckedPeers []string
+}
+
+// Status is an immutable snapshot of a node, at most one report interval old.
+type Status struct {
+	Report *wire.NodeReport
+	// IsReady is true if the node is initialized and not shutting down, and each replica that the map
+	// assigns to it is trusted and knows a leader.
+	IsReady bool
+}
+
+// Start recovers the node from its storage. A node that belongs to no cluster waits for init, or
+// joins the cluster of a peer.
+func Start(config Config) (*Node, error) {
+	if len(config.Loops) < 1 || len(config.Loops) > math.MaxUint8+1 {
+		return nil, fmt.Errorf("loop count %d is not between 1 and %d", len(config.Loops), math.MaxUint8+1)
+	}
+	if min(config.VersionRetention, config.OutcomeRetention, config.MaxPinAge, config.ReportInterval, config.ReplaceAfter) < 0 {
+		return nil, errors.New("a retention or an interval is negative")
+	}
+	record, err := loadIdentity(config.Engine, config.Address)
+	if err != nil {
+		return nil, err
+	}
+	n := newNode(config)
+	n.identity.record = record
+	if record.Phase == wire.InitPhase_PHASE_INITIALIZED {
+		n.publishClusterMap(record.ClusterMap)
+		if err := n.openHost(record); err != nil {
+			return nil, err
+		}
+	}
+	n.loop.Post(n.resume)
+	return n, nil
+}
+
+func newNode(config Config) *Node {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnFailure == nil {
+		config.OnFailure = func(err error) { panic(err) }
+	}
+	n := &Node{config: config, settings: config.getSettings(), budget: mvcc.NewBudget(config.getVersionMemoryLimit())}
+	for index, loop := range config.Loops {
+		n.workers = append(n.workers, &worker{
+			loop:   loop,
+			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index)}),
+		})
+	}
+	n.loop, n.router = n.workers[0].loop, n.workers[0].router
+	n.status.Store(&Status{Report: &wire.NodeReport{Zone: config.Zone}})
+	return n
+}
+
+// resume continues from the stored phase.
+func (n *Node) resume() {
+	switch n.identity.record.Phase {
+	case wire.InitPhase_PHASE_INITIALIZED:
+		n.reportSoon()
+		n.checkJoinPeers(n.listOtherPeers(n.config.Join))
+	case wire.InitPhase_PHASE_BOOTSTRAPPING:
+		n.bootstrap()
+	default:
+		n.pollPeers()
+	}
+}
+
+// openHost recovers the stored replicas. It may block.
+func (n *Node) openHost(record *wire.NodeIdentity) error {
+	host, err := multiraft.Open(multiraft.Config{
+		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
+		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit - n.config.getVersionMemoryLimit(),
+		Logger: n.config.Logger, Timing: n.config.Timing,
+	}, record.ClusterMap)
+	if err != nil {
+		return fmt.Errorf("open the replicas of node %d: %w", record.NodeId, err)
+	}
+	n.host.Store(host)
+	return nil
+}
+
+func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica multiraft.Replica) multiraft.StateMachine {
+	if group != keyspace.MetadataGroup {
+		return n.openShard(group, space, replica)
+	}
+	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
+		Loop: loop, Space: space, Replica: replica, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
+		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
+		ProbeNode:    n.announceTo,
+	})}
+}
+
+// hostedMetadata reports the start of its leadership.
+type hostedMetadata struct {
+	*metadata.Group
+	node *Node
+}
+
+func (m hostedMetadata) StartLeading() {
+	m.Group.StartLeading()
+	m.node.loop.Post(m.node.reportSoon)
+}
+
+// ClusterID returns the ID of the node's cluster, or "" while it has none.
+func (n *Node) ClusterID() string { return n.ClusterMap().GetClusterId() }
+
+// ClusterMap returns the node's copy of the map, which is immutable, or nil while it has none.
+func (n *Node) ClusterMap() *wire.ClusterMap { return n.clusterMap.Load() }
+
+// GetStatus returns the latest snapshot without waiting for any loop.
+func (n *Node) GetStatus() Status {
+	status := *n.status.Load()
+	status.IsReady = status.IsReady && !n.isShuttingDown.Load()
+	return status
+}
+
+// Shutdown hands the node's leaderships to other replicas and then calls done, on any goroutine.
+// The caller may then stop the loops.
+func (n *Node) Shutdown(done func()) {
+	n.isShuttingDown.Store(true)
+	if host := n.host.Load(); host != nil {
+		host.TransferLeaderships(done)
+	} else {
+		done()
+	}
+}
+
+// updateClusterMap installs and stores clusterMap if it is newer than the node's.
+func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
+	host, record := n.host.Load(), n.identity.record
+	if host == nil || clusterMap.GetClusterId() != n.ClusterID() || clusterMap.Version <= record.ClusterMap.Version {
+		return
+	}
+	if err := placement.CheckMap(clusterMap); err != nil {
+		n.config.Logger.Error("ignoring a malformed cluster map", "error", err)
+		return
+	}
+	if placement.FindNode(clusterMap, record.NodeId).GetState() == wire.NodeState_REMOVED {
+		n.config.Logger.Warn("this node has been removed from the cluster; stop it, or restart it on an empty data directory", "node_id", record.NodeId)
+	}
+	n.saveIdentity(record.Phase, record.NodeId, clusterMap, nil)
+	n.publishClusterMap(clusterMap)
+	host.SetClusterMap(clusterMap)
+}
+
+func (n *Node) publishClusterMap(clusterMap *wire.ClusterMap) {
+	n.clusterMap.Store(clusterMap)
+	for _, w := range n.workers {
+		w.loop.Post(func() { w.router.SetClusterMap(clusterMap) })
+	}
+}

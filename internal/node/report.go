@@ -1,0 +1,136 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+const (
+	// firstReportDelay follows a start or a won election. The delay then doubles up to the report
+	// interval, so that the replicas that catch up next are reported soon as well.
+	firstReportDelay = 10 * time.Millisecond
+	reportTimeout    = time.Second
+)
+
+// reporter schedules the node's reports to the metadata leader.
+type reporter struct {
+	delay      time.Duration // Before the scheduled report.
+	generation uint64        // Of the one timer that is not superseded.
+	isSending  bool
+}
+
+func (n *Node) reportSoon() {
+	if n.reporter.delay != firstReportDelay {
+		n.scheduleReport(firstReportDelay)
+	}
+}
+
+func (n *Node) scheduleReport(delay time.Duration) {
+	n.reporter.generation++
+	n.reporter.delay = delay
+	generation, interval := n.reporter.generation, n.settings.ReportInterval
+	n.loop.After(min(delay, interval), func() {
+		if generation != n.reporter.generation {
+			return
+		}
+		n.scheduleReport(min(2*delay, max(interval, 2*firstReportDelay)))
+		if host := n.host.Load(); host != nil {
+			n.collectReport(host, n.sendReport)
+		}
+	})
+}
+
+// collectReport asks every loop for the state of its replicas, updates the node's status, and
+// passes the report to done.
+func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) {
+	var statuses []*wire.ReplicaStatus
+	shardReports := make([]map[keyspace.GroupID]*wire.ShardReport, len(n.workers))
+	pendingCount := len(n.workers) + 1
+	finishPart := func() {
+		if pendingCount--; pendingCount > 0 {
+			return
+		}
+		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone}
+		for _, status := range statuses {
+			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: shardReports[int(status.Group)%len(n.workers)][status.Group]})
+		}
+		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
+		n.status.Store(&Status{Report: report, IsReady: isReady(n.ClusterMap(), report)})
+		done(report)
+	}
+	host.GetStatus(func(result []*wire.ReplicaStatus) {
+		statuses = result
+		n.loop.Post(finishPart)
+	})
+	for index, w := range n.workers {
+		w.loop.Post(func() {
+			shardReports[index] = make(map[keyspace.GroupID]*wire.ShardReport, len(w.shards))
+			for _, s := range w.shards {
+				shardReports[index][s.group] = s.getReport()
+			}
+			n.loop.Post(finishPart)
+		})
+	}
+}
+
+func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {
+	isTrusted := make(map[keyspace.GroupID]bool, len(report.Replicas))
+	for _, replica := range report.Replicas {
+		isTrusted[replica.Status.Group] = !replica.Status.Recovering && replica.Status.LeaderNodeId != 0
+	}
+	for group, assigned := range clusterMap.Groups {
+		if slices.Contains(assigned.NodeIds, report.NodeId) && !isTrusted[keyspace.GroupID(group)] {
+			return false
+		}
+	}
+	return placement.FindNode(clusterMap, report.NodeId).GetState() != wire.NodeState_REMOVED
+}
+
+// sendReport sends report unless one is in flight, in which case the latest follows that one.
+func (n *Node) sendReport(report *wire.NodeReport) {
+	if n.reporter.isSending {
+		return
+	}
+	n.reporter.isSending = true
+	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: report}})
+	n.router.Call(request, reportTimeout, func(response *wire.Response) {
+		n.reporter.isSending = false
+		if result := response.GetAdmin().GetReport(); result != nil {
+			n.updateClusterMap(result.ClusterMap)
+			n.setWatermarks(result.Watermarks)
+		} else {
+			n.handleMissingLeader()
+		}
+		if latest := n.status.Load().Report; latest != report {
+			n.sendReport(latest)
+		}
+	})
+}
+
+func (n *Node) setWatermarks(watermarks *wire.Watermarks) {
+	for _, w := range n.workers {
+		w.loop.Post(func() {
+			for _, s := range w.shards {
+				s.SetWatermarks(watermarks)
+			}
+		})
+	}
+}
+
+// handleMissingLeader does without the metadata leader what the next election may depend on: it
+// takes the map that the router got from other nodes, and announces the cluster to wiped voters.
+func (n *Node) handleMissingLeader() {
+	n.updateClusterMap(n.router.ClusterMap())
+	clusterMap := n.ClusterMap()
+	for _, nodeID := range clusterMap.Groups[keyspace.MetadataGroup].NodeIds {
+		if nodeID != n.identity.record.NodeId {
+			n.announceTo(placement.FindNode(clusterMap, nodeID).Address)
+		}
+	}
+}

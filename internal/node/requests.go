@@ -1,0 +1,101 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// handleGetClusterMap answers with the node's map and the leaders that its own replicas know.
+func (n *Node) handleGetClusterMap(call rpc.Call) {
+	current := n.ClusterMap()
+	if current == nil {
+		call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		return
+	}
+	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes}
+	for _, assigned := range current.Groups {
+		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
+	}
+	for _, replica := range n.status.Load().Report.Replicas {
+		clusterMap.Groups[replica.Status.Group].LeaderNodeId = replica.Status.LeaderNodeId
+	}
+	call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: clusterMap}})
+}
+
+func (n *Node) handleAdmin(call rpc.Call) {
+	withReport := func(done func(*multiraft.Host, *wire.NodeReport)) {
+		if host := n.host.Load(); host != nil {
+			n.collectReport(host, func(report *wire.NodeReport) { done(host, report) })
+		} else {
+			call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		}
+	}
+	switch body := call.Request.GetAdmin().GetBody().(type) {
+	case *wire.AdminRequest_Probe:
+		n.handleProbe(call, body.Probe.GetSenderAddress())
+	case *wire.AdminRequest_PrepareCluster:
+		n.handlePrepare(call, body.PrepareCluster.GetClusterMap())
+	case *wire.AdminRequest_ActivateCluster:
+		n.handleActivate(call, body.ActivateCluster.GetClusterId())
+	case *wire.AdminRequest_GetNodeReport:
+		withReport(func(_ *multiraft.Host, report *wire.NodeReport) {
+			call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_NodeReport{NodeReport: report}})
+		})
+	case *wire.AdminRequest_Recover:
+		withReport(func(host *multiraft.Host, report *wire.NodeReport) { n.handleRecover(call, host, report) })
+	case *wire.AdminRequest_GetChecksum:
+		n.handleGetChecksum(call, body.GetChecksum)
+	default:
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the request has no body that this node knows"))
+	}
+}
+
+func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
+	response := new(wire.RecoverResponse)
+	for _, replica := range report.Replicas {
+		if replica.Status.Recovering {
+			response.Replicas = append(response.Replicas, replica.Status)
+			response.Warnings = append(response.Warnings, describePossibleLoss(replica.Status))
+		}
+	}
+	reply := func() { call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Recover{Recover: response}}) }
+	if call.Request.GetAdmin().GetRecover().GetDryRun() {
+		reply()
+		return
+	}
+	n.config.Logger.Warn("an operator vouched for this node's disk", "replica_count", len(response.Replicas))
+	host.Vouch(func() {
+		n.loop.Post(func() {
+			reply()
+			n.reportSoon()
+		})
+	})
+}
+
+func describePossibleLoss(status *wire.ReplicaStatus) string {
+	name, loss := fmt.Sprintf("shard %d", status.Group), "acknowledged commits"
+	if status.Group == keyspace.MetadataGroup {
+		name, loss = "the metadata group", "membership changes and reserved timestamps"
+	}
+	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is an old copy, the %s after that index that only unreachable replicas have are lost",
+		name, status.LastIndex, status.Term, loss)
+}
+
+func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest) {
+	w := n.getWorker(request.GetGroup())
+	w.loop.Post(func() {
+		index := slices.IndexFunc(w.shards, func(s *hostedShard) bool { return s.group == request.GetGroup() })
+		if index < 0 {
+			call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node has no replica of shard %d", request.GetGroup()))
+			return
+		}
+		page := new(wire.ChecksumPage)
+		page.Sum, page.Next = w.shards[index].Checksum(request.Start)
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Checksum{Checksum: page}})
+	})
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/shard"
+)
+
+// worker is the part of a node that runs on one loop.
+type worker struct {
+	loop   eventloop.Loop
+	router *router.Router
+	shards []*hostedShard // The open ones, in the order of their opening.
+}
+
+// getWorker returns the worker on the loop where multiraft runs group.
+func (n *Node) getWorker(group keyspace.GroupID) *worker { return n.workers[int(group)%len(n.workers)] }
+
+// hostedShard keeps its worker's list current, and reports the start of its leadership.
+type hostedShard struct {
+	*shard.Shard
+	group keyspace.GroupID
+	node  *Node
+}
+
+func (n *Node) openShard(group keyspace.GroupID, space engine.Space, replica multiraft.Replica) *hostedShard {
+	w := n.getWorker(group)
+	s := &hostedShard{group: group, node: n, Shard: shard.Open(shard.Config{
+		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: w.loop, Space: space, Replica: replica,
+		Caller: w.router, Budget: n.budget, Logger: n.config.Logger,
+	})}
+	w.shards = append(w.shards, s)
+	return s
+}
+
+func (s *hostedShard) StartLeading() {
+	s.Shard.StartLeading()
+	s.node.loop.Post(s.node.reportSoon)
+}
+
+func (s *hostedShard) Close() {
+	w := s.node.getWorker(s.group)
+	w.shards = slices.DeleteFunc(w.shards, func(other *hostedShard) bool { return other == s })
+	s.Shard.Close()
+}
+
+func (s *hostedShard) getReport() *wire.ShardReport {
+	report := s.Report()
+	return &wire.ShardReport{
+		RecordFloor: report.RecordFloor, LockCount: uint64(report.LockCount), OldestLockAgeMs: uint64(report.OldestLockAge.Milliseconds()),
+		AppliedCommands: report.AppliedCommands, Commits: report.Commits, Aborts: report.Aborts, Reads: report.Reads, Scans: report.Scans,
+		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
+		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
+	}
+}
