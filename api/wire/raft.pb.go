@@ -21,6 +21,149 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RaftMessageType int32
+
+const (
+	RaftMessageType_RAFT_UNSPECIFIED        RaftMessageType = 0
+	RaftMessageType_RAFT_APPEND             RaftMessageType = 1
+	RaftMessageType_RAFT_APPEND_RESPONSE    RaftMessageType = 2
+	RaftMessageType_RAFT_HEARTBEAT          RaftMessageType = 3
+	RaftMessageType_RAFT_HEARTBEAT_RESPONSE RaftMessageType = 4
+	RaftMessageType_RAFT_PRE_VOTE           RaftMessageType = 5
+	RaftMessageType_RAFT_PRE_VOTE_RESPONSE  RaftMessageType = 6
+	RaftMessageType_RAFT_VOTE               RaftMessageType = 7
+	RaftMessageType_RAFT_VOTE_RESPONSE      RaftMessageType = 8
+	RaftMessageType_RAFT_TIMEOUT_NOW        RaftMessageType = 9
+	// A recovering replica asks the leader of term for admission.
+	RaftMessageType_RAFT_REJOIN          RaftMessageType = 10
+	RaftMessageType_RAFT_REJOIN_RESPONSE RaftMessageType = 11
+	RaftMessageType_RAFT_SNAPSHOT_CHUNK  RaftMessageType = 12
+	RaftMessageType_RAFT_SNAPSHOT_ACK    RaftMessageType = 13
+	// Asks the group's replica on a node, whatever its incarnation, whether the sender was removed.
+	RaftMessageType_RAFT_REMOVAL_QUERY RaftMessageType = 14
+	// The sender has applied the removal of the recipient.
+	RaftMessageType_RAFT_REMOVAL_PROOF RaftMessageType = 15
+)
+
+// Enum value maps for RaftMessageType.
+var (
+	RaftMessageType_name = map[int32]string{
+		0:  "RAFT_UNSPECIFIED",
+		1:  "RAFT_APPEND",
+		2:  "RAFT_APPEND_RESPONSE",
+		3:  "RAFT_HEARTBEAT",
+		4:  "RAFT_HEARTBEAT_RESPONSE",
+		5:  "RAFT_PRE_VOTE",
+		6:  "RAFT_PRE_VOTE_RESPONSE",
+		7:  "RAFT_VOTE",
+		8:  "RAFT_VOTE_RESPONSE",
+		9:  "RAFT_TIMEOUT_NOW",
+		10: "RAFT_REJOIN",
+		11: "RAFT_REJOIN_RESPONSE",
+		12: "RAFT_SNAPSHOT_CHUNK",
+		13: "RAFT_SNAPSHOT_ACK",
+		14: "RAFT_REMOVAL_QUERY",
+		15: "RAFT_REMOVAL_PROOF",
+	}
+	RaftMessageType_value = map[string]int32{
+		"RAFT_UNSPECIFIED":        0,
+		"RAFT_APPEND":             1,
+		"RAFT_APPEND_RESPONSE":    2,
+		"RAFT_HEARTBEAT":          3,
+		"RAFT_HEARTBEAT_RESPONSE": 4,
+		"RAFT_PRE_VOTE":           5,
+		"RAFT_PRE_VOTE_RESPONSE":  6,
+		"RAFT_VOTE":               7,
+		"RAFT_VOTE_RESPONSE":      8,
+		"RAFT_TIMEOUT_NOW":        9,
+		"RAFT_REJOIN":             10,
+		"RAFT_REJOIN_RESPONSE":    11,
+		"RAFT_SNAPSHOT_CHUNK":     12,
+		"RAFT_SNAPSHOT_ACK":       13,
+		"RAFT_REMOVAL_QUERY":      14,
+		"RAFT_REMOVAL_PROOF":      15,
+	}
+)
+
+func (x RaftMessageType) Enum() *RaftMessageType {
+	p := new(RaftMessageType)
+	*p = x
+	return p
+}
+
+func (x RaftMessageType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RaftMessageType) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_raft_proto_enumTypes[0].Descriptor()
+}
+
+func (RaftMessageType) Type() protoreflect.EnumType {
+	return &file_wire_raft_proto_enumTypes[0]
+}
+
+func (x RaftMessageType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RaftMessageType.Descriptor instead.
+func (RaftMessageType) EnumDescriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+}
+
+type SnapshotResult int32
+
+const (
+	// The recipient has written the chunk and expects the next.
+	SnapshotResult_SNAPSHOT_CHUNK_WRITTEN SnapshotResult = 0
+	// The recipient durably has the state through the snapshot's index.
+	SnapshotResult_SNAPSHOT_INSTALLED SnapshotResult = 1
+	// The recipient is busy or does not know the transfer.
+	SnapshotResult_SNAPSHOT_REFUSED SnapshotResult = 2
+)
+
+// Enum value maps for SnapshotResult.
+var (
+	SnapshotResult_name = map[int32]string{
+		0: "SNAPSHOT_CHUNK_WRITTEN",
+		1: "SNAPSHOT_INSTALLED",
+		2: "SNAPSHOT_REFUSED",
+	}
+	SnapshotResult_value = map[string]int32{
+		"SNAPSHOT_CHUNK_WRITTEN": 0,
+		"SNAPSHOT_INSTALLED":     1,
+		"SNAPSHOT_REFUSED":       2,
+	}
+)
+
+func (x SnapshotResult) Enum() *SnapshotResult {
+	p := new(SnapshotResult)
+	*p = x
+	return p
+}
+
+func (x SnapshotResult) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotResult) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_raft_proto_enumTypes[1].Descriptor()
+}
+
+func (SnapshotResult) Type() protoreflect.EnumType {
+	return &file_wire_raft_proto_enumTypes[1]
+}
+
+func (x SnapshotResult) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotResult.Descriptor instead.
+func (SnapshotResult) EnumDescriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
 type ReplicaRole int32
 
 const (
@@ -57,11 +200,11 @@ func (x ReplicaRole) String() string {
 }
 
 func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[0].Descriptor()
+	return file_wire_raft_proto_enumTypes[2].Descriptor()
 }
 
 func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[0]
+	return &file_wire_raft_proto_enumTypes[2]
 }
 
 func (x ReplicaRole) Number() protoreflect.EnumNumber {
@@ -70,17 +213,34 @@ func (x ReplicaRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaRole.Descriptor instead.
 func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
-// RaftMessage travels between two replicas of one group. It gets no response.
+// RaftMessage travels between two replicas of one group. It gets no response. A field without a
+// comment has the meaning of its namesake in etcd's raftpb.Message.
 type RaftMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Replica IDs: incarnation << 20 | node ID.
-	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	From    uint64          `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To      uint64          `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Term    uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Type    RaftMessageType `protobuf:"varint,5,opt,name=type,proto3,enum=primakv.wire.RaftMessageType" json:"type,omitempty"`
+	LogTerm uint64          `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64          `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// The first entry has index + 1.
+	Entries    []*RaftEntry `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit     uint64       `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool         `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64       `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
+	// Identifies the sender's recovery. It is 0 if the sender is trusted.
+	Nonce uint64 `protobuf:"fixed64,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In a vote or pre-vote response: the sender has no state, and neither grants nor rejects.
+	Abstains      bool           `protobuf:"varint,14,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	Rejoin        *Rejoin        `protobuf:"bytes,15,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
+	Chunk         *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Ack           *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +303,601 @@ func (x *RaftMessage) GetTerm() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetType() RaftMessageType {
+	if x != nil {
+		return x.Type
+	}
+	return RaftMessageType_RAFT_UNSPECIFIED
+}
+
+func (x *RaftMessage) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetReject() bool {
+	if x != nil {
+		return x.Reject
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRejectHint() uint64 {
+	if x != nil {
+		return x.RejectHint
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetContext() []byte {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAbstains() bool {
+	if x != nil {
+		return x.Abstains
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRejoin() *Rejoin {
+	if x != nil {
+		return x.Rejoin
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetChunk() *SnapshotChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetAck() *SnapshotAck {
+	if x != nil {
+		return x.Ack
+	}
+	return nil
+}
+
+type RaftEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// data is a raftpb.ConfChange.
+	IsConfigurationChange bool `protobuf:"varint,3,opt,name=is_configuration_change,json=isConfigurationChange,proto3" json:"is_configuration_change,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RaftEntry) Reset() {
+	*x = RaftEntry{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftEntry) ProtoMessage() {}
+
+func (x *RaftEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
+func (*RaftEntry) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RaftEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RaftEntry) GetIsConfigurationChange() bool {
+	if x != nil {
+		return x.IsConfigurationChange
+	}
+	return false
+}
+
+// Rejoin describes the sender's log. A response sets only nonce and last_index.
+type Rejoin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nonce of the recovering replica.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// 0 if the replica is empty.
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitTerm    uint64 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoin) Reset() {
+	*x = Rejoin{}
+	mi := &file_wire_raft_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoin) ProtoMessage() {}
+
+func (x *Rejoin) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
+func (*Rejoin) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rejoin) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Rejoin) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Rejoin) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Rejoin) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Rejoin) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+// SnapshotChunk is one part of a copy of the leader's space. Chunk 0 has no data.
+type SnapshotChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each transfer of one term.
+	TransferId uint64 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The checkpoint that is being copied.
+	State *ReplicaState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Alternating keys and values, each preceded by its length as a varint.
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The XXH3 hash of data.
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	IsLast        bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChunk) Reset() {
+	*x = SnapshotChunk{}
+	mi := &file_wire_raft_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChunk) ProtoMessage() {}
+
+func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
+func (*SnapshotChunk) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SnapshotChunk) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetState() *ReplicaState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+type SnapshotAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Result        SnapshotResult         `protobuf:"varint,3,opt,name=result,proto3,enum=primakv.wire.SnapshotResult" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotAck) Reset() {
+	*x = SnapshotAck{}
+	mi := &file_wire_raft_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotAck) ProtoMessage() {}
+
+func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
+func (*SnapshotAck) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SnapshotAck) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *SnapshotAck) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SnapshotAck) GetResult() SnapshotResult {
+	if x != nil {
+		return x.Result
+	}
+	return SnapshotResult_SNAPSHOT_CHUNK_WRITTEN
+}
+
+// ReplicaState is stored in a replica's space, atomically with each checkpoint.
+type ReplicaState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	AppliedIndex  uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm   uint64                 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// The replica IDs of the configuration at applied_index, in ascending order.
+	Voters   []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64 `protobuf:"varint,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The highest version of the cluster map that a configuration change was based on.
+	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The hard state. The write-ahead log may have a later one.
+	Term          uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Vote          uint64 `protobuf:"varint,10,opt,name=vote,proto3" json:"vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaState) Reset() {
+	*x = ReplicaState{}
+	mi := &file_wire_raft_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaState) ProtoMessage() {}
+
+func (x *ReplicaState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
+func (*ReplicaState) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+// LogRecord is one record of the write-ahead log.
+type LogRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The engine space of the replica that wrote the record.
+	Space  uint32 `protobuf:"varint,2,opt,name=space,proto3" json:"space,omitempty"`
+	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Vote   uint64 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	Commit uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Unless entries is empty, it replaces the log from first_index onward.
+	FirstIndex    uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Entries       []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRecord) Reset() {
+	*x = LogRecord{}
+	mi := &file_wire_raft_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRecord) ProtoMessage() {}
+
+func (x *LogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
+func (*LogRecord) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogRecord) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LogRecord) GetSpace() uint32 {
+	if x != nil {
+		return x.Space
+	}
+	return 0
+}
+
+func (x *LogRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogRecord) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *LogRecord) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *LogRecord) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *LogRecord) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // ReplicaStatus is one replica's view of its group.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -171,7 +926,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +938,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +951,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -294,12 +1049,75 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"[\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\x9d\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xbf\x03\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x121\n" +
+	"\x04type\x18\x05 \x01(\x0e2\x1d.primakv.wire.RaftMessageTypeR\x04type\x12\x19\n" +
+	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x121\n" +
+	"\aentries\x18\b \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\x12\x16\n" +
+	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x16\n" +
+	"\x06reject\x18\n" +
+	" \x01(\bR\x06reject\x12\x1f\n" +
+	"\vreject_hint\x18\v \x01(\x04R\n" +
+	"rejectHint\x12\x18\n" +
+	"\acontext\x18\f \x01(\fR\acontext\x12\x14\n" +
+	"\x05nonce\x18\r \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\babstains\x18\x0e \x01(\bR\babstains\x12,\n" +
+	"\x06rejoin\x18\x0f \x01(\v2\x14.primakv.wire.RejoinR\x06rejoin\x121\n" +
+	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
+	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\"k\n" +
+	"\tRaftEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +
+	"\x17is_configuration_change\x18\x03 \x01(\bR\x15isConfigurationChange\"\x9e\x01\n" +
+	"\x06Rejoin\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x1f\n" +
+	"\vcommit_term\x18\x05 \x01(\x04R\n" +
+	"commitTerm\"\xc7\x01\n" +
+	"\rSnapshotChunk\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
+	"transferId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
+	"\x05state\x18\x03 \x01(\v2\x1a.primakv.wire.ReplicaStateR\x05state\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\x80\x01\n" +
+	"\vSnapshotAck\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
+	"transferId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\"\xaf\x02\n" +
+	"\fReplicaState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12#\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12\x16\n" +
+	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
+	"\blearners\x18\a \x03(\x04R\blearners\x12\x1f\n" +
+	"\vmap_version\x18\b \x01(\x04R\n" +
+	"mapVersion\x12\x12\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\n" +
+	" \x01(\x04R\x04vote\"\xdc\x01\n" +
+	"\tLogRecord\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x1f\n" +
+	"\vfirst_index\x18\x06 \x01(\x04R\n" +
+	"firstIndex\x121\n" +
+	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xbf\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -319,7 +1137,29 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12\x1f\n" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
-	"\aserving\x18\r \x01(\bR\aserving*W\n" +
+	"\aserving\x18\r \x01(\bR\aserving*\xfa\x02\n" +
+	"\x0fRaftMessageType\x12\x14\n" +
+	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
+	"\x14RAFT_APPEND_RESPONSE\x10\x02\x12\x12\n" +
+	"\x0eRAFT_HEARTBEAT\x10\x03\x12\x1b\n" +
+	"\x17RAFT_HEARTBEAT_RESPONSE\x10\x04\x12\x11\n" +
+	"\rRAFT_PRE_VOTE\x10\x05\x12\x1a\n" +
+	"\x16RAFT_PRE_VOTE_RESPONSE\x10\x06\x12\r\n" +
+	"\tRAFT_VOTE\x10\a\x12\x16\n" +
+	"\x12RAFT_VOTE_RESPONSE\x10\b\x12\x14\n" +
+	"\x10RAFT_TIMEOUT_NOW\x10\t\x12\x0f\n" +
+	"\vRAFT_REJOIN\x10\n" +
+	"\x12\x18\n" +
+	"\x14RAFT_REJOIN_RESPONSE\x10\v\x12\x17\n" +
+	"\x13RAFT_SNAPSHOT_CHUNK\x10\f\x12\x15\n" +
+	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x16\n" +
+	"\x12RAFT_REMOVAL_QUERY\x10\x0e\x12\x16\n" +
+	"\x12RAFT_REMOVAL_PROOF\x10\x0f*Z\n" +
+	"\x0eSnapshotResult\x12\x1a\n" +
+	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
+	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +
+	"\x10SNAPSHOT_REFUSED\x10\x02*W\n" +
 	"\vReplicaRole\x12\x11\n" +
 	"\rROLE_FOLLOWER\x10\x00\x12\x12\n" +
 	"\x0eROLE_CANDIDATE\x10\x01\x12\x0f\n" +
@@ -338,20 +1178,36 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 	return file_wire_raft_proto_rawDescData
 }
 
-var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_raft_proto_goTypes = []any{
-	(ReplicaRole)(0),      // 0: primakv.wire.ReplicaRole
-	(*RaftMessage)(nil),   // 1: primakv.wire.RaftMessage
-	(*ReplicaStatus)(nil), // 2: primakv.wire.ReplicaStatus
+	(RaftMessageType)(0),  // 0: primakv.wire.RaftMessageType
+	(SnapshotResult)(0),   // 1: primakv.wire.SnapshotResult
+	(ReplicaRole)(0),      // 2: primakv.wire.ReplicaRole
+	(*RaftMessage)(nil),   // 3: primakv.wire.RaftMessage
+	(*RaftEntry)(nil),     // 4: primakv.wire.RaftEntry
+	(*Rejoin)(nil),        // 5: primakv.wire.Rejoin
+	(*SnapshotChunk)(nil), // 6: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 7: primakv.wire.SnapshotAck
+	(*ReplicaState)(nil),  // 8: primakv.wire.ReplicaState
+	(*LogRecord)(nil),     // 9: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil), // 10: primakv.wire.ReplicaStatus
 }
 var file_wire_raft_proto_depIdxs = []int32{
-	0, // 0: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
+	4, // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	5, // 2: primakv.wire.RaftMessage.rejoin:type_name -> primakv.wire.Rejoin
+	6, // 3: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	7, // 4: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	8, // 5: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	1, // 6: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	4, // 7: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	2, // 8: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -364,8 +1220,8 @@ func file_wire_raft_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   2,
+			NumEnums:      3,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

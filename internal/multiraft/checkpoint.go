@@ -1,0 +1,210 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+const (
+	maxCheckpointsPerLoop = 2
+
+	// A leader keeps entries for these multiples of Timing.LogRetentionBytes if a follower lacks
+	// them, or is receiving a snapshot that precedes them.
+	laggingRetentionFactor  = 4
+	snapshotRetentionFactor = 16
+
+	// releasesPerRetention is the most engine flushes per Timing.LogRetentionBytes of log.
+	releasesPerRetention = 8
+)
+
+// subtractBytes returns the position that lies size bytes before end, or 0.
+func subtractBytes(end wal.Position, size int64) wal.Position {
+	return end - min(end, wal.Position(size))
+}
+
+// maintainLog starts the checkpoints that are due, truncates logs and releases their records.
+func (w *worker) maintainLog() {
+	end := w.config.Log.End()
+	oldest := end
+	for _, r := range w.replicas {
+		if r.mayCheckpoint() && r.isMemoryShort() {
+			r.startCheckpoint()
+		}
+		r.advanceLogStart(end)
+		r.truncateLog(end)
+		oldest = min(oldest, r.store.findOldestRecord(r.store.baseIndex, end))
+	}
+	w.host.releaser.report(w.index, w.loop, oldest)
+}
+
+// drawCheckpointAge randomizes the next checkpoint, so that replicas do not all write at once.
+func (r *replica) drawCheckpointAge() {
+	half := r.worker.config.Timing.LogRetentionBytes / 2
+	r.checkpointAge = half + r.worker.loop.Rand().Int64N(half+1)
+}
+
+func (r *replica) mayCheckpoint() bool {
+	return r.machine != nil && !r.isCheckpointing && r.worker.checkpointCount < maxCheckpointsPerLoop
+}
+
+func (r *replica) isMemoryShort() bool {
+	return r.machine.NeedsCheckpoint() || len(r.pendingApplies) > 0 && r.machine.IsFull()
+}
+
+// checkpointIfMemoryIsShort requires progress since the last checkpoint, so that a state machine
+// that cannot release memory is retried only once per tick.
+func (r *replica) checkpointIfMemoryIsShort() {
+	if r.mayCheckpoint() && r.applied.AppliedIndex > r.store.checkpoint.AppliedIndex && r.isMemoryShort() {
+		r.startCheckpoint()
+	}
+}
+
+// advanceLogStart ends the replica's dependence on records that are more than checkpointAge old.
+func (r *replica) advanceLogStart(end wal.Position) {
+	s := r.store
+	checkpointIndex := s.checkpoint.AppliedIndex
+	switch {
+	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, r.checkpointAge):
+	case s.commit == checkpointIndex && s.commit < s.lastIndex():
+		r.rewriteUncommittedEntries()
+	case r.mayCheckpoint():
+		r.startCheckpoint()
+	}
+}
+
+// rewriteUncommittedEntries copies the uncommitted entries to the end of the write-ahead log, so
+// that a group without a quorum does not make the log of the whole node grow without bound.
+func (r *replica) rewriteUncommittedEntries() {
+	if r.lastWrite.isPending() {
+		return
+	}
+	s := r.store
+	firstIndex, lastIndex, lastTerm := s.commit+1, s.lastIndex(), s.lastTerm()
+	var entries []*raftpb.Entry
+	for index := firstIndex; index <= lastIndex; index = firstIndex + uint64(len(entries)) {
+		entries = append(entries, mustSucceed(s.Entries(index, lastIndex+1, math.MaxUint64))...)
+	}
+	position := r.writeRecord(entries)
+	r.runWhenDurable(func() {
+		if s.termAt(lastIndex) != lastTerm {
+			return // Another leader has replaced the entries.
+		}
+		for index := max(firstIndex, s.baseIndex+1); index <= lastIndex; index++ {
+			s.locate(index).position = position
+		}
+	})
+}
+
+func (r *replica) startCheckpoint() {
+	w := r.worker
+	r.isCheckpointing = true
+	w.checkpointCount++
+	state := r.applied.CloneVT()
+	state.Term, state.Vote = r.store.term, r.store.vote
+	write, end := r.machine.BeginCheckpoint()
+	space := w.config.Engine.Space(r.store.space)
+	w.loop.Go(func() {
+		batch := space.NewBatch()
+		write(batch)
+		commitState(batch, state)
+	}, func() {
+		r.isCheckpointing = false
+		w.checkpointCount--
+		if r.isClosed {
+			w.dropSpace(r.store.space)
+		} else {
+			r.store.checkpoint = state
+			r.drawCheckpointAge()
+			end()
+		}
+		w.continueCheckpoints(r)
+	})
+}
+
+// continueCheckpoints offers the capacity that finished has freed to all replicas in turn.
+func (w *worker) continueCheckpoints(finished *replica) {
+	end, start := w.config.Log.End(), slices.Index(w.replicas, finished)+1
+	for offset := range w.replicas {
+		r := w.replicas[(start+offset)%len(w.replicas)]
+		r.resumeApplying()
+		r.checkpointIfMemoryIsShort()
+		if r != finished {
+			r.advanceLogStart(end)
+		}
+	}
+}
+
+// truncateLog removes the checkpointed entries that are older than the retention.
+func (r *replica) truncateLog(end wal.Position) {
+	retention := r.worker.config.Timing.LogRetentionBytes
+	s := r.store
+	if s.findOldestRecord(s.baseIndex, end) >= subtractBytes(end, retention) {
+		return
+	}
+	replicatedIndex, snapshotIndex := s.lastIndex(), s.lastIndex()
+	if r.leadership != nil {
+		for _, p := range r.leadership.peers {
+			replicatedIndex = min(replicatedIndex, r.getProgress(p.id).Match)
+			if p.snapshot != nil {
+				snapshotIndex = min(snapshotIndex, p.snapshot.minIndex)
+			}
+		}
+	}
+	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
+	s.truncatePrefix(snapshotIndex, subtractBytes(end, retention*laggingRetentionFactor))
+	s.truncatePrefix(s.lastIndex(), subtractBytes(end, retention*snapshotRetentionFactor))
+}
+
+// logReleaser releases the records that no loop needs. One engine flush serves all replicas.
+type logReleaser struct {
+	config *Config
+
+	mutex        sync.Mutex
+	oldestByLoop []wal.Position
+	released     wal.Position
+	isReleasing  bool
+}
+
+func newLogReleaser(config *Config) *logReleaser {
+	return &logReleaser{config: config, oldestByLoop: make([]wal.Position, len(config.Loops))}
+}
+
+// report states that the replicas of a loop need no record below oldest, once their committed
+// checkpoints and appended records are durable.
+func (l *logReleaser) report(loopIndex int, loop eventloop.Loop, oldest wal.Position) {
+	position, isDue := l.beginRelease(loopIndex, oldest)
+	if !isDue {
+		return
+	}
+	release := func() {
+		l.config.Engine.Flush()
+		l.config.Log.Release(position)
+	}
+	l.config.Log.Sync(func() {
+		loop.Post(func() { loop.Go(release, l.endRelease) })
+	})
+}
+
+func (l *logReleaser) beginRelease(loopIndex int, oldest wal.Position) (position wal.Position, isDue bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.oldestByLoop[loopIndex] = oldest
+	position = slices.Min(l.oldestByLoop)
+	if l.isReleasing || subtractBytes(position, l.config.Timing.LogRetentionBytes/releasesPerRetention) <= l.released {
+		return 0, false
+	}
+	l.released, l.isReleasing = position, true
+	return position, true
+}
+
+func (l *logReleaser) endRelease() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isReleasing = false
+}

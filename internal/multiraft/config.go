@@ -1,0 +1,67 @@
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	NodeID           uint32
+	Loops            []eventloop.Loop
+	Log              wal.Log
+	Engine           engine.Engine
+	Sender           rpc.Sender
+	OpenStateMachine OpenStateMachine
+	// MemoryLimit is the node's limit in bytes, which scales the defaults of Timing. 0 means 4 GiB.
+	MemoryLimit int64
+	Logger      *slog.Logger
+	Timing      Timing
+}
+
+// Timing sets the intervals and sizes that drive background work. A zero field takes its default.
+type Timing struct {
+	// HeartbeatInterval is the period of each loop's timer. The default is 100 ms.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the silence after which a follower forgets its leader. It campaigns after
+	// 1 to 1.75 times as long. The default is 7 heartbeat intervals.
+	ElectionTimeout time.Duration
+	// LeaderTransferDelay is how long the preferred node must be caught up before it is given the
+	// leadership. The default is 20 heartbeat intervals.
+	LeaderTransferDelay time.Duration
+	// LogRetentionBytes bounds the part of the write-ahead log that a restart must apply. The
+	// default is a quarter of MemoryLimit, and at most 1 GiB.
+	LogRetentionBytes int64
+	// EntryCacheBytes bounds each replica's cache of log entries. The default is MemoryLimit/1024.
+	EntryCacheBytes int
+	// SnapshotChunkBytes is the size at which a snapshot chunk ends. The default is 512 KiB.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits each snapshot transfer. The default is 32 MiB.
+	SnapshotBytesPerSecond int
+}
+
+func (c Config) withDefaults() Config {
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, 4<<30)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	t := &c.Timing
+	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 100*time.Millisecond)
+	t.ElectionTimeout = cmp.Or(t.ElectionTimeout, 7*t.HeartbeatInterval)
+	t.LeaderTransferDelay = cmp.Or(t.LeaderTransferDelay, 20*t.HeartbeatInterval)
+	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit/4, 1<<30))
+	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/1024))
+	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
+	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
+	return c
+}
+
+// countTicks converts duration to heartbeat intervals. Timeouts are counted in ticks, so a stall of
+// the local loop counts as one interval, however long it lasts.
+func (t Timing) countTicks(duration time.Duration) int {
+	return max(2, int(duration/t.HeartbeatInterval))
+}

@@ -1,0 +1,114 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// startupElectionTicks is the election timeout of the preferred node until it sees an election or
+// a leader. It is short so that this node wins when the last node of a starting cluster appears.
+const startupElectionTicks = 2
+
+// electionTimer replaces the timer of the Raft library, which draws its timeouts from crypto/rand.
+// See journal/election-timer.md.
+type electionTimer struct {
+	silentTicks         int
+	timeoutTicks        int
+	isStarting          bool // startupElectionTicks applies.
+	isCampaignScheduled bool
+}
+
+func (r *replica) resetElectionTimer() {
+	minimum := r.worker.host.electionTicks
+	r.timer.silentTicks = 0
+	r.timer.timeoutTicks = minimum + r.worker.loop.Rand().IntN(minimum*3/4+1)
+}
+
+func (r *replica) recordLeaderContact(leaderID uint64) {
+	r.leaderID, r.timer.silentTicks, r.timer.isStarting = leaderID, 0, false
+}
+
+func (r *replica) tickElectionTimer() {
+	timer := &r.timer
+	timer.silentTicks++
+	if timer.silentTicks >= r.worker.host.electionTicks {
+		r.forgetLeader()
+	}
+	if timer.silentTicks >= timer.timeoutTicks || timer.isStarting && timer.silentTicks >= startupElectionTicks {
+		r.campaign()
+		r.checkRemoval()
+	}
+}
+
+// forgetLeader lets the replica grant votes, which Raft refuses while it knows a leader.
+func (r *replica) forgetLeader() {
+	if r.leaderID != 0 {
+		r.leaderID = 0
+		_ = r.raft.ForgetLeader() // It has no failure case.
+		r.worker.markDirty(r)
+	}
+}
+
+func (r *replica) campaign() {
+	r.resetElectionTimer()
+	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
+		r.ballots = ballotBox{}
+		_ = r.raft.Campaign() // It has no failure case.
+		r.worker.markDirty(r)
+	}
+}
+
+func (r *replica) campaignAtStartup() {
+	if slices.Index(r.getDesiredNodes(), nodeOf(r.id)) == 0 || len(r.applied.Voters) == 1 {
+		r.timer.isStarting = true
+		r.campaign()
+	}
+}
+
+// campaignSoon campaigns after a fraction of a heartbeat interval, unless an election or a leader
+// appears first. The delay rises with the node's rank in the cluster map, to avoid split votes.
+func (r *replica) campaignSoon() {
+	if r.timer.isCampaignScheduled {
+		return
+	}
+	r.timer.isCampaignScheduled = true
+	desired := r.getDesiredNodes()
+	rank := slices.Index(desired, nodeOf(r.id))
+	if rank < 0 {
+		rank = len(desired)
+	}
+	spacing, term := r.worker.config.Timing.HeartbeatInterval/5, r.store.term
+	r.worker.loop.After(time.Duration(rank)*spacing+r.worker.drawDuration(spacing/4), func() {
+		r.timer.isCampaignScheduled = false
+		if !r.isClosed && r.leaderID == 0 && r.store.term == term && r.role != raft.StateCandidate {
+			r.campaign()
+		}
+	})
+}
+
+func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
+	if r.store.isEmpty() {
+		r.timer.silentTicks = 0
+		r.send(makeAbstention(request))
+		return
+	}
+	lastTerm := r.store.lastTerm()
+	isCandidateBehind := request.LogTerm < lastTerm || request.LogTerm == lastTerm && request.Index < r.store.lastIndex()
+	switch {
+	case request.Type == wire.RaftMessageType_RAFT_VOTE:
+		if !isCandidateBehind && request.Term > r.store.term {
+			r.timer.silentTicks, r.timer.isStarting = 0, false
+		}
+	case request.Term <= r.store.term:
+		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
+		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true})
+		return
+	case isCandidateBehind && r.leaderID == 0:
+		r.campaignSoon()
+	}
+	r.step(decodeMessage(request))
+}

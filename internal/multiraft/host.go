@@ -1,0 +1,145 @@
+// Package multiraft runs the Raft replicas of one node on a few event loops, over one write-ahead
+// log and one storage engine.
+//
+// It elects leaders, replicates and applies entries, checkpoints state machines, truncates logs,
+// streams snapshots, and moves each group to the nodes that the cluster map names. No replica is
+// trusted after a restart, because its disk may be an old copy: see recovery.go and ballots.go.
+//
+// Time, randomness and concurrency come from the loops alone, so a Host is deterministic under
+// eventloop.Scheduler. It ends when its loops stop.
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// Host holds the replicas of one node. Its methods may be called from any goroutine, and their
+// done callbacks run on one of its loops.
+type Host struct {
+	config        Config
+	electionTicks int
+	workers       []*worker
+	releaser      *logReleaser
+	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
+
+	outgoingSnapshots, incomingSnapshots snapshotSlots
+}
+
+// Open recovers the stored replicas and starts them on config.Loops.
+func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
+	if config.NodeID == 0 || config.NodeID > maxNodeID || len(config.Loops) == 0 {
+		return nil, fmt.Errorf("open replicas with node ID %d and %d loops: expected an ID from 1 to %d and at least 1 loop",
+			config.NodeID, len(config.Loops), maxNodeID)
+	}
+	config = config.withDefaults()
+	stores, lastSpace, err := loadStores(&config)
+	if err != nil {
+		return nil, fmt.Errorf("open replicas of node %d: %w", config.NodeID, err)
+	}
+	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
+	h.releaser = newLogReleaser(&h.config)
+	h.lastSpace.Store(uint32(lastSpace))
+	topology := newTopology(clusterMap)
+	for index, loop := range config.Loops {
+		h.workers = append(h.workers, newWorker(h, index, loop, topology))
+	}
+	for _, w := range h.workers {
+		w.loop.Post(func() { w.start(stores) })
+	}
+	return h, nil
+}
+
+// LoopOf returns the loop on which the replica of group runs.
+func (h *Host) LoopOf(group keyspace.GroupID) eventloop.Loop { return h.workerOf(group).loop }
+
+// SetClusterMap replaces the cluster map, unless clusterMap is older. clusterMap is immutable.
+func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
+	topology := newTopology(clusterMap)
+	for _, w := range h.workers {
+		w.loop.Post(func() {
+			if topology.version >= w.topology.version {
+				w.topology = topology
+			}
+		})
+	}
+}
+
+// HandleFrame passes the Raft messages and the requests of frame to their groups. It answers a
+// request with NOT_LEADER unless the local replica leads the request's group.
+func (h *Host) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
+	for _, w := range h.workers {
+		if w.hasWorkIn(frame) {
+			w.loop.Post(func() { w.handleFrame(frame, responder) })
+		}
+	}
+}
+
+// HandleDisconnect reports that the connection to address broke. The followers of a leader at
+// address campaign without waiting for the election timeout.
+func (h *Host) HandleDisconnect(address string) {
+	for _, w := range h.workers {
+		w.loop.Post(func() { w.handleDisconnect(address) })
+	}
+}
+
+// GetStatus passes the status of all local replicas to done, in ascending order of group.
+func (h *Host) GetStatus(done func([]*wire.ReplicaStatus)) {
+	statusesByWorker := make([][]*wire.ReplicaStatus, len(h.workers))
+	h.runOnWorkers(func(w *worker, finish func()) {
+		for _, r := range w.replicas {
+			statusesByWorker[w.index] = append(statusesByWorker[w.index], r.getStatus())
+		}
+		finish()
+	}, func() {
+		statuses := slices.Concat(statusesByWorker...)
+		slices.SortFunc(statuses, func(a, b *wire.ReplicaStatus) int { return cmp.Compare(a.Group, b.Group) })
+		done(statuses)
+	})
+}
+
+// Vouch declares that the local disk is not an old copy. If it is, committed entries can be lost.
+func (h *Host) Vouch(done func()) {
+	h.runOnWorkers(func(w *worker, finish func()) {
+		for _, r := range w.replicas {
+			r.vouch()
+		}
+		finish()
+	}, done)
+}
+
+// TransferLeaderships prepares a shutdown: the node stops campaigning and transfers each leadership
+// that another voter can take. It calls done after at most about one election timeout.
+func (h *Host) TransferLeaderships(done func()) {
+	h.runOnWorkers(func(w *worker, finish func()) {
+		w.isShuttingDown = true
+		w.transferLeaderships(w.loop.Now()+h.config.Timing.ElectionTimeout, finish)
+	}, done)
+}
+
+// runOnWorkers runs task on each loop, and done after each task has called finish.
+func (h *Host) runOnWorkers(task func(w *worker, finish func()), done func()) {
+	var finishedCount atomic.Int32
+	finish := func() {
+		if int(finishedCount.Add(1)) == len(h.workers) {
+			done()
+		}
+	}
+	for _, w := range h.workers {
+		w.loop.Post(func() { task(w, finish) })
+	}
+}
+
+func (h *Host) workerOf(group keyspace.GroupID) *worker {
+	return h.workers[group%uint32(len(h.workers))]
+}
+
+func (h *Host) allocateSpace() engine.SpaceID { return engine.SpaceID(h.lastSpace.Add(1)) }

@@ -1,0 +1,238 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	// proposalWindow is the most uncommitted entries of a leader. Commands that arrive while it is
+	// full share the next entry, so batches grow with the load and a lone command does not wait.
+	proposalWindow = 1
+	// maxSilentTicks is the longest silence of a peer that counts as responsive.
+	maxSilentTicks = 3
+)
+
+// leadership is the state of a replica during one term in which it leads.
+type leadership struct {
+	peers []*peer // The other members of the applied configuration.
+
+	isServing      bool // StartLeading has been called.
+	hasProposal    bool // TakeProposal has not returned nil since RequestProposal.
+	isTransferring bool // Raft drops proposals.
+	// isProbeDue means that an empty append in the next Ready may be a probe of a follower's log.
+	isProbeDue bool
+
+	changeIndex    uint64 // The index of the last proposed configuration change.
+	lastTickCommit uint64 // The commit index at the previous tick.
+	snapshotCount  uint64
+
+	nextReadCallbacks []func() // They wait for a round that has not started.
+	readRounds        []readRound
+}
+
+type readRound struct {
+	id        uint64
+	callbacks []func()
+}
+
+// peer is what a leader knows of another member, beyond Raft's tracker.Progress.
+type peer struct {
+	id          uint64
+	silentTicks int
+	// stableTicks counts the consecutive ticks at which the peer was trusted, responsive and caught up.
+	stableTicks int
+	isTrusted   bool
+
+	pendingNonce, admittedNonce uint64
+	hasLostState                bool
+
+	snapshot *outgoingSnapshot // nil unless a snapshot is being sent.
+}
+
+func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxSilentTicks }
+
+func (r *replica) isServing() bool { return r.leadership != nil && r.leadership.isServing }
+
+func (r *replica) beginLeadership() {
+	r.logger.Debug("elected leader", "term", r.store.term)
+	r.recovery.nonce = 0
+	r.leadership = &leadership{}
+	r.updatePeers()
+}
+
+func (r *replica) endLeadership() {
+	ended := r.leadership
+	if ended == nil {
+		return
+	}
+	r.leadership = nil
+	for _, p := range ended.peers {
+		r.endOutgoingSnapshot(p)
+	}
+	if ended.isServing {
+		r.machine.StopLeading()
+	}
+}
+
+// updatePeers makes the peers follow the applied configuration.
+func (r *replica) updatePeers() {
+	l := r.leadership
+	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
+		isRemoved := !r.isVoter(p.id) && !r.isLearner(p.id)
+		if isRemoved {
+			r.endOutgoingSnapshot(p)
+		}
+		return isRemoved
+	})
+	for _, id := range slices.Concat(r.applied.Voters, r.applied.Learners) {
+		if id != r.id && l.getPeer(id) == nil {
+			l.peers = append(l.peers, &peer{id: id})
+		}
+	}
+}
+
+func (l *leadership) getPeer(id uint64) *peer {
+	for _, p := range l.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// findPeer returns the sender of message, or nil unless this replica leads the term of message.
+func (r *replica) findPeer(message *wire.RaftMessage) *peer {
+	if r.leadership == nil || message.Term != r.store.term {
+		return nil
+	}
+	return r.leadership.getPeer(message.From)
+}
+
+func (r *replica) getProgress(id uint64) (result tracker.Progress) {
+	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other == id {
+			result = progress
+		}
+	})
+	return result
+}
+
+func (r *replica) tickLeader() {
+	l := r.leadership
+	r.raft.Tick()
+	r.worker.markDirty(r)
+	if l.isTransferring {
+		l.isTransferring = r.raft.BasicStatus().LeadTransferee != raft.None
+	}
+	for _, p := range l.peers {
+		p.silentTicks++
+		p.stableTicks++
+		if !p.isResponsive() || r.getProgress(p.id).Match < l.lastTickCommit {
+			p.stableTicks = 0
+		}
+		r.tickOutgoingSnapshot(p)
+	}
+	l.lastTickCommit = r.store.commit
+	r.reconcile()
+}
+
+// receiveFromFollower handles an append or heartbeat response.
+func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
+	if p := r.findPeer(response); p != nil {
+		p.silentTicks, p.isTrusted = 0, response.Nonce == 0
+		switch {
+		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
+			r.leadership.isProbeDue, r.recovery.isVouched = true, false
+			if !p.isTrusted && r.getProgress(p.id).Match == r.store.lastIndex() {
+				// A recovering peer learns that its log is complete only from an append.
+				r.raft.ReportUnreachable(p.id)
+			}
+		case response.Reject && response.Index <= r.getProgress(p.id).Match:
+			return // It is stale, or the peer has lost entries and Raft would probe it without pause.
+		case response.Reject:
+			r.leadership.isProbeDue = true
+		case response.Index > r.store.lastIndex():
+			return
+		}
+	}
+	r.step(decodeMessage(response))
+}
+
+func (r *replica) reportUnreachable(p *peer) {
+	p.isTrusted, p.stableTicks = false, 0
+	r.raft.ReportUnreachable(p.id)
+}
+
+// needsEmptyAppends reports whether appends without entries must be sent. Otherwise they only
+// announce a commit index, which the next append or heartbeat carries as well.
+func (r *replica) needsEmptyAppends() bool {
+	l := r.leadership
+	return l != nil && (l.isProbeDue || l.isTransferring || l.changeIndex > r.applied.AppliedIndex)
+}
+
+// RequestProposal implements Replica.
+func (r *replica) RequestProposal() {
+	if r.leadership != nil {
+		r.leadership.hasProposal = true
+		r.worker.markDirty(r)
+	}
+}
+
+// propose reports whether it asked the state machine for an entry. Raft must have no Ready.
+func (r *replica) propose() bool {
+	l := r.leadership
+	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 ||
+		r.store.lastIndex()-r.store.commit >= proposalWindow {
+		return false
+	}
+	l.hasProposal = false
+	if data := r.machine.TakeProposal(); len(data) > 0 {
+		l.hasProposal = true
+		if err := r.raft.Propose(data); err != nil {
+			panic(fmt.Sprintf("leader of group %d in term %d cannot propose: %v", r.group, r.store.term, err))
+		}
+	}
+	return true
+}
+
+// ConfirmLeadership implements Replica. The calls of one loop batch share a round of heartbeats.
+func (r *replica) ConfirmLeadership(done func()) {
+	if r.leadership != nil {
+		r.leadership.nextReadCallbacks = append(r.leadership.nextReadCallbacks, done)
+		r.worker.markDirty(r)
+	}
+}
+
+// startReadRound reports whether any callback was waiting for a round.
+func (r *replica) startReadRound() bool {
+	l := r.leadership
+	if len(l.nextReadCallbacks) == 0 {
+		return false
+	}
+	r.readRound++
+	l.readRounds = append(l.readRounds, readRound{id: r.readRound, callbacks: l.nextReadCallbacks})
+	l.nextReadCallbacks = nil
+	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.readRound))
+	return true
+}
+
+func (r *replica) completeReadRounds(states []raft.ReadState) {
+	l := r.leadership
+	for _, state := range states {
+		confirmedID := binary.LittleEndian.Uint64(state.RequestCtx)
+		for len(l.readRounds) > 0 && l.readRounds[0].id <= confirmedID {
+			callbacks := l.readRounds[0].callbacks
+			l.readRounds = slices.Delete(l.readRounds, 0, 1)
+			for _, callback := range callbacks {
+				callback()
+			}
+		}
+	}
+}

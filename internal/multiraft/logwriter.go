@@ -1,0 +1,66 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+// maxRetainedBufferSize is the largest encoding buffer that a logWriter keeps between records.
+const maxRetainedBufferSize = 1 << 20
+
+// logWriter appends the records of one loop and makes them durable with one Sync per batch.
+type logWriter struct {
+	log    wal.Log
+	loop   eventloop.Loop
+	buffer []byte
+	open   *syncBatch // The batch whose Sync has not started, or nil.
+}
+
+// syncBatch holds the callbacks that wait for one Sync. Batches complete in order.
+type syncBatch struct {
+	callbacks []func()
+	isDurable bool
+}
+
+func (b *syncBatch) isPending() bool { return b != nil && !b.isDurable }
+
+// append writes record, which is durable once the returned batch completes.
+func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
+	size := record.SizeVT()
+	l.buffer = slices.Grow(l.buffer[:0], size)[:size]
+	mustSucceed(record.MarshalToSizedBufferVT(l.buffer))
+	position := l.log.Append(l.buffer)
+	if size > maxRetainedBufferSize {
+		l.buffer = nil
+	}
+	if l.open == nil {
+		l.open = &syncBatch{}
+	}
+	return position, l.open
+}
+
+func (l *logWriter) startSync() {
+	if batch := l.open; batch != nil {
+		l.open = nil
+		l.log.Sync(func() { l.loop.Post(batch.complete) })
+	}
+}
+
+func (b *syncBatch) complete() {
+	b.isDurable = true
+	for _, callback := range b.callbacks {
+		callback()
+	}
+	b.callbacks = nil
+}
+
+// mustSucceed returns the result of an operation that fails only if an invariant is violated.
+func mustSucceed[T any](result T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return result
+}

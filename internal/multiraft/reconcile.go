@@ -1,0 +1,135 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// reconcile takes at most one step from the applied configuration toward the cluster map.
+func (r *replica) reconcile() {
+	l, desired := r.leadership, r.getDesiredNodes()
+	isMapUsable := len(desired) > 0 && r.worker.topology.version >= r.applied.MapVersion
+	if !isMapUsable || !l.isServing || l.isTransferring || l.changeIndex > r.applied.AppliedIndex || r.worker.isShuttingDown {
+		return
+	}
+	if kind, id := r.planChange(desired); id != 0 {
+		r.proposeChange(kind, id)
+		return
+	}
+	if !r.isDesired(r.id) && r.hasAllVoters(desired) {
+		r.resign() // The next leader removes this replica.
+		return
+	}
+	timing := r.worker.config.Timing
+	for _, p := range l.peers {
+		if nodeOf(p.id) == desired[0] && r.isVoter(p.id) && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
+			r.transferLeadership(p)
+		}
+	}
+}
+
+// planChange returns the next configuration change, or the replica ID 0 if none is possible.
+func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
+	peers := r.leadership.peers
+	for _, p := range peers {
+		if p.hasLostState || r.isLearner(p.id) && !r.isDesired(p.id) {
+			return raftpb.ConfChangeRemoveNode, p.id
+		}
+	}
+	for _, nodeID := range desired {
+		if nodeID != nodeOf(r.id) && !slices.ContainsFunc(peers, func(p *peer) bool { return nodeOf(p.id) == nodeID }) {
+			return raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.store.lastIndex()+1, nodeID)
+		}
+	}
+	for _, p := range peers {
+		if r.isLearner(p.id) && p.stableTicks > 0 {
+			return raftpb.ConfChangeAddNode, p.id
+		}
+	}
+	var surplus *peer
+	for _, p := range peers {
+		if !r.isDesired(p.id) && (surplus == nil || !p.isResponsive()) {
+			surplus = p
+		}
+	}
+	if surplus == nil || !r.hasAllVoters(desired) {
+		return 0, 0
+	}
+	return raftpb.ConfChangeRemoveNode, surplus.id
+}
+
+func (r *replica) hasAllVoters(nodeIDs []uint32) bool {
+	voterNodes := listNodes(r.applied.Voters)
+	return !slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return !slices.Contains(voterNodes, nodeID) })
+}
+
+// proposeChange proposes a change whose Id is the version of the cluster map that it is based on.
+func (r *replica) proposeChange(kind raftpb.ConfChangeType, id uint64) {
+	change := &raftpb.ConfChange{Type: &kind, NodeId: &id, Id: new(r.worker.topology.version)}
+	// The proposal is dropped if this tick has ended the leadership.
+	if r.raft.ProposeConfChange(change) == nil {
+		r.logger.Info("changing configuration", "change", kind.String(), "node", nodeOf(id))
+		r.leadership.changeIndex = r.store.lastIndex() + 1
+	}
+}
+
+// resign transfers the leadership to the best responsive voter, and reports whether there is one.
+func (r *replica) resign() bool {
+	if r.leadership.isTransferring {
+		return true
+	}
+	var successor *peer
+	for _, p := range r.leadership.peers {
+		isEligible := r.isVoter(p.id) && p.isResponsive() && (r.isDesired(p.id) || r.worker.isShuttingDown)
+		if isEligible && (successor == nil || p.stableTicks > successor.stableTicks) {
+			successor = p
+		}
+	}
+	if successor != nil {
+		r.transferLeadership(successor)
+	}
+	return successor != nil
+}
+
+func (r *replica) transferLeadership(successor *peer) {
+	successor.stableTicks = 0 // Delays the next attempt if this one fails.
+	r.leadership.isTransferring = true
+	r.raft.TransferLeader(successor.id)
+	r.worker.markDirty(r)
+}
+
+// hasRemoved reports whether this replica has applied the removal of the replica id.
+func (r *replica) hasRemoved(id uint64) bool {
+	return !r.store.isEmpty() && r.applied.AppliedIndex >= incarnationOf(id) && !r.isVoter(id) && !r.isLearner(id)
+}
+
+// checkRemoval looks for proof that a replica that hears no leader has been removed.
+func (r *replica) checkRemoval() {
+	switch {
+	case r.isDesired(r.id):
+	case r.store.isEmpty() || r.hasRemoved(r.id):
+		r.destroyIfUndesired()
+	default:
+		for _, nodeID := range r.getDesiredNodes() {
+			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: makeReplicaID(0, nodeID)})
+		}
+	}
+}
+
+func (r *replica) receiveRemovalQuery(query *wire.RaftMessage) {
+	if r.hasRemoved(query.From) {
+		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_PROOF, To: query.From})
+	}
+}
+
+// destroyIfUndesired destroys a replica that is removed or empty. If its node is still desired,
+// the first message to its next incarnation does so.
+func (r *replica) destroyIfUndesired() {
+	if !r.isDesired(r.id) {
+		r.logger.Info("destroying removed replica")
+		r.worker.destroyReplica(r)
+	}
+}

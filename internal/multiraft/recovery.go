@@ -1,0 +1,124 @@
+package multiraft
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+)
+
+// recovery tracks a replica from its start, when its disk may be an old copy, until it is trusted.
+// A recovering replica follows only a leader that has admitted it, and is trusted once it has that
+// leader's log as of the admission. See journal/lost-state.md.
+type recovery struct {
+	nonce uint64 // Random while recovering, and 0 once trusted.
+
+	admittedTerm uint64 // The term whose leader has admitted nonce, or 0.
+	targetIndex  uint64 // That leader's last index at the admission.
+	// requestedTerm limits rejoin requests to one per tick and term.
+	requestedTerm uint64
+	// isVouched holds from Host.Vouch until the group exchanges a heartbeat.
+	isVouched bool
+}
+
+func newRecovery(loop eventloop.Loop) recovery { return recovery{nonce: loop.Rand().Uint64() | 1} }
+
+func (c *recovery) isTrusted() bool { return c.nonce == 0 }
+
+func (c *recovery) mayFollow(term uint64) bool { return c.isTrusted() || term == c.admittedTerm }
+
+// recordMatch reports that the log durably matches that of the leader of term through index.
+func (c *recovery) recordMatch(term, index uint64) {
+	if term == c.admittedTerm && index >= c.targetIndex {
+		c.nonce = 0
+	}
+}
+
+func (r *replica) vouch() {
+	if r.store.isEmpty() {
+		return
+	}
+	r.recovery = recovery{isVouched: true}
+	if r.leaderID == 0 {
+		r.campaignSoon()
+	}
+}
+
+// reportLostEntries starts a new recovery, because heartbeat proves that the log lacks entries that
+// the replica has acknowledged.
+func (r *replica) reportLostEntries(heartbeat *wire.RaftMessage) {
+	if r.recovery.mayFollow(heartbeat.Term) {
+		r.logger.Warn("log lacks acknowledged entries", "last_index", r.store.lastIndex(), "acknowledged_index", heartbeat.Commit)
+		r.recovery = newRecovery(r.worker.loop)
+	}
+}
+
+// requestRejoin asks the sender of leaderMessage for admission.
+func (r *replica) requestRejoin(leaderMessage *wire.RaftMessage) {
+	if r.recovery.requestedTerm == leaderMessage.Term {
+		return
+	}
+	r.recovery.requestedTerm = leaderMessage.Term
+	s := r.store
+	r.send(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_REJOIN, To: leaderMessage.From, Term: leaderMessage.Term,
+		Rejoin: &wire.Rejoin{
+			Nonce: r.recovery.nonce, LastIndex: s.lastIndex(), LastTerm: s.lastTerm(),
+			CommitIndex: s.commit, CommitTerm: s.termAt(s.commit),
+		},
+	})
+}
+
+func (r *replica) receiveRejoinResponse(response *wire.RaftMessage) {
+	if response.Rejoin.Nonce != r.recovery.nonce || response.Term < r.store.term || response.Term <= r.recovery.admittedTerm {
+		return
+	}
+	r.recovery.admittedTerm, r.recovery.targetIndex = response.Term, response.Rejoin.LastIndex
+	// The response to this heartbeat makes the leader resume replication at once.
+	r.receiveFromLeader(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: response.From, To: r.id, Term: response.Term})
+}
+
+// receiveRejoinRequest admits a recovering peer once a quorum has confirmed this leader after the
+// peer's restart, or marks it for replacement.
+func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
+	p := r.findPeer(request)
+	if p == nil || p.hasLostState {
+		return
+	}
+	p.isTrusted = false
+	nonce := request.Rejoin.Nonce
+	isElector := containsBallot(r.ballots.votes, p.id, nonce)
+	switch {
+	case nonce == p.admittedNonce:
+		r.admitPeer(p, nonce)
+	case nonce == p.pendingNonce:
+	case r.hasLostState(p.id, request.Rejoin, isElector):
+		r.logger.Warn("replacing a replica that lost state", "node", nodeOf(p.id), "last_index", request.Rejoin.LastIndex)
+		p.hasLostState = true
+	case isElector:
+		r.admitPeer(p, nonce)
+	default:
+		p.pendingNonce = nonce
+		r.ConfirmLeadership(func() { r.admitPeer(p, nonce) })
+	}
+}
+
+// hasLostState reports whether the peer id, with the described log, needs a new replica ID.
+func (r *replica) hasLostState(id uint64, log *wire.Rejoin, isElector bool) bool {
+	match := r.getProgress(id).Match
+	switch {
+	case match > log.LastIndex, match > 0 && r.store.contradicts(log.LastIndex, log.LastTerm):
+		return true
+	case log.LastIndex == 0:
+		// An elector keeps its ID, since the leader may have no quorum to remove it.
+		return r.isVoter(id) && !isElector
+	}
+	// Committed entries differ only after an operator has vouched for an old copy.
+	return r.store.contradicts(log.CommitIndex, log.CommitTerm)
+}
+
+func (r *replica) admitPeer(p *peer, nonce uint64) {
+	p.admittedNonce = nonce
+	r.send(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_REJOIN_RESPONSE, To: p.id, Term: r.store.term,
+		Rejoin: &wire.Rejoin{Nonce: nonce, LastIndex: r.store.lastIndex()},
+	})
+}

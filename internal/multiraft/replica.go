@@ -1,0 +1,195 @@
+package multiraft
+
+import (
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// Flow control per follower. A message exceeds maxMessageSize only if it has a single entry.
+const (
+	maxMessageSize      = 512 << 10
+	maxInflightMessages = 16
+	maxInflightBytes    = 4 << 20
+)
+
+// replica is one member of one group on one space. Installing a snapshot replaces it with another.
+type replica struct {
+	worker *worker
+	logger *slog.Logger
+	group  keyspace.GroupID
+	id     uint64
+
+	raft    *raft.RawNode
+	store   *store
+	machine StateMachine // nil if the replica is empty.
+
+	// applied describes the state after the last applied entry. Its slices are immutable.
+	applied *wire.ReplicaState
+	// pendingApplies holds the MsgStorageApply messages that are not completely applied.
+	pendingApplies []*raftpb.Message
+	// lastWrite is the batch of the replica's last log record.
+	lastWrite *syncBatch
+
+	role       raft.StateType // As of the last Ready.
+	leaderID   uint64         // The presumed leader, or 0.
+	leadership *leadership    // Invariant: not nil exactly if role is raft.StateLeader.
+	readRound  uint64         // The ID of the last ReadIndex round.
+
+	timer    electionTimer
+	ballots  ballotBox
+	recovery recovery
+	incoming *incomingSnapshot // nil unless a snapshot is being received.
+
+	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
+	checkpointAge   int64
+	isCheckpointing bool
+	isDirty         bool
+	isClosed        bool
+}
+
+func newReplica(w *worker, s *store, recovery recovery) *replica {
+	r := &replica{
+		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: recovery,
+		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId),
+	}
+	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
+		ID:      r.id,
+		Storage: s,
+		Applied: r.applied.AppliedIndex,
+		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
+		ElectionTick:              w.host.electionTicks * 3 / 2,
+		HeartbeatTick:             1,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageSize,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug)},
+	}))
+	r.resetElectionTimer()
+	r.drawCheckpointAge()
+	return r
+}
+
+func (r *replica) openStateMachine() {
+	if !r.store.isEmpty() {
+		config := r.worker.config
+		r.machine = config.OpenStateMachine(r.group, r.worker.loop, config.Engine.Space(r.store.space), r)
+		r.worker.markDirty(r)
+	}
+}
+
+func (r *replica) close() {
+	r.isClosed = true
+	r.endLeadership()
+	r.abortIncomingSnapshot()
+	if r.machine != nil {
+		r.machine.Close()
+	}
+}
+
+func (r *replica) tick() {
+	r.recovery.requestedTerm = 0
+	r.tickIncomingSnapshot()
+	r.resumeApplying()
+	if r.leadership != nil {
+		r.tickLeader()
+	} else if !r.isInstallingSnapshot() {
+		r.tickElectionTimer()
+	}
+}
+
+// receive handles a well-formed message from another replica.
+func (r *replica) receive(message *wire.RaftMessage) {
+	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
+		return // The log and the hard state must not change.
+	}
+	switch message.Type {
+	case wire.RaftMessageType_RAFT_PRE_VOTE, wire.RaftMessageType_RAFT_VOTE:
+		r.receiveVoteRequest(message)
+	case wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, wire.RaftMessageType_RAFT_VOTE_RESPONSE:
+		r.receiveBallot(message)
+	case wire.RaftMessageType_RAFT_APPEND_RESPONSE, wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
+		r.receiveFromFollower(message)
+	case wire.RaftMessageType_RAFT_REJOIN:
+		r.receiveRejoinRequest(message)
+	case wire.RaftMessageType_RAFT_REJOIN_RESPONSE:
+		r.receiveRejoinResponse(message)
+	case wire.RaftMessageType_RAFT_SNAPSHOT_ACK:
+		r.receiveSnapshotAck(message)
+	case wire.RaftMessageType_RAFT_REMOVAL_QUERY:
+		r.receiveRemovalQuery(message)
+	case wire.RaftMessageType_RAFT_REMOVAL_PROOF:
+		r.destroyIfUndesired()
+	default:
+		r.receiveFromLeader(message)
+	}
+}
+
+func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
+	if message.Term < r.store.term {
+		if message.Type == wire.RaftMessageType_RAFT_HEARTBEAT {
+			r.step(decodeMessage(message)) // Raft's response deposes the sender.
+		}
+		return
+	}
+	r.recordLeaderContact(message.From)
+	isHeartbeat := message.Type == wire.RaftMessageType_RAFT_HEARTBEAT
+	if isHeartbeat && message.Commit > r.store.lastIndex() {
+		r.reportLostEntries(message)
+	}
+	switch {
+	case !r.recovery.mayFollow(message.Term):
+		r.requestRejoin(message)
+	case isHeartbeat:
+		r.stepHeartbeat(message)
+	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
+		r.receiveSnapshotChunk(message)
+	default:
+		r.step(decodeMessage(message))
+	}
+}
+
+// stepHeartbeat accepts the commit index of heartbeat only if the log is a prefix of the leader's.
+// Raft relies on earlier acknowledgements for that, which an old copy of the disk does not honour.
+func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
+	r.recovery.isVouched = false
+	decoded := decodeMessage(heartbeat)
+	if r.store.lastTerm() != heartbeat.Term || heartbeat.Commit > r.store.lastIndex() {
+		decoded.Commit = nil
+	}
+	r.step(decoded)
+}
+
+func (r *replica) step(message *raftpb.Message) {
+	// Step fails only for a response from a replica outside the configuration, which is dropped.
+	_ = r.raft.Step(message)
+	r.worker.markDirty(r)
+}
+
+func (r *replica) send(message *wire.RaftMessage) {
+	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
+	if message.To == r.id {
+		r.receiveBallot(message)
+	} else {
+		r.worker.send(message)
+	}
+}
+
+func (r *replica) isVoter(id uint64) bool { return slices.Contains(r.applied.Voters, id) }
+
+func (r *replica) isLearner(id uint64) bool { return slices.Contains(r.applied.Learners, id) }
+
+func (r *replica) getDesiredNodes() []uint32 { return r.worker.topology.getDesiredNodes(r.group) }
+
+// isDesired reports whether the cluster map assigns the group to the node of the replica id.
+func (r *replica) isDesired(id uint64) bool { return slices.Contains(r.getDesiredNodes(), nodeOf(id)) }

@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+)
+
+// incomingSnapshot writes a transfer into a fresh space, which takes effect once it has a stateKey.
+type incomingSnapshot struct {
+	term, id     uint64
+	space        engine.SpaceID
+	nextSequence uint64
+	idleTicks    int
+	isWriting    bool // Work outside the loop uses space.
+	isInstalling bool // That work makes space the replica's state.
+}
+
+func (r *replica) isInstallingSnapshot() bool { return r.incoming != nil && r.incoming.isInstalling }
+
+func (r *replica) receiveSnapshotChunk(message *wire.RaftMessage) {
+	if message.Term != r.store.term {
+		return // The chunk is sent again after a heartbeat has raised the term.
+	}
+	chunk, transfer := message.Chunk, r.incoming
+	isSameTerm := transfer != nil && transfer.term == message.Term
+	switch {
+	case r.skipSnapshot(message):
+	case isSameTerm && chunk.TransferId < transfer.id:
+	case isSameTerm && chunk.TransferId == transfer.id:
+		transfer.idleTicks = 0
+		if chunk.Sequence < transfer.nextSequence {
+			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
+		} else if chunk.Sequence == transfer.nextSequence && !transfer.isWriting {
+			r.storeChunk(message)
+		}
+	default:
+		r.abortIncomingSnapshot()
+		if chunk.Sequence != 0 || !r.worker.host.incomingSnapshots.tryAcquire() {
+			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
+			return
+		}
+		r.incoming = &incomingSnapshot{term: message.Term, id: chunk.TransferId, space: r.worker.host.allocateSpace()}
+		r.storeChunk(message)
+	}
+}
+
+// skipSnapshot reports whether the log already has the snapshot's last entry, and acknowledges the
+// snapshot if so. Installing it could discard later entries that the replica has acknowledged.
+func (r *replica) skipSnapshot(message *wire.RaftMessage) bool {
+	state := message.Chunk.State
+	if state.AppliedIndex > r.store.commit && r.store.termAt(state.AppliedIndex) != state.AppliedTerm {
+		return false
+	}
+	if r.incoming != nil && r.incoming.term == message.Term && r.incoming.id == message.Chunk.TransferId {
+		r.abortIncomingSnapshot()
+	}
+	r.runWhenDurable(func() { r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED) })
+	return true
+}
+
+func (r *replica) acknowledgeChunk(message *wire.RaftMessage, result wire.SnapshotResult) {
+	r.send(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term,
+		Ack: &wire.SnapshotAck{TransferId: message.Chunk.TransferId, Sequence: message.Chunk.Sequence, Result: result},
+	})
+}
+
+func (r *replica) storeChunk(message *wire.RaftMessage) {
+	var err error
+	r.writeIncomingSpace(func(space engine.Space) { err = writeChunk(space, message.Chunk) }, func() {
+		switch {
+		case err != nil:
+			r.logger.Warn("dropping damaged snapshot chunk", "sequence", message.Chunk.Sequence, "error", err)
+		case message.Chunk.IsLast:
+			r.installSnapshot(message)
+		default:
+			r.incoming.nextSequence++
+			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
+		}
+	})
+}
+
+// writeIncomingSpace runs write outside the loop, and then done unless the transfer was aborted.
+func (r *replica) writeIncomingSpace(write func(engine.Space), done func()) {
+	w, transfer := r.worker, r.incoming
+	transfer.isWriting = true
+	w.loop.Go(func() { write(w.config.Engine.Space(transfer.space)) }, func() {
+		transfer.isWriting = false
+		if r.incoming == transfer {
+			done()
+		} else {
+			w.dropSpace(transfer.space)
+		}
+	})
+}
+
+// installSnapshot durably switches to the received space, and then replaces r with a replica on it.
+// A crash leaves one or the other, since Open prefers the higher space that has a stateKey.
+func (r *replica) installSnapshot(message *wire.RaftMessage) {
+	for r.raft.HasReady() {
+		r.handleReady(r.raft.Ready()) // Brings the store up to date with the stepped messages.
+	}
+	if r.skipSnapshot(message) {
+		return
+	}
+	w, transfer := r.worker, r.incoming
+	transfer.isInstalling = true
+	state := message.Chunk.State.CloneVT()
+	state.Group, state.ReplicaId, state.Term, state.Vote = r.group, r.id, r.store.term, r.store.vote
+	r.writeIncomingSpace(func(space engine.Space) {
+		commitState(space.NewBatch(), state)
+		w.config.Engine.Flush()
+	}, func() {
+		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", message.Chunk.Sequence)
+		r.incoming = nil
+		w.host.incomingSnapshots.release()
+		w.destroyReplica(r)
+		successor := w.addReplica(newStore(w.config, transfer.space, state), r.recovery)
+		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
+	})
+}
+
+func (r *replica) tickIncomingSnapshot() {
+	if transfer := r.incoming; transfer != nil && !transfer.isWriting {
+		transfer.idleTicks++
+		if transfer.idleTicks > 4*r.worker.host.electionTicks {
+			r.abortIncomingSnapshot()
+		}
+	}
+}
+
+func (r *replica) abortIncomingSnapshot() {
+	transfer := r.incoming
+	if transfer == nil {
+		return
+	}
+	r.incoming = nil
+	r.worker.host.incomingSnapshots.release()
+	if !transfer.isWriting {
+		r.worker.dropSpace(transfer.space)
+	}
+}

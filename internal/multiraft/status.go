@@ -1,0 +1,64 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+func (r *replica) getStatus() *wire.ReplicaStatus {
+	return &wire.ReplicaStatus{
+		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: nodeOf(r.leaderID),
+		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
+		Recovering: !r.recovery.isTrusted(), Serving: r.isServing(),
+		VoterNodeIds: listNodes(r.applied.Voters), LearnerNodeIds: listNodes(r.applied.Learners),
+		WaitReason: r.explainWait(),
+	}
+}
+
+func (r *replica) getRole() wire.ReplicaRole {
+	switch {
+	case r.role == raft.StateLeader:
+		return wire.ReplicaRole_ROLE_LEADER
+	case r.role != raft.StateFollower:
+		return wire.ReplicaRole_ROLE_CANDIDATE
+	case r.isVoter(r.id):
+		return wire.ReplicaRole_ROLE_FOLLOWER
+	}
+	return wire.ReplicaRole_ROLE_LEARNER
+}
+
+func (r *replica) explainWait() string {
+	switch {
+	case r.incoming != nil:
+		return "receiving a snapshot"
+	case r.leaderID == 0 && r.role == raft.StatePreCandidate:
+		return r.explainElection()
+	case r.leaderID == 0 && r.store.isEmpty():
+		return "has no data and no leader to copy it from"
+	case r.leaderID == 0:
+		return "no leader"
+	case r.recovery.isTrusted():
+		return ""
+	case r.recovery.admittedTerm == 0:
+		return fmt.Sprintf("waiting for the leader on node %d to confirm its leadership without this replica", nodeOf(r.leaderID))
+	}
+	return fmt.Sprintf("catching up with the leader on node %d", nodeOf(r.leaderID))
+}
+
+func (r *replica) explainElection() string {
+	ballots := r.ballots.preVotes
+	missing := slices.DeleteFunc(slices.Clone(r.applied.Voters), func(id uint64) bool {
+		return slices.ContainsFunc(ballots, func(ballot *wire.RaftMessage) bool { return ballot.From == id })
+	})
+	result := countBallots(ballots, len(r.applied.Voters))
+	if len(ballots) <= result.voterCount/2 {
+		return fmt.Sprintf("no leader: nodes %v have not granted their vote; start them if they are down", listNodes(missing))
+	}
+	return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, %d have no data, and nodes %v have not granted "+
+		"their vote; start those nodes, or run `primakv recover` on the restarted nodes whose disks are current",
+		result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount, listNodes(missing))
+}

@@ -1,0 +1,228 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+const (
+	// maxReadsPerCall bounds the time for which one call of Entries blocks the loop.
+	maxReadsPerCall = 32
+	// entryOverhead approximates the memory of a cached entry apart from its data.
+	entryOverhead = 128
+)
+
+// store is the persistent state of one replica, and its raft.Storage: a checkpoint in the engine
+// and an index of its entries in the write-ahead log.
+type store struct {
+	group keyspace.GroupID
+	space engine.SpaceID
+	log   wal.Log
+
+	// checkpoint is immutable. Its AppliedIndex is 0 if the replica is empty.
+	checkpoint *wire.ReplicaState
+
+	// The hard state. recordPosition is the last record, which holds term and vote.
+	term, vote, commit uint64
+	recordPosition     wal.Position
+
+	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
+	baseIndex, baseTerm uint64
+	locations           []entryLocation // Invariant: positions never fall as the index rises.
+
+	cache                 []*raftpb.Entry // A suffix of the log.
+	cacheSize, cacheLimit int
+}
+
+type entryLocation struct {
+	term     uint64
+	position wal.Position
+}
+
+func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
+	return &store{
+		group: checkpoint.Group, space: space, log: config.Log, checkpoint: checkpoint,
+		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex,
+		baseIndex: checkpoint.AppliedIndex, baseTerm: checkpoint.AppliedTerm,
+		cacheLimit: config.Timing.EntryCacheBytes,
+	}
+}
+
+func (s *store) isEmpty() bool { return s.checkpoint.AppliedIndex == 0 }
+
+func (s *store) lastIndex() uint64 { return s.baseIndex + uint64(len(s.locations)) }
+
+func (s *store) lastTerm() uint64 { return s.termAt(s.lastIndex()) }
+
+// termAt returns the term of the entry at index, or 0 if it is outside the log.
+func (s *store) termAt(index uint64) uint64 {
+	switch {
+	case index == s.baseIndex:
+		return s.baseTerm
+	case index < s.baseIndex || index > s.lastIndex():
+		return 0
+	}
+	return s.locate(index).term
+}
+
+// contradicts reports whether the log provably lacks the entry with index and term.
+func (s *store) contradicts(index, term uint64) bool {
+	return index >= s.baseIndex && s.termAt(index) != term
+}
+
+func (s *store) locate(index uint64) *entryLocation { return &s.locations[index-s.baseIndex-1] }
+
+// makeRecord returns the record of the hard state and of entries, which may be empty.
+func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
+	record := &wire.LogRecord{
+		FormatVersion: formatVersion, Space: uint32(s.space),
+		Term: s.term, Vote: s.vote, Commit: s.commit, Entries: encodeEntries(entries),
+	}
+	if len(entries) > 0 {
+		record.FirstIndex = entries[0].GetIndex()
+	}
+	return record
+}
+
+// append replaces the log from the first of entries onward. The record at position holds them.
+func (s *store) append(entries []*raftpb.Entry, position wal.Position) {
+	if len(entries) == 0 {
+		return
+	}
+	s.truncateSuffix(entries[0].GetIndex())
+	for _, entry := range entries {
+		s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
+		s.cacheSize += measureEntry(entry)
+	}
+	s.cache = append(s.cache, entries...)
+	s.evict(s.lastIndex()-1, s.cacheLimit)
+}
+
+// truncateSuffix removes the entries from index onward.
+func (s *store) truncateSuffix(index uint64) {
+	if index <= s.lastIndex() {
+		s.locations = s.locations[:index-s.baseIndex-1]
+		s.cache, s.cacheSize = nil, 0
+	}
+}
+
+// truncatePrefix removes the checkpointed entries through maxIndex that lie below position.
+func (s *store) truncatePrefix(maxIndex uint64, position wal.Position) {
+	maxIndex = min(maxIndex, s.checkpoint.AppliedIndex)
+	if maxIndex <= s.baseIndex {
+		return
+	}
+	count := sort.Search(int(maxIndex-s.baseIndex), func(offset int) bool { return s.locations[offset].position >= position })
+	s.baseTerm = s.termAt(s.baseIndex + uint64(count))
+	s.baseIndex += uint64(count)
+	s.locations = s.locations[count:]
+	if len(s.locations) < count {
+		s.locations = slices.Clone(s.locations)
+	}
+	s.evict(s.baseIndex, 0)
+}
+
+// evict drops cached entries through maxIndex, oldest first, until at most limit bytes remain.
+func (s *store) evict(maxIndex uint64, limit int) {
+	for len(s.cache) > 0 && s.cacheSize > limit && s.cache[0].GetIndex() <= maxIndex {
+		s.cacheSize -= measureEntry(s.cache[0])
+		s.cache[0] = nil
+		s.cache = s.cache[1:]
+	}
+}
+
+func measureEntry(entry *raftpb.Entry) int { return len(entry.Data) + entryOverhead }
+
+// findOldestRecord returns the lowest position that holds an entry above index or a hard state that
+// the checkpoint lacks, or end if there is none.
+func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
+	switch {
+	case s.isEmpty():
+		return end
+	case index < s.lastIndex():
+		return s.locate(index + 1).position
+	case s.term != s.checkpoint.Term || s.vote != s.checkpoint.Vote:
+		return s.recordPosition
+	}
+	return end
+}
+
+// InitialState implements raft.Storage.
+func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)},
+		&raftpb.ConfState{Voters: s.checkpoint.Voters, Learners: s.checkpoint.Learners, AutoLeave: new(false)}, nil
+}
+
+// Entries implements raft.Storage. Raft asks only for durable entries, as wal.Log.Read requires.
+func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= s.baseIndex {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.lastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries, source []*raftpb.Entry
+	var size uint64
+	firstCached, readCount := s.lastIndex()+1-uint64(len(s.cache)), 0
+	for index := low; index < high && size < maxSize; index++ {
+		switch {
+		case index >= firstCached:
+			source = s.cache[index-firstCached:]
+		case len(source) > 1 && s.locate(index).position == s.locate(index-1).position:
+			source = source[1:]
+		case readCount == maxReadsPerCall:
+			return entries, nil
+		default:
+			source = s.readEntries(index)
+			readCount++
+		}
+		size += uint64(measureEntry(source[0]))
+		if size <= maxSize || len(entries) == 0 {
+			entries = append(entries, source[0])
+		}
+	}
+	return entries, nil
+}
+
+// readEntries returns the entry at index and those that follow it in its record.
+func (s *store) readEntries(index uint64) []*raftpb.Entry {
+	position := s.locate(index).position
+	record := &wire.LogRecord{}
+	err := record.UnmarshalVTUnsafe(s.log.Read(position))
+	if err != nil || record.Space != uint32(s.space) || index-record.FirstIndex >= uint64(len(record.Entries)) {
+		panic(fmt.Sprintf("log record at position %d lacks entry %d of group %d (decoding error: %v)", position, index, s.group, err))
+	}
+	return decodeEntries(index, record.Entries[index-record.FirstIndex:])
+}
+
+// Term implements raft.Storage.
+func (s *store) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.baseIndex:
+		return 0, raft.ErrCompacted
+	case index > s.lastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return s.termAt(index), nil
+}
+
+// LastIndex implements raft.Storage.
+func (s *store) LastIndex() (uint64, error) { return s.lastIndex(), nil }
+
+// FirstIndex implements raft.Storage.
+func (s *store) FirstIndex() (uint64, error) { return s.baseIndex + 1, nil }
+
+// Snapshot implements raft.Storage. The result only makes Raft emit the MsgSnap that starts a transfer.
+func (s *store) Snapshot() (*raftpb.Snapshot, error) {
+	metadata := &raftpb.SnapshotMetadata{Index: new(s.checkpoint.AppliedIndex), Term: new(s.checkpoint.AppliedTerm)}
+	return &raftpb.Snapshot{Metadata: metadata}, nil
+}

@@ -1,0 +1,70 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// A replica ID is incarnation<<nodeIDBits | node ID. The incarnation is the index of the entry that
+// added the replica, or 0 for a first voter, so a group never uses an ID twice.
+const (
+	nodeIDBits = 20
+	maxNodeID  = 1<<nodeIDBits - 1
+)
+
+func makeReplicaID(incarnation uint64, nodeID uint32) uint64 {
+	return incarnation<<nodeIDBits | uint64(nodeID)
+}
+
+func nodeOf(replicaID uint64) uint32 { return uint32(replicaID & maxNodeID) }
+
+func incarnationOf(replicaID uint64) uint64 { return replicaID >> nodeIDBits }
+
+// listNodes returns the node IDs of replicaIDs in ascending order.
+func listNodes(replicaIDs []uint64) []uint32 {
+	var nodeIDs []uint32
+	for _, id := range replicaIDs {
+		nodeIDs = append(nodeIDs, nodeOf(id))
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}
+
+// topology is an immutable, indexed cluster map.
+type topology struct {
+	version   uint64
+	groups    []*wire.Placement
+	addresses map[uint32]string
+}
+
+func newTopology(clusterMap *wire.ClusterMap) *topology {
+	t := &topology{version: clusterMap.GetVersion(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
+	for _, node := range clusterMap.GetNodes() {
+		t.addresses[node.Id] = node.Address
+	}
+	return t
+}
+
+func (t *topology) hasGroup(group keyspace.GroupID) bool { return int(group) < len(t.groups) }
+
+// getDesiredNodes returns the nodes that should hold a replica of group, the preferred leader first.
+func (t *topology) getDesiredNodes(group keyspace.GroupID) []uint32 {
+	if !t.hasGroup(group) {
+		return nil
+	}
+	return t.groups[group].GetNodeIds()
+}
+
+// guessLeader returns the node that most likely leads group, or 0.
+func (t *topology) guessLeader(group keyspace.GroupID) uint32 {
+	desired := t.getDesiredNodes(group)
+	if len(desired) == 0 {
+		return 0
+	}
+	if reported := t.groups[group].LeaderNodeId; reported != 0 {
+		return reported
+	}
+	return desired[0]
+}

@@ -1,0 +1,213 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// worker holds the replicas of one loop. All of its state is confined to that loop.
+type worker struct {
+	host     *Host
+	config   *Config
+	index    int
+	loop     eventloop.Loop
+	topology *topology
+
+	replicas        []*replica // In a deterministic order, for iteration.
+	replicasByGroup map[keyspace.GroupID]*replica
+	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
+	writer          logWriter
+
+	checkpointCount int // The checkpoints in progress.
+	isShuttingDown  bool
+}
+
+func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *worker {
+	return &worker{
+		host: host, config: &host.config, index: index, loop: loop, topology: topology,
+		replicasByGroup: map[keyspace.GroupID]*replica{},
+		writer:          logWriter{log: host.config.Log, loop: loop},
+	}
+}
+
+func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(group) == w }
+
+// start opens the worker's share of stores and starts its timer at a random phase.
+func (w *worker) start(stores []*store) {
+	for _, s := range stores {
+		if w.owns(s.group) {
+			w.addReplica(s, newRecovery(w.loop)).campaignAtStartup()
+		}
+	}
+	w.loop.After(w.drawDuration(w.config.Timing.HeartbeatInterval), w.tick)
+}
+
+func (w *worker) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.loop.Rand().Int64N(int64(limit) + 1))
+}
+
+func (w *worker) tick() {
+	w.loop.After(w.config.Timing.HeartbeatInterval, w.tick)
+	// A replica may destroy itself, which removes it from w.replicas.
+	for _, r := range slices.Backward(w.replicas) {
+		r.tick()
+	}
+	w.maintainLog()
+}
+
+func (w *worker) addReplica(s *store, recovery recovery) *replica {
+	r := newReplica(w, s, recovery)
+	w.replicas = append(w.replicas, r)
+	w.replicasByGroup[s.group] = r
+	r.openStateMachine()
+	return r
+}
+
+// destroyReplica closes r and deletes its data.
+func (w *worker) destroyReplica(r *replica) {
+	r.close()
+	w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
+	delete(w.replicasByGroup, r.group)
+	if !r.isCheckpointing {
+		w.dropSpace(r.store.space)
+	}
+}
+
+func (w *worker) dropSpace(space engine.SpaceID) {
+	w.loop.Go(func() { w.config.Engine.DropSpace(space) }, func() {})
+}
+
+// markDirty schedules r.process for the end of the loop's current batch.
+func (w *worker) markDirty(r *replica) {
+	if r.isDirty {
+		return
+	}
+	r.isDirty = true
+	w.dirtyReplicas = append(w.dirtyReplicas, r)
+	if len(w.dirtyReplicas) == 1 {
+		w.loop.Defer(w.processBatch)
+	}
+}
+
+func (w *worker) processBatch() {
+	// Processing a replica may mark others.
+	for index := 0; index < len(w.dirtyReplicas); index++ {
+		r := w.dirtyReplicas[index]
+		if !r.isClosed {
+			r.process()
+		}
+		r.isDirty = false
+	}
+	clear(w.dirtyReplicas)
+	w.dirtyReplicas = w.dirtyReplicas[:0]
+	w.writer.startSync()
+}
+
+// hasWorkIn may be called from any goroutine.
+func (w *worker) hasWorkIn(frame *wire.Frame) bool {
+	return slices.ContainsFunc(frame.RaftMessages, func(message *wire.RaftMessage) bool { return w.owns(message.Group) }) ||
+		slices.ContainsFunc(frame.Requests, func(request *wire.Request) bool { return w.owns(request.Group) })
+}
+
+func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
+	for _, message := range frame.RaftMessages {
+		if w.owns(message.Group) {
+			w.routeMessage(message)
+		}
+	}
+	for _, request := range frame.Requests {
+		if w.owns(request.Group) {
+			w.routeCall(rpc.Call{Request: request, Responder: responder})
+		}
+	}
+}
+
+func (w *worker) routeCall(call rpc.Call) {
+	group := call.Request.Group
+	r := w.replicasByGroup[group]
+	switch {
+	case r != nil && r.isServing():
+		r.machine.HandleCall(call)
+	case r != nil:
+		w.redirect(call, nodeOf(r.leaderID))
+	case w.topology.hasGroup(group):
+		w.redirect(call, w.topology.guessLeader(group))
+	default:
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist: the cluster has %d groups", group, len(w.topology.groups)))
+	}
+}
+
+func (w *worker) redirect(call rpc.Call, leaderNodeID uint32) {
+	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "node %d does not lead group %d", w.config.NodeID, call.Request.Group)
+	if leaderNodeID != w.config.NodeID {
+		failure.LeaderAddress = w.topology.addresses[leaderNodeID]
+	}
+	call.Fail(failure)
+}
+
+func (w *worker) routeMessage(message *wire.RaftMessage) {
+	if nodeOf(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
+		return
+	}
+	r := w.replicasByGroup[message.Group]
+	switch {
+	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
+		r.receive(message)
+	case r != nil && r.id > message.To:
+		// The sender has not yet applied the removal of an earlier incarnation, whose state is gone.
+		if isVoteRequest(message) {
+			w.send(makeAbstention(message))
+		}
+	case isVoteRequest(message) || isFromLeader(message):
+		// A node is added only after its earlier incarnation was removed.
+		if r != nil {
+			r.logger.Info("replacing replica with a later incarnation", "new_replica", message.To)
+			w.destroyReplica(r)
+		}
+		state := &wire.ReplicaState{Group: message.Group, ReplicaId: message.To}
+		w.addReplica(newStore(w.config, w.host.allocateSpace(), state), newRecovery(w.loop)).receive(message)
+	}
+}
+
+func (w *worker) send(message *wire.RaftMessage) {
+	if address, ok := w.topology.addresses[nodeOf(message.To)]; ok {
+		w.config.Sender.SendRaft(address, message)
+	}
+}
+
+func (w *worker) handleDisconnect(address string) {
+	isAtAddress := func(replicaID uint64) bool { return w.topology.addresses[nodeOf(replicaID)] == address }
+	for _, r := range w.replicas {
+		if r.leadership != nil {
+			for _, p := range r.leadership.peers {
+				if isAtAddress(p.id) {
+					r.reportUnreachable(p)
+				}
+			}
+		} else if r.leaderID != 0 && isAtAddress(r.leaderID) {
+			r.forgetLeader()
+			r.campaignSoon()
+		}
+	}
+}
+
+// transferLeaderships calls done once no leadership can be transferred, or at deadline.
+func (w *worker) transferLeaderships(deadline time.Duration, done func()) {
+	isPending := false
+	for _, r := range w.replicas {
+		if r.leadership != nil && r.resign() {
+			isPending = true
+		}
+	}
+	if !isPending || w.loop.Now() >= deadline {
+		done()
+		return
+	}
+	w.loop.After(w.config.Timing.HeartbeatInterval/10, func() { w.transferLeaderships(deadline, done) })
+}
