@@ -44,5 +44,6 @@ func (c Config) getSettings() metadata.Settings {
 	}.WithDefaults()
 }
 
-// getVersionMemoryLimit returns the share of MemoryLimit for recent versions. Raft gets the rest.
+// getVersionMemoryLimit returns the share of MemoryLimit for recent versions. The rest is for Raft
+// entries and locks.
 func (c Config) getVersionMemoryLimit() int64 { return c.MemoryLimit - c.MemoryLimit/4 }

@@ -114,7 +114,7 @@ func (n *Node) resume() {
 func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
-		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit - n.config.getVersionMemoryLimit(),
+		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit,
 		Logger: n.config.Logger, Timing: n.config.Timing,
 	}, record.ClusterMap)
 	if err != nil {
