@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/history"
+)
+
+var errCancelled = errors.New("cancelled by the workload")
+
+// step is one part of a transaction's body. It calls next, or attempt.fail, once.
+type step func(a *attempt, next func())
+
+// attempt runs a body on one coordinator.Txn, ends it in a random way and records what happens.
+type attempt struct {
+	*client
+	body        []step
+	txn         *coordinator.Txn
+	record      history.Txn
+	writtenKeys [][]byte
+	// onEnd, if set, makes this a single plain commit and receives its result.
+	onEnd func(error)
+}
+
+func (c *client) beginTxn() {
+	random := c.Rand()
+	options := coordinator.Options{SnapshotIsolation: random.IntN(8) == 0, UsesRetry: true}
+	if random.IntN(8) == 0 {
+		options.LockTTL = time.Millisecond << random.IntN(10)
+	}
+	if random.IntN(8) == 0 {
+		options.Primary = []byte(drawKey(random, "unwritten"))
+	}
+	a := c.newAttempt(generateBody(random), options.SnapshotIsolation)
+	a.txn = c.coordinator.Begin(options, a.start)
+}
+
+func (c *client) newAttempt(body []step, isSnapshot bool) *attempt {
+	return &attempt{client: c, body: body, record: history.Txn{Invoked: c.scheduler.Now(), IsSnapshot: isSnapshot}}
+}
+
+func (a *attempt) start(err error) {
+	a.Post(func() {
+		if err != nil {
+			a.finish(err)
+			return
+		}
+		a.record.StartTS = a.txn.ID().StartTS
+		a.runSteps(a.body)
+	})
+}
+
+func (a *attempt) runSteps(steps []step) {
+	if len(steps) == 0 {
+		a.end()
+		return
+	}
+	steps[0](a, func() { a.runSteps(steps[1:]) })
+}
+
+func (a *attempt) saveRecord() {
+	a.record.Completed = a.scheduler.Now()
+	a.sim.history.RecordTxn(a.record)
+}
+
+// fail ends an attempt whose body met err. The reads so far must still be consistent.
+func (a *attempt) fail(err error) {
+	a.saveRecord()
+	a.sim.recordReport(a.txn.ID(), a.scheduler.Now(), history.Aborted, 0)
+	a.txn.Discard(err)
+	a.finish(err)
+}
+
+// finish starts the next attempt if the coordinator allows one, and otherwise the next transaction.
+func (a *attempt) finish(err error) {
+	if a.onEnd != nil {
+		a.onEnd(err)
+		return
+	}
+	if !a.sim.isWorkloadStopped && a.record.StartTS != 0 {
+		next := a.newAttempt(a.body, a.record.IsSnapshot)
+		if next.txn = a.txn.Retry(next.start); next.txn != nil {
+			return
+		}
+	}
+	a.scheduleTxn()
+}
+
+func (a *attempt) end() {
+	if len(a.writtenKeys) == 0 {
+		a.saveRecord()
+		a.txn.Commit(func(error) { a.scheduleTxn() })
+		return
+	}
+	random, id := a.Rand(), a.txn.ID()
+	a.saveRecord()
+	a.sim.writers = append(a.sim.writers, id)
+	if a.onEnd != nil {
+		a.commit()
+		return
+	}
+	switch random.IntN(20) {
+	case 0, 1:
+		phase := coordinator.AfterPartialPrewrite + coordinator.Phase(random.IntN(3))
+		a.txn.Abandon(phase, a.newCompletion(func() {}))
+	case 2, 3:
+		a.txn.Prepare(a.newCompletion(func() {
+			prepared := a.txn.Prepared()
+			a.sim.startRivals(id, a.writtenKeys, &prepared)
+			a.After(drawDuration(random, 100*time.Millisecond), func() { a.coordinator.CommitPrepared(prepared, a.sim.newReporter(id)) })
+		}))
+	case 4, 5:
+		a.sim.startRivals(id, a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil)
+		a.commit()
+	case 6:
+		task := a.commit()
+		a.After(drawDuration(random, 10*a.network.latency), func() { task.Cancel(errCancelled) })
+	default:
+		a.commit()
+	}
+}
+
+func (a *attempt) commit() coordinator.Task {
+	invoked := a.scheduler.Now()
+	return a.txn.Commit(a.newCompletion(func() { a.sim.recordReport(a.txn.ID(), invoked, history.Committed, a.txn.Prepared().CommitTS) }))
+}
+
+// newCompletion returns the callback of Commit, Prepare or Abandon. Every error but an unknown
+// outcome promises that the attempt cannot commit.
+func (a *attempt) newCompletion(onSuccess func()) func(error) {
+	invoked := a.scheduler.Now()
+	return func(err error) {
+		a.Post(func() {
+			switch {
+			case err == nil:
+				onSuccess()
+			case errors.Is(err, coordinator.ErrOutcomeUnknown):
+				a.sim.recordReport(a.txn.ID(), invoked, history.Unknown, 0)
+			default:
+				a.sim.recordReport(a.txn.ID(), invoked, history.Aborted, 0)
+			}
+			a.finish(err)
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/history"
+)
+
+// maxSearchedTxnCount is the size of the largest history that Porcupine checks.
+const maxSearchedTxnCount = 60
+
+// checkRecovery requires that without faults the cluster heals, removes every lock with no help
+// from a client, commits on every shard and has identical replicas.
+func (s *simulation) checkRecovery() error {
+	for _, c := range s.clients {
+		if s.scheduler.Rand().IntN(2) == 0 {
+			c.kill(true)
+		}
+	}
+	if err := s.waitUntil(s.checkReplicas); err != nil {
+		return fmt.Errorf("no recovery: %w", err)
+	}
+	s.settleWriters()
+	if err := s.waitUntil(s.commitFinalTxn); err != nil {
+		return fmt.Errorf("no progress: %w", err)
+	}
+	if count := s.coverage["log: invariant violation"]; count > 0 {
+		return fmt.Errorf("shards logged %d invariant violations", count)
+	}
+	return s.waitUntil(s.checkReplicas)
+}
+
+func (s *simulation) checkReplicas() error {
+	response, err := s.callNode("", &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}})
+	if err != nil {
+		return err
+	}
+	status := response.GetClusterStatus()
+	if !status.Ready {
+		return fmt.Errorf("the cluster is not ready: %v", status.Problems)
+	}
+	addresses := map[uint32]string{}
+	for _, member := range status.Nodes {
+		addresses[member.Id] = member.Address
+	}
+	for _, shard := range status.Shards {
+		if lockCount := shard.Report.GetLockCount(); lockCount > 0 {
+			return fmt.Errorf("shard %d has %d locks", shard.Group, lockCount)
+		}
+		sums := map[uint64]bool{}
+		for _, nodeID := range shard.NodeIds {
+			request := &wire.AdminRequest{Body: &wire.AdminRequest_GetChecksum{GetChecksum: &wire.GetChecksumRequest{Group: shard.Group}}}
+			if response, err = s.callNode(addresses[nodeID], request); err != nil {
+				return err
+			}
+			sums[response.GetChecksum().Sum] = true
+		}
+		if len(sums) != 1 {
+			return fmt.Errorf("the replicas of shard %d have %d different checksums", shard.Group, len(sums))
+		}
+	}
+	return nil
+}
+
+// settleWriters asks for every outcome once more, with an abort, which decides a pending one.
+func (s *simulation) settleWriters() {
+	s.runUntilDone(func(done func()) {
+		pendingCount := len(s.writers)
+		for _, id := range s.writers {
+			report := s.newReporter(id)
+			s.operator.coordinator.Abort(id, nil, func(outcome coordinator.Outcome, err error) {
+				report(outcome, err)
+				if pendingCount--; pendingCount == 0 {
+					done()
+				}
+			})
+		}
+		if pendingCount == 0 {
+			done()
+		}
+	})
+}
+
+// commitFinalTxn reads every key, so that the history shows any lost write, and writes to all shards.
+func (s *simulation) commitFinalTxn() (err error) {
+	var body []step
+	for _, prefix := range allPrefixes {
+		body = append(body, newScanStep(prefix, coordinator.ScanOptions{}))
+	}
+	var counters []string
+	for index := range keysPerPrefix {
+		counters = append(counters, fmt.Sprintf("%s/%x", counterPrefix, index))
+		body = append(body, newWriteStep(history.Add, counters[index]))
+	}
+	body = append(body, newReadStep(counters...))
+	s.runUntilDone(func(done func()) {
+		a := s.operator.newAttempt(body, false)
+		a.onEnd = func(result error) {
+			err = result
+			done()
+		}
+		a.txn = s.operator.coordinator.Begin(coordinator.Options{}, a.start)
+	})
+	return err
+}
+
+func (s *simulation) checkHistory() error {
+	s.coverage["transactions checked"] += len(s.history.Txns)
+	errs := []error{s.history.Check()}
+	if err := s.history.CheckReplay(); !errors.Is(err, history.ErrUnsettled) {
+		s.coverage["histories replayed by timestamp"]++
+		errs = append(errs, err)
+	}
+	if len(s.history.Txns) <= maxSearchedTxnCount {
+		if err := s.history.CheckLinearizable(time.Second); !errors.Is(err, history.ErrSearchTimeout) {
+			s.coverage["histories searched by Porcupine"]++
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// fault starts a disturbance and returns the function that ends it, or nil.
+type fault struct {
+	name   string
+	inject func(s *simulation, target *machine) (undo func())
+}
+
+var faults = []fault{
+	{"crash", (*simulation).crashNode},
+	{"crash", (*simulation).crashNode},
+	{"crash of all nodes", (*simulation).crashAllNodes},
+	{"empty or old disk", (*simulation).replaceDisk},
+	{"pause", (*simulation).pauseProcess},
+	{"partition", (*simulation).partitionNetwork},
+	{"isolated node", (*simulation).isolateNode},
+	{"unreliable network", (*simulation).degradeNetwork},
+	{"clock jump", (*simulation).advanceClock},
+	{"client crash", (*simulation).crashClient},
+	{"membership change", (*simulation).changeMembership},
+}
+
+// injectFaults runs the workload under overlapping faults, and returns once all are undone. Each
+// seed uses a random subset of the kinds, which finds more than always using all.
+func (s *simulation) injectFaults() {
+	random := s.scheduler.Rand()
+	enabled := make([]fault, 1+random.IntN(len(faults)))
+	for index := range enabled {
+		enabled[index] = drawOne(random, faults)
+	}
+	s.unreliableDisk = drawOne(random, s.machines)
+	activeCount := 0
+	for end := s.scheduler.Now() + s.settings.duration; s.scheduler.Now() < end; {
+		if m := s.unreliableDisk; m.oldCopy == nil || random.IntN(3) == 0 {
+			m.oldCopy = new(m.captureDisk())
+		}
+		s.scheduler.Advance(drawDuration(random, s.settings.faultInterval))
+		chosen, target := drawOne(random, enabled), drawOne(random, s.machines)
+		s.logf("fault: %s (%s)", chosen.name, target.address)
+		s.coverage["fault: "+chosen.name]++
+		if undo := chosen.inject(s, target); undo != nil {
+			activeCount++
+			s.scheduler.After(drawDuration(random, 4*time.Second>>random.IntN(6)), func() {
+				s.logf("end of fault: %s (%s)", chosen.name, target.address)
+				activeCount--
+				undo()
+			})
+		}
+	}
+	for activeCount > 0 {
+		s.scheduler.Advance(10 * time.Millisecond)
+	}
+}
+
+func (s *simulation) crashNode(target *machine) func() {
+	if target.endpoint.isDead {
+		return nil
+	}
+	target.crash()
+	return target.start
+}
+
+func (s *simulation) crashAllNodes(*machine) func() {
+	var restarts []func()
+	for _, m := range s.machines {
+		if restart := s.crashNode(m); restart != nil {
+			restarts = append(restarts, restart)
+		}
+	}
+	return func() {
+		for _, restart := range restarts {
+			restart()
+		}
+	}
+}
+
+func (s *simulation) replaceDisk(*machine) func() {
+	m := s.unreliableDisk
+	restart := s.crashNode(m)
+	if restart == nil {
+		return nil
+	}
+	if s.scheduler.Rand().IntN(2) == 0 {
+		s.logf("%s gets an empty disk", m.address)
+		m.disk = m.newEmptyDisk()
+	} else {
+		s.logf("%s gets an old copy", m.address)
+		m.disk, m.oldCopy = *m.oldCopy, nil
+	}
+	return restart
+}
+
+// drawEndpoint returns the process of target, or sometimes that of a client.
+func (s *simulation) drawEndpoint(target *machine) *endpoint {
+	if random := s.scheduler.Rand(); random.IntN(3) == 0 {
+		return drawOne(random, s.clients).endpoint
+	}
+	return target.endpoint
+}
+
+func (s *simulation) pauseProcess(target *machine) func() {
+	paused := s.drawEndpoint(target)
+	paused.isPaused = true
+	return paused.resume
+}
+
+// advanceClock makes every timeout that the process measures expire early.
+func (s *simulation) advanceClock(target *machine) func() {
+	s.drawEndpoint(target).clockOffset += drawDuration(s.scheduler.Rand(), 2*time.Minute>>s.scheduler.Rand().IntN(12))
+	return nil
+}
+
+// cutLinks cuts each link for which isCut is true, given the indexes of its ends in network.endpoints.
+func (s *simulation) cutLinks(isCut func(from, to int) bool) func() {
+	var links []link
+	for fromIndex, from := range s.network.endpoints {
+		for toIndex, to := range s.network.endpoints {
+			if from != to && isCut(fromIndex, toIndex) {
+				links = append(links, link{from.address, to.address})
+				s.network.cuts[link{from.address, to.address}]++
+			}
+		}
+	}
+	return func() {
+		for _, cut := range links {
+			s.network.cuts[cut]--
+		}
+	}
+}
+
+func (s *simulation) partitionNetwork(*machine) func() {
+	sides, isOneWay := s.scheduler.Rand().Uint64(), s.scheduler.Rand().IntN(2) == 0
+	return s.cutLinks(func(from, to int) bool {
+		fromSide, toSide := sides>>from&1, sides>>to&1
+		return fromSide < toSide || fromSide > toSide && !isOneWay
+	})
+}
+
+// isolateNode leaves the node's links to clients intact, so that a deposed leader keeps answering.
+func (s *simulation) isolateNode(target *machine) func() {
+	return s.cutLinks(func(fromIndex, toIndex int) bool {
+		from, to := s.network.endpoints[fromIndex], s.network.endpoints[toIndex]
+		return from.handler != nil && to.handler != nil && (from == target.endpoint || to == target.endpoint)
+	})
+}
+
+func (s *simulation) degradeNetwork(*machine) func() {
+	random := s.scheduler.Rand()
+	drawProbability := func() float64 { return drawOne(random, []float64{0, 0.01, 0.1}) }
+	s.network.faults = networkFaults{loss: drawProbability(), duplication: 3 * drawProbability(), longDelay: drawProbability()}
+	return func() { s.network.faults = networkFaults{} }
+}
+
+func (s *simulation) crashClient(*machine) func() {
+	index := s.scheduler.Rand().IntN(len(s.clients))
+	s.clients[index].kill(true)
+	s.clients[index] = s.startWorkloadClient()
+	return nil
+}
+
+// changeMembership adds a node, or drains one once there are enough.
+func (s *simulation) changeMembership(*machine) func() {
+	const maxMachineCount = 6
+	random := s.scheduler.Rand()
+	if len(s.machines) > 3 && !s.isDraining && random.IntN(2) == 0 {
+		s.isDraining = true
+		drain := &wire.SetNodeStateRequest{NodeId: 1 + random.Uint32N(uint32(s.settings.nodeCount)), State: wire.NodeState_DRAINING}
+		request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_SetNodeState{SetNodeState: drain}})
+		s.operator.Post(func() { s.operator.router.Call(request, operatorTimeout, func(*wire.Response) {}) })
+	} else if len(s.machines) < maxMachineCount {
+		s.addMachine().start()
+	}
+	return nil
+}

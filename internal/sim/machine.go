@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wal"
+)
+
+// disk is the storage of a machine.
+type disk struct {
+	log    *wal.Memory
+	engine *engine.Memory
+}
+
+// machine runs one node at a time.
+type machine struct {
+	sim      *simulation
+	address  string
+	disk     disk
+	oldCopy  *disk     // An earlier crash-consistent state of disk, or nil.
+	endpoint *endpoint // The latest process.
+}
+
+func (s *simulation) addMachine() *machine {
+	m := &machine{sim: s, address: fmt.Sprintf("node-%d:1", len(s.machines)+1)}
+	m.disk = m.newEmptyDisk()
+	s.machines = append(s.machines, m)
+	return m
+}
+
+func (s *simulation) listNodeAddresses() (addresses []string) {
+	for _, m := range s.machines {
+		addresses = append(addresses, m.address)
+	}
+	return addresses
+}
+
+func (m *machine) scheduleSync(complete func()) {
+	m.endpoint.schedule(drawDuration(m.endpoint.Rand(), m.sim.settings.syncLatency), complete)
+}
+
+func (m *machine) newEmptyDisk() disk { return disk{wal.NewMemory(m.scheduleSync), engine.NewMemory()} }
+
+// captureDisk returns what would survive a power loss now.
+func (m *machine) captureDisk() disk {
+	random := m.sim.scheduler.Rand()
+	return disk{m.disk.log.Crash(random, m.scheduleSync), m.disk.engine.Crash(random)}
+}
+
+func (m *machine) start() {
+	s := m.sim
+	m.endpoint = s.network.attach(m.address)
+	started, err := node.Start(node.Config{
+		Address:          m.address,
+		Join:             s.listNodeAddresses(),
+		Loops:            []eventloop.Loop{m.endpoint.process},
+		Log:              m.disk.log,
+		Engine:           m.disk.engine,
+		Sender:           m.endpoint,
+		MemoryLimit:      s.settings.memoryLimit,
+		Logger:           slog.New(logCounter{s, m.address}),
+		OnFailure:        func(err error) { panic(err) },
+		VersionRetention: s.settings.versionRetention,
+		OutcomeRetention: s.settings.outcomeRetention,
+		ReportInterval:   s.settings.reportInterval,
+	})
+	if err != nil {
+		panic(fmt.Errorf("start %s: %w", m.address, err))
+	}
+	m.endpoint.handler, m.endpoint.receiver = started, started
+}
+
+// crash kills the node and drops a random part of its unsynced writes.
+func (m *machine) crash() {
+	m.endpoint.kill(m.endpoint.Rand().IntN(2) == 0)
+	m.disk = m.captureDisk()
+}
+
+// createCluster starts the machines and does what the init command does.
+func (s *simulation) createCluster() error {
+	var nodes []*wire.Node
+	for range s.settings.nodeCount {
+		nodes = append(nodes, &wire.Node{Address: s.addMachine().address})
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.operator = s.startClient()
+	clusterMap := placement.CreateMap("simulated", nodes, s.settings.shardCount)
+	for _, request := range []*wire.AdminRequest{
+		{Body: &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}},
+		{Body: &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterMap.ClusterId}}},
+	} {
+		for _, m := range s.machines {
+			if _, err := s.callNode(m.address, request); err != nil {
+				return err
+			}
+		}
+	}
+	// Some runs inject faults while the first elections are under way.
+	s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 500*time.Millisecond))
+	return nil
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+var errConnectionRefused = errors.New("connection refused")
+
+// networkFaults are the probabilities per message.
+type networkFaults struct{ loss, duplication, longDelay float64 }
+
+type link struct{ from, to string }
+
+// network delivers encoded frames between endpoints, each with its own random delay.
+type network struct {
+	scheduler *eventloop.Scheduler
+	latency   time.Duration // The most that an ordinary message takes.
+	faults    networkFaults
+	cuts      map[link]int // The number of partitions that include each link.
+	endpoints []*endpoint
+	trace     *xxh3.Hasher // Of every frame and the time at which it was sent.
+	coverage  Coverage
+}
+
+// endpoint is a process's address. It implements rpc.Sender.
+type endpoint struct {
+	*process
+	network  *network
+	address  string
+	handler  rpc.Handler // nil for a client.
+	receiver rpc.Receiver
+}
+
+// attach starts a process at address, in place of the dead one that had it.
+func (n *network) attach(address string) *endpoint {
+	attached := &endpoint{process: newProcess(n.scheduler), network: n, address: address}
+	n.endpoints = append(slices.DeleteFunc(n.endpoints, func(e *endpoint) bool { return e.address == address }), attached)
+	return attached
+}
+
+func (n *network) findEndpoint(address string) *endpoint {
+	for _, candidate := range n.endpoints {
+		if candidate.address == address && !candidate.isDead {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// transmit calls deliver zero or more times, each with a new decoded copy of frame.
+func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Frame)) {
+	data, err := frame.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode frame from %s: %w", route.from, err))
+	}
+	_, _ = fmt.Fprint(n.trace, int64(n.scheduler.Now()), xxh3.Hash(data)) // A hash never fails.
+	n.coverage.countFrame(frame)
+	random := n.scheduler.Rand()
+	if n.cuts[route] > 0 || random.Float64() < n.faults.loss {
+		return
+	}
+	for isCopyDue := true; isCopyDue; isCopyDue = random.Float64() < n.faults.duplication {
+		delay := drawDuration(random, n.latency)
+		if random.Float64() < n.faults.longDelay {
+			delay = drawDuration(random, 2*time.Second>>random.IntN(8))
+		}
+		n.scheduler.After(delay, func() {
+			decoded := new(wire.Frame)
+			if err := decoded.UnmarshalVTUnsafe(data); err != nil {
+				panic(fmt.Errorf("decode frame from %s: %w", route.from, err))
+			}
+			deliver(decoded)
+		})
+	}
+}
+
+func (e *endpoint) SendRequest(address string, request *wire.Request) {
+	e.sendFrame(address, &wire.Frame{Requests: []*wire.Request{request}})
+}
+
+func (e *endpoint) SendRaft(address string, message *wire.RaftMessage) {
+	e.sendFrame(address, &wire.Frame{RaftMessages: []*wire.RaftMessage{message}})
+}
+
+func (e *endpoint) sendFrame(address string, frame *wire.Frame) {
+	e.network.transmit(link{e.address, address}, frame, func(frame *wire.Frame) {
+		if target := e.network.findEndpoint(address); target != nil && target.handler != nil {
+			target.run(func() { target.handler.HandleFrame(frame, responder{address, e}) })
+		} else {
+			e.reportDisconnect(address)
+		}
+	})
+}
+
+func (e *endpoint) reportDisconnect(address string) {
+	if e.network.cuts[link{address, e.address}] == 0 {
+		e.schedule(drawDuration(e.Rand(), 20*time.Millisecond), func() { e.receiver.ReceiveDisconnect(address, errConnectionRefused) })
+	}
+}
+
+// kill ends the process. Unless isSilent, as after a power loss, its connections are reset.
+func (e *endpoint) kill(isSilent bool) {
+	e.isDead = true
+	for _, peer := range e.network.endpoints {
+		if !isSilent && e.handler != nil {
+			peer.reportDisconnect(e.address)
+		}
+	}
+}
+
+// responder answers the incarnation that sent a request, as a connection would.
+type responder struct {
+	address string
+	caller  *endpoint
+}
+
+func (r responder) Respond(response *wire.Response) {
+	r.caller.network.transmit(link{r.address, r.caller.address}, &wire.Frame{Responses: []*wire.Response{response}}, func(frame *wire.Frame) {
+		r.caller.run(func() { r.caller.receiver.ReceiveResponses(r.address, frame.Responses) })
+	})
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	operatorTimeout = 2 * time.Second
+	// recoveryTimeout is how long the cluster may take to reach each goal once faults have stopped.
+	recoveryTimeout = time.Minute
+)
+
+// runUntilDone calls start and advances time until the operation that it starts calls done.
+func (s *simulation) runUntilDone(start func(done func())) {
+	isDone := false
+	s.operator.Post(func() { start(func() { isDone = true }) })
+	for deadline := s.scheduler.Now() + recoveryTimeout; !isDone; s.scheduler.Advance(time.Millisecond) {
+		if s.scheduler.Now() > deadline {
+			panic(fmt.Errorf("an operation did not end within %v", recoveryTimeout))
+		}
+	}
+}
+
+// waitUntil repeats check until it returns nil, and otherwise returns its last error.
+func (s *simulation) waitUntil(check func() error) error {
+	deadline := s.scheduler.Now() + recoveryTimeout
+	for {
+		if err := check(); err == nil || s.scheduler.Now() > deadline {
+			return err
+		}
+		s.scheduler.Advance(100 * time.Millisecond)
+	}
+}
+
+func newAdminRequest(request *wire.AdminRequest) *wire.Request {
+	return &wire.Request{Body: &wire.Request_Admin{Admin: request}}
+}
+
+// callNode sends request to address, or to the metadata group's leader if address is empty.
+func (s *simulation) callNode(address string, request *wire.AdminRequest) (result *wire.AdminResponse, err error) {
+	s.runUntilDone(func(done func()) {
+		receive := func(response *wire.Response) {
+			if result = response.GetAdmin(); response.Error != nil {
+				err = errors.New(response.Error.Message)
+			}
+			done()
+		}
+		if address == "" {
+			s.operator.router.Call(newAdminRequest(request), operatorTimeout, receive)
+		} else {
+			s.operator.router.CallNode(address, newAdminRequest(request), operatorTimeout, receive)
+		}
+	})
+	return result, err
+}

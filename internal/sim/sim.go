@@ -1,0 +1,116 @@
+// Package sim runs a whole cluster and its clients in one goroutine and in virtual time, under
+// random faults. Everything above the network, the disks and the clocks is the production code. A
+// run depends on its seed alone.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/history"
+)
+
+// Result describes one run.
+type Result struct {
+	Err       error  // The violated promise, or nil.
+	TraceHash uint64 // Of every message and its time. Equal seeds give equal hashes.
+	Coverage  Coverage
+}
+
+// settings are the parameters that vary between seeds.
+type settings struct {
+	nodeCount, shardCount         int
+	clientCount, workersPerClient int
+	duration, thinkTime           time.Duration
+	faultInterval, syncLatency    time.Duration
+	memoryLimit                   int64
+	versionRetention              time.Duration
+	outcomeRetention              time.Duration
+	reportInterval                time.Duration
+}
+
+func drawSettings(random *rand.Rand) settings {
+	const ms = time.Millisecond
+	return settings{
+		nodeCount:        drawOne(random, []int{3, 3, 3, 4, 5}),
+		shardCount:       1 + random.IntN(4),
+		clientCount:      2 + random.IntN(2),
+		workersPerClient: 1 + random.IntN(3),
+		duration:         2*time.Second + drawDuration(random, 6*time.Second),
+		thinkTime:        drawOne(random, []time.Duration{20 * ms, 100 * ms, 1000 * ms}),
+		faultInterval:    drawOne(random, []time.Duration{400 * ms, 1000 * ms, 3000 * ms}),
+		syncLatency:      drawOne(random, []time.Duration{ms / 2, 3 * ms, 20 * ms}),
+		memoryLimit:      drawOne(random, []int64{16 << 10, 128 << 10, 64 << 20}),
+		versionRetention: drawOne(random, []time.Duration{50 * ms, 300 * ms, 10 * time.Second}),
+		outcomeRetention: drawOne(random, []time.Duration{100 * ms, time.Hour, time.Hour, time.Hour}),
+		reportInterval:   drawOne(random, []time.Duration{50 * ms, 250 * ms}),
+	}
+}
+
+type simulation struct {
+	settings  settings
+	scheduler *eventloop.Scheduler
+	network   *network
+	coverage  Coverage
+	logOutput io.Writer
+
+	machines []*machine
+	clients  []*client
+	operator *client // Sends the administrative requests and the final checks. It has no faults.
+
+	history           history.History
+	writers           []coordinator.TxnID // The attempts that began to commit.
+	clientCount       int
+	elementCount      uint64
+	isWorkloadStopped bool
+	// unreliableDisk is the one machine whose disk may be lost or replaced by an old copy.
+	unreliableDisk *machine
+	isDraining     bool
+}
+
+// Run simulates seed. Unless logOutput is nil, it gets the faults and the nodes' logs.
+func Run(seed uint64, logOutput io.Writer) (result Result) {
+	scheduler := eventloop.NewScheduler(seed)
+	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
+	s.network = &network{
+		scheduler: scheduler,
+		latency:   drawOne(scheduler.Rand(), []time.Duration{200 * time.Microsecond, time.Millisecond, 5 * time.Millisecond}),
+		cuts:      map[link]int{},
+		trace:     xxh3.New(),
+		coverage:  s.coverage,
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			result.Err = fmt.Errorf("panic at %v: %v\n%s", scheduler.Now(), cause, debug.Stack())
+		}
+		result.TraceHash, result.Coverage = s.network.trace.Sum64(), s.coverage
+	}()
+	return Result{Err: s.run()}
+}
+
+func (s *simulation) run() error {
+	s.logf("settings: %+v", s.settings)
+	if err := s.createCluster(); err != nil {
+		return fmt.Errorf("create cluster: %w", err)
+	}
+	for range s.settings.clientCount {
+		s.clients = append(s.clients, s.startWorkloadClient())
+	}
+	s.injectFaults()
+	s.isWorkloadStopped = true
+	return errors.Join(s.checkRecovery(), s.checkHistory())
+}
+
+func (s *simulation) logf(format string, arguments ...any) {
+	if s.logOutput != nil {
+		fmt.Fprintf(s.logOutput, "%12v %s\n", s.scheduler.Now().Round(time.Microsecond), fmt.Sprintf(format, arguments...))
+	}
+}

@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/history"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The key prefixes. Lists are only appended to, counters only added to, and registers and queue
+// entries written in every way. A prefix with a tag lies on one shard.
+var (
+	listPrefixes     = []string{"list", "list", "{tag}list"}
+	registerPrefixes = []string{"register", queuePrefix}
+	allPrefixes      = []string{"list", "{tag}list", "register", queuePrefix, counterPrefix}
+)
+
+const (
+	queuePrefix   = "{queue}"
+	counterPrefix = "counter"
+	keysPerPrefix = 16
+)
+
+func drawOne[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }
+
+// drawKey prefers low indexes, so that some keys are contended.
+func drawKey(random *rand.Rand, prefix string) string {
+	return fmt.Sprintf("%s/%x", prefix, random.IntN(1+random.IntN(keysPerPrefix)))
+}
+
+func generateBody(random *rand.Rand) []step {
+	body := make([]step, 1+random.IntN(4))
+	for index := range body {
+		switch random.IntN(16) {
+		case 0, 1, 2, 3:
+			body[index] = newAppendStep(drawKey(random, drawOne(random, listPrefixes)))
+		case 4, 5:
+			body[index] = newReadStep(drawKey(random, drawOne(random, allPrefixes)), drawKey(random, drawOne(random, allPrefixes)))
+		case 6, 7:
+			options := coordinator.ScanOptions{Limit: random.IntN(4), Reverse: random.IntN(3) == 0}
+			body[index] = newScanStep(drawOne(random, allPrefixes), options)
+		case 8:
+			body[index] = newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1 + random.IntN(2), SkipLocked: true})
+		case 9, 10:
+			body[index] = newWriteStep(history.Put, drawKey(random, drawOne(random, registerPrefixes)))
+		case 11:
+			body[index] = newWriteStep(history.Delete, drawKey(random, drawOne(random, registerPrefixes)))
+		case 12:
+			body[index] = newWriteStep(history.Add, drawKey(random, drawOne(random, registerPrefixes)))
+		case 13, 14:
+			body[index] = newWriteStep(history.Add, drawKey(random, counterPrefix))
+		default:
+			delay := drawDuration(random, time.Second>>random.IntN(8))
+			body[index] = func(a *attempt, next func()) { a.After(delay, next) }
+		}
+	}
+	return body
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(fmt.Errorf("the coordinator refused a valid operation: %w", err))
+	}
+}
+
+func (a *attempt) recordOperation(operation history.Operation) {
+	a.record.Operations = append(a.record.Operations, operation)
+}
+
+func (a *attempt) write(operation history.Operation) {
+	key := []byte(operation.Key)
+	switch operation.Kind {
+	case history.Delete:
+		mustSucceed(a.txn.Delete(key))
+	case history.Add:
+		mustSucceed(a.txn.Add(key, operation.Delta))
+	default:
+		mustSucceed(a.txn.Put(key, []byte(operation.Value)))
+	}
+	a.recordOperation(operation)
+	a.writtenKeys = append(a.writtenKeys, key)
+}
+
+func newWriteStep(kind history.OperationKind, key string) step {
+	return func(a *attempt, next func()) {
+		value := binary.LittleEndian.AppendUint64(nil, a.Rand().Uint64())
+		a.write(history.Operation{Kind: kind, Key: key, Value: string(value), Delta: 1 + a.Rand().Int64N(1000)})
+		next()
+	}
+}
+
+func newReadStep(keys ...string) step {
+	return func(a *attempt, next func()) {
+		var encodedKeys [][]byte
+		for _, key := range keys {
+			encodedKeys = append(encodedKeys, []byte(key))
+		}
+		read, err := a.txn.NewRead(encodedKeys)
+		mustSucceed(err)
+		read.Fetch(func(err error) {
+			if err != nil {
+				a.fail(err)
+				return
+			}
+			values, err := read.TakeValues()
+			mustSucceed(err)
+			for index, value := range values {
+				a.recordOperation(history.Operation{Kind: history.Read, Key: keys[index], Value: string(value), Found: value != nil})
+			}
+			next()
+		})
+	}
+}
+
+func newAppendStep(key string) step {
+	return func(a *attempt, next func()) {
+		newReadStep(key)(a, func() {
+			list := a.record.Operations[len(a.record.Operations)-1].Value
+			a.sim.elementCount++
+			a.write(history.Operation{Kind: history.Append, Key: key, Value: history.AppendElement(list, a.sim.elementCount)})
+			next()
+		})
+	}
+}
+
+// newScanStep scans a prefix. A skip-locked scan deletes what it returns, as a claim does.
+func newScanStep(prefix string, options coordinator.ScanOptions) step {
+	return func(a *attempt, next func()) {
+		keyRange := coordinator.KeyRange{Start: []byte(prefix), End: keyspace.PrefixEnd([]byte(prefix))}
+		a.collectScan(keyRange, options, func(entries []history.Entry) {
+			if !options.SkipLocked {
+				a.recordOperation(describeScan(keyRange, options, entries))
+			} else {
+				for _, entry := range entries {
+					a.recordOperation(history.Operation{Kind: history.Read, Key: entry.Key, Value: entry.Value, Found: true})
+					a.write(history.Operation{Kind: history.Delete, Key: entry.Key})
+				}
+			}
+			next()
+		})
+	}
+}
+
+func (a *attempt) collectScan(keyRange coordinator.KeyRange, options coordinator.ScanOptions, done func([]history.Entry)) {
+	scan, err := a.txn.NewScan(keyRange, options)
+	mustSucceed(err)
+	var entries []history.Entry
+	var drain func(error)
+	drain = func(err error) {
+		for err == nil {
+			entry, progress, nextErr := scan.Next()
+			mustSucceed(nextErr)
+			switch progress {
+			case coordinator.NeedsFetch:
+				scan.Fetch(drain)
+				return
+			case coordinator.Exhausted:
+				done(entries)
+				return
+			}
+			entries = append(entries, history.Entry{Key: string(entry.Key), Value: string(entry.Value)})
+		}
+		a.fail(err)
+	}
+	drain(nil)
+}
+
+// describeScan narrows the range of a scan that its limit stopped to the part that it has read.
+func describeScan(keyRange coordinator.KeyRange, options coordinator.ScanOptions, entries []history.Entry) history.Operation {
+	operation := history.Operation{Kind: history.Scan, Key: string(keyRange.Start), End: string(keyRange.End), Entries: entries}
+	isStopped := options.Limit > 0 && len(entries) == options.Limit
+	switch {
+	case isStopped && options.Reverse:
+		operation.Key = entries[len(entries)-1].Key
+	case isStopped:
+		operation.End = entries[len(entries)-1].Key + "\x00"
+	}
+	if options.Reverse {
+		slices.Reverse(entries)
+	}
+	return operation
+}
