@@ -20,3 +20,6 @@ with their cluster ID. The cost is three engine flushes per node for its identit
 **The first node has no `--join`,** so after a wipe it has nobody to ask. The metadata leader
 therefore probes silent nodes, and nodes that find no metadata leader probe that group's voters. Both
 are linear in the node count.
+
+**Measured once:** 1,000 nodes in one process (loopback sockets, storage in memory, 128 shards, one
+endpoint, a machine busy with other work) were initialized in 1.5 s and ready after 3.2 s.
