@@ -36,9 +36,9 @@ type attachedNode struct {
 	mux       *http.ServeMux
 }
 
-func startNetwork(listener net.Listener, config Config, onFailure func(error)) *network {
+func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
 	n := &network{logger: config.Logger}
-	n.pool = transport.NewPool(transport.PoolConfig{TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID})
+	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID})
 	n.httpServer = &http.Server{
 		Handler:           n,
 		ReadHeaderTimeout: httpHeaderTimeout,

@@ -74,7 +74,7 @@ func Start(config Config) (*Server, error) {
 }
 
 func (s *Server) start(listener net.Listener) error {
-	s.network = startNetwork(listener, s.config, s.reportFailure)
+	s.network = startNetwork(listener, s.address, s.config, s.reportFailure)
 	var err error
 	if !s.runUntilHalt(func() { err = s.startNodeOnIntactStore() }) {
 		s.network.close()

@@ -17,6 +17,9 @@ import (
 // Path is where a node's HTTP listener serves the Server.
 const Path = "/primakv/transport"
 
+// SenderHeader carries PoolConfig.Name in the upgrade request. It is not authenticated.
+const SenderHeader = "Primakv-Sender"
+
 const (
 	// protocol is the value of the Upgrade header. It carries the version of the wire format.
 	protocol        = "primakv/1"
@@ -27,12 +30,13 @@ const (
 )
 
 // requestUpgrade performs the connecting side's handshake and returns the peer's cluster ID.
-func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, clusterID string) (string, error) {
+func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, senderName, clusterID string) (string, error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
 		return "", err
 	}
 	request.Header = newUpgradeHeader(clusterID)
+	request.Header.Set(SenderHeader, senderName)
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}

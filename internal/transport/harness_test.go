@@ -95,7 +95,7 @@ func dialRaw(t *testing.T, address string) net.Conn {
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	_, err = requestUpgrade(socket, bufio.NewReader(socket), address, "")
+	_, err = requestUpgrade(socket, bufio.NewReader(socket), address, "", "")
 	require.NoError(t, err)
 	return socket
 }

@@ -23,6 +23,8 @@ const (
 
 // PoolConfig configures a Pool.
 type PoolConfig struct {
+	// Name identifies the sender to proxies and in the peer's log. A node gives its advertised address.
+	Name string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Receiver must not block, and may be called from within SendRequest.
@@ -145,7 +147,7 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 		socket = tls.Client(socket, p.newTLSConfig(address))
 	}
 	reader := bufio.NewReaderSize(socket, readBufferSize)
-	peerID, err := requestUpgrade(socket, reader, address, p.config.ClusterID())
+	peerID, err := requestUpgrade(socket, reader, address, p.config.Name, p.config.ClusterID())
 	if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}

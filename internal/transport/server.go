@@ -131,7 +131,7 @@ func (s *Server) refuse(writer http.ResponseWriter, request *http.Request, statu
 	}
 	s.mutex.Unlock()
 	if isDue {
-		s.config.Logger.Warn("refused a connection", "peer", request.RemoteAddr, "reason", reason)
+		s.config.Logger.Warn("refused a connection", "peer", request.RemoteAddr, "sender", request.Header.Get(SenderHeader), "reason", reason)
 	}
 }
 
