@@ -1,0 +1,241 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	// doubleFailureCount of the diskDamages, chosen by the seed, also run while a peer is down.
+	doubleFailureCount = 2
+	// waitObservation is how long a shard without a trusted majority is offered a read.
+	waitObservation = 1500 * time.Millisecond
+)
+
+// diskLoss damages the replicas of the first shard. Each case starts and ends with a healthy cluster.
+type diskLoss struct {
+	*run
+	status              *wire.ClusterStatus // Of the healthy cluster.
+	victim, peer, other int
+}
+
+func runDiskLoss(r *run) error {
+	status, err := r.getStatus()
+	if err != nil {
+		return err
+	}
+	r.startWorkload(r.newWorkloadConfig("background", fullMix, max(r.Rate/2, 1)))
+	d := &diskLoss{run: r, status: status}
+	for _, damage := range diskDamages {
+		if err := d.runCase(damage.name, func() error { return d.damageAlone(damage) }); err != nil {
+			return err
+		}
+	}
+	for index := range uint64(doubleFailureCount) {
+		damage := diskDamages[(r.Seed*doubleFailureCount+index)%uint64(len(diskDamages))]
+		if err := d.runCase(damage.name+"_peer_down", func() error { return d.damageWithPeerDown(damage) }); err != nil {
+			return err
+		}
+	}
+	if err := d.runCase("recover_command", d.recoverWithPeerDown); err != nil {
+		return err
+	}
+	return d.runCase("full_disk", d.fillDisk)
+}
+
+// runCase reports the time from the end of inject until all replicas are voters again.
+func (d *diskLoss) runCase(name string, inject func() error) error {
+	nodes := d.listReplicaNodes(d.status, d.status.Shards[0])
+	order := d.random.Perm(len(nodes))
+	d.victim, d.peer, d.other = nodes[order[0]], nodes[order[1]], nodes[order[2]]
+	d.logger.Printf("case %s on node %d", name, d.victim+1)
+	err := inject()
+	start := readClock()
+	if err == nil {
+		err = d.waitUntilConfirmed(d.status)
+	}
+	if err != nil {
+		return fmt.Errorf("case %s: %w", name, err)
+	}
+	d.raiseDuration(name+"_rejoin_ms", start)
+	return d.waitUntilReadable(d.listSentinels())
+}
+
+func (d *diskLoss) damageAlone(damage diskDamage) error {
+	if err := errors.Join(d.prepareDamage(damage), d.writeToAllShards()); err != nil {
+		return err
+	}
+	if err := errors.Join(d.killNodes(d.victim), d.restartDamaged(damage)); err != nil {
+		return err
+	}
+	return d.exposeLatentDamage(damage)
+}
+
+// damageWithPeerDown leaves the only intact copy of an acknowledged write on a node that is down.
+// The two nodes that run form a majority, and neither has the write.
+func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
+	if err := d.prepareDamage(damage); err != nil {
+		return err
+	}
+	heal := d.isolateNodes(d.other)
+	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.victim), d.restartDamaged(damage))
+	heal()
+	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
+		return err
+	}
+	return d.exposeLatentDamage(damage)
+}
+
+// recoverWithPeerDown vouches for an intact disk, which loses nothing.
+func (d *diskLoss) recoverWithPeerDown() error {
+	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.victim), d.restartNode(d.victim)); err != nil {
+		return err
+	}
+	if err := d.checkShardWaits(); err != nil {
+		return err
+	}
+	start, address := readClock(), d.Endpoints[d.victim]
+	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--node", address, "--yes", "--endpoints", address)
+	d.logger.Print(output)
+	if err == nil {
+		err = d.writeToAllShards()
+	}
+	d.raiseDuration("recover_command_service_ms", start)
+	return errors.Join(err, d.restartNode(d.peer))
+}
+
+// fillDisk makes the victim's writes fail, as on a full disk. It must stop, and the others must serve.
+func (d *diskLoss) fillDisk() error {
+	logInfo, err := os.Stat(d.cluster.LogPath(d.victim))
+	if err != nil {
+		return err
+	}
+	d.isExitExpected.Store(true)
+	// The limit leaves room for the node's last messages.
+	if err := limitFileSize(d.cluster.PID(d.victim), uint64(logInfo.Size())+16<<10); err != nil {
+		return err
+	}
+	err = d.waitUntil("the node with a full disk stops", func(context.Context) error {
+		if d.cluster.IsRunning(d.victim) {
+			return errors.New("it still runs")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if log, err := os.ReadFile(d.cluster.LogPath(d.victim)); err != nil || !strings.Contains(string(log[logInfo.Size():]), "node stopped") {
+		return errors.Join(errors.New("the node with a full disk exited without an explanation"), err)
+	}
+	err = d.writeToAllShards()
+	d.isExitExpected.Store(false)
+	return errors.Join(err, d.restartNode(d.victim))
+}
+
+func (d *diskLoss) prepareDamage(damage diskDamage) error {
+	directory := d.cluster.NodeDirectory(d.victim)
+	switch {
+	case damage.needsOldCopy:
+		return errors.Join(d.cluster.Pause(d.victim), sleep(d.ctx, pollInterval), os.CopyFS(getCopyPath(directory), os.DirFS(directory)), d.cluster.Resume(d.victim))
+	case damage.isLatent:
+		return d.writeUntilFlushed(directory)
+	}
+	return nil
+}
+
+// writeUntilFlushed writes incompressible values until the engine in directory has large tables.
+func (d *diskLoss) writeUntilFlushed(directory string) error {
+	values := make([]byte, 1<<20)
+	return d.waitUntil("the engine has written sstables", func(ctx context.Context) error {
+		var size int64
+		for _, path := range listSSTables(directory) {
+			if info, err := os.Stat(path); err == nil {
+				size += info.Size()
+			}
+		}
+		if size >= int64(len(values)) {
+			return nil
+		}
+		for index := range values {
+			values[index] = byte(d.random.Uint32())
+		}
+		err := d.session.client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			for value := range slices.Chunk(values, 4096) {
+				err = errors.Join(err, txn.Put(fmt.Appendf(nil, "%sfiller/%x", d.keyPrefix, value[:8]), value))
+			}
+			return err
+		})
+		return errors.Join(fmt.Errorf("%s has %d bytes of sstables", directory, size), err)
+	})
+}
+
+func (d *diskLoss) restartDamaged(damage diskDamage) error {
+	directory := d.cluster.NodeDirectory(d.victim)
+	for _, path := range listDamagedStores(directory) {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	if err := damage.apply(directory, d.random); err != nil {
+		return err
+	}
+	d.isExitExpected.Store(damage.isLatent)
+	return d.restartNode(d.victim)
+}
+
+func listDamagedStores(directory string) []string {
+	paths, _ := filepath.Glob(filepath.Join(directory, "damaged-*")) // The pattern is valid.
+	return paths
+}
+
+// exposeLatentDamage reads all data until the victim has moved its store aside. Like a process
+// supervisor, it restarts the victim if that made it stop.
+func (d *diskLoss) exposeLatentDamage(damage diskDamage) error {
+	if !damage.isLatent {
+		return nil
+	}
+	defer d.isExitExpected.Store(false)
+	directory := d.cluster.NodeDirectory(d.victim)
+	return d.waitUntil("the node detects its corrupt data", func(ctx context.Context) error {
+		isRunning := d.cluster.IsRunning(d.victim)
+		if len(listDamagedStores(directory)) == 0 {
+			ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+			defer cancel()
+			_, err := d.admin.GetChecksums(ctx)
+			return errors.Join(errors.New("it has not moved its store aside"), err)
+		}
+		if !isRunning {
+			return d.restartNode(d.victim)
+		}
+		_, err := os.Stat(filepath.Join(directory, "store"))
+		return err
+	})
+}
+
+// checkShardWaits requires that the first shard answers no read, and that the status says why.
+func (d *diskLoss) checkShardWaits() error {
+	ctx, cancel := context.WithTimeout(d.ctx, waitObservation)
+	defer cancel()
+	if d.readKeys(ctx, d.listSentinels()[:1]) == nil {
+		return errors.New("shard 1 answered a read while one replica was down and another was unconfirmed")
+	}
+	return d.waitUntil("the status names the node to start", func(ctx context.Context) error {
+		status, err := d.admin.GetStatus(ctx)
+		for _, problem := range status.GetProblems() {
+			if strings.Contains(problem.Description, "no leader") && strings.Contains(problem.Action, d.Endpoints[d.peer]) {
+				d.logger.Printf("status: %s; %s", problem.Description, problem.Action)
+				return nil
+			}
+		}
+		return errors.Join(fmt.Errorf("its problems are %v", status.GetProblems()), err)
+	})
+}
