@@ -28,5 +28,5 @@ func TestMutualTLS(t *testing.T) {
 
 	cli.requireFailure(exitFailure, "certificate", "node", "drain", "1", "--cert-dir", getPath("client"))
 	cli.requireFailure(exitUnavailable, "certificate", "get", "key", "--cert-dir", getPath("foreign"))
-	cli.requireFailure(exitUnavailable, "TLS", "get", "key")
+	require.Contains(t, cli.requireFailure(exitUnavailable, "HTTPS server", "get", "key").stderr, "--cert-dir")
 }

@@ -42,7 +42,8 @@ func (c *connectionFlags) openClient(ctx context.Context) (*primakv.Client, erro
 	}
 	client, err := primakv.Open(ctx, primakv.Config{Endpoints: c.endpoints, TLS: tlsConfig})
 	if err != nil {
-		return nil, fmt.Errorf("%w\nCheck --endpoints %s, or start a cluster with 'primakv local'", err, strings.Join(c.endpoints, ","))
+		return nil, fmt.Errorf("%w\nCheck --endpoints %s and, for a cluster with TLS, --cert-dir; or start a cluster with 'primakv local'",
+			err, strings.Join(c.endpoints, ","))
 	}
 	return client, nil
 }

@@ -7,7 +7,8 @@
 //	node-N/       the data directory of node N
 //	node-N.log    its log
 //
-// Methods take an index from 0. File names and messages count from 1, as the first node IDs do.
+// Methods take an index from 0. File names and messages count from 1, which usually matches the node
+// IDs, but only the address identifies a node in the cluster's status.
 //
 // A node that exits stays down until Restart. On Linux the kernel kills the nodes when the process
 // that started them dies. A Cluster is safe for concurrent use.

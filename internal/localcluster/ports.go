@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -31,6 +32,9 @@ func findFreeAddresses(firstPort, count int) ([]string, error) {
 		// Every listener stays open until the return, so that the addresses differ.
 		defer listener.Close()
 		addresses[index] = listener.Addr().String()
+	}
+	if firstPort == 0 {
+		slices.Sort(addresses) // A new cluster assigns node IDs in the order of the addresses.
 	}
 	return addresses, nil
 }
