@@ -1,0 +1,157 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// runWithEachLoss runs test for each way in which node 3 can lose all that test writes.
+func runWithEachLoss(t *testing.T, test func(t *testing.T, c *testCluster, loseState func())) {
+	t.Run("empty disk", func(t *testing.T) {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		test(t, c, func() { c.wipe(3) })
+	})
+	t.Run("old copy", func(t *testing.T) {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		test(t, c, c.copyDisk(3))
+	})
+}
+
+func TestReplicaThatLostStateGetsANewID(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, c *testCluster, loseState func()) {
+		c.write(0, 10)
+		loseState()
+		c.start(3)
+		c.waitUntilConverged()
+		require.NotZero(t, incarnationOf(c.getReplica(3, 0).id))
+	})
+}
+
+func TestGroupWaitsForTheOnlyCompleteReplica(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, c *testCluster, loseState func()) {
+		c.getNode(2).isIsolated = true
+		c.write(0, 10)
+		c.crash(1)
+		loseState()
+		c.start(3)
+		c.getNode(2).isIsolated = false
+		c.requireNoLeader(0)
+		require.Contains(t, c.getReplica(2, 0).getStatus().WaitReason, "nodes [1] have not granted their vote")
+		c.start(1)
+		c.waitUntilConverged()
+		require.Len(t, c.histories[0], 10)
+	})
+}
+
+func TestDeposedLeaderCannotAdmitAReplica(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, c *testCluster, loseState func()) {
+		c.filter = func(message *wire.RaftMessage) bool { return nodeOf(message.From) != 1 && nodeOf(message.To) != 1 }
+		c.getNode(2).process.host.HandleDisconnect("1")
+		c.getNode(3).process.host.HandleDisconnect("1")
+		c.waitUntil(time.Second, func() bool { return c.findLeader(0) == 2 })
+		c.write(0, 3)
+		c.crash(2)
+		loseState()
+		c.start(3)
+		c.filter = nil
+		require.True(t, c.getReplica(1, 0).isServing())
+		response := c.call(1, c.makeWrite(0, 0))
+		c.requireNoLeader(0)
+		require.Nil(t, *response)
+		c.start(2)
+		c.waitUntilConverged()
+	})
+}
+
+func TestRestartOfAllNodesToleratesOneLostDisk(t *testing.T) {
+	runWithEachLoss(t, func(_ *testing.T, c *testCluster, loseState func()) {
+		c.getNode(1).isIsolated = true
+		c.write(0, 10)
+		c.crash(1, 2)
+		loseState()
+		c.getNode(1).isIsolated = false
+		c.start(1, 3)
+		c.requireNoLeader(0)
+		c.start(2)
+		c.waitUntilConverged()
+	})
+}
+
+func TestRestartedReplicaKeepsItsIDAndIsTrustedAgain(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 10)
+	c.crash(3)
+	c.start(3)
+	c.Advance(300 * time.Millisecond)
+	require.EqualValues(t, 3, c.getReplica(3, 0).id)
+	c.crash(1)
+	c.write(0, 1)
+}
+
+func TestFourOfFiveRestartedVotersElectALeader(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5})
+	c.write(0, 10)
+	c.crash(1, 2, 3, 4, 5)
+	c.start(1, 2, 3)
+	c.requireNoLeader(0)
+	c.start(4)
+	c.write(0, 1)
+}
+
+func TestVouchEndsTheWaitForADeadNode(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 10)
+	c.crash(2, 3)
+	c.start(3)
+	c.requireNoLeader(0)
+	require.Contains(t, c.getReplica(3, 0).getStatus().WaitReason, "primakv recover")
+	c.vouch(3)
+	c.write(0, 1)
+}
+
+func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
+	for _, nodeIDs := range [][]uint32{{1, 2}, {1, 2, 3}, {1, 2, 3, 4, 5}} {
+		c := startCluster(t, 1, smallTiming, uint32(len(nodeIDs)), nodeIDs)
+		c.write(0, 100)
+		c.crash(1)
+		c.wipe(nodeIDs[1:]...)
+		c.start(nodeIDs...)
+		c.requireNoLeader(0)
+		c.vouch(1)
+		c.waitUntilConverged()
+	}
+}
+
+func TestVouchedOldCopyIsReplacedByALiveLeader(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	restore := c.copyDisk(3)
+	c.write(0, 10)
+	restore()
+	c.start(3)
+	c.vouch(3)
+	c.waitUntilConverged()
+}
+
+func TestQuorumRule(t *testing.T) {
+	for _, test := range []struct {
+		tally    tally
+		expected bool
+	}{
+		{tally{voterCount: 1, grantCount: 1}, true},
+		{tally{voterCount: 2, grantCount: 2}, true},
+		{tally{voterCount: 2, grantCount: 1, trustedCount: 1, abstentionCount: 1}, false},
+		{tally{voterCount: 3, grantCount: 2, trustedCount: 2}, true},
+		{tally{voterCount: 3, grantCount: 2, trustedCount: 1}, false},
+		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1}, true},
+		{tally{voterCount: 3, grantCount: 1, trustedCount: 1, abstentionCount: 2}, false},
+		{tally{voterCount: 5, grantCount: 3, trustedCount: 2}, false},
+		{tally{voterCount: 5, grantCount: 3, abstentionCount: 1}, true},
+		{tally{voterCount: 5, grantCount: 4}, true},
+	} {
+		require.Equal(t, test.expected, test.tally.isWon(false), "%+v", test.tally)
+	}
+}

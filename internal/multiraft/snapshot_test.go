@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// startLaggingCluster returns a cluster whose node 3 is down and needs a snapshot.
+func startLaggingCluster(t *testing.T, seed uint64) *testCluster {
+	c := startCluster(t, seed, smallTiming, 3, threeNodes)
+	c.crash(3)
+	c.write(0, 600)
+	c.Advance(time.Second)
+	return c
+}
+
+func TestSnapshotSurvivesLossAndCorruption(t *testing.T) {
+	c := startLaggingCluster(t, 1)
+	c.lossRate = 0.1
+	c.filter = func(message *wire.RaftMessage) bool {
+		if data := message.Chunk.GetData(); len(data) > 0 && c.drawFault() {
+			data[len(data)-1]++
+		}
+		return true
+	}
+	c.start(3)
+	c.write(0, 50)
+	c.waitUntilConverged()
+	require.Greater(t, c.sentCounts[wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK], 20)
+	require.EqualValues(t, 3, c.getReplica(3, 0).id)
+}
+
+func TestCrashDuringSnapshotLeavesOneSpace(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startLaggingCluster(t, seed)
+		c.start(3)
+		c.waitUntil(5*time.Second, func() bool {
+			r := c.getReplica(3, 0)
+			return r != nil && r.incoming != nil && (r.incoming.isInstalling || seed%2 == 0 && r.incoming.nextSequence > 5)
+		})
+		c.Advance(c.drawDelay(15 * time.Millisecond))
+		c.crash(3)
+		c.start(3)
+		c.waitUntilConverged()
+		c.Advance(5 * time.Second)
+		require.Len(t, c.getNode(3).engine.ListSpaces(), 1)
+	}
+}
+
+func TestLogIsRetainedDuringASlowSnapshot(t *testing.T) {
+	timing := smallTiming
+	timing.SnapshotBytesPerSecond = 2000
+	c := startCluster(t, 1, timing, 4, threeNodes)
+	c.write(0, 600)
+	var lastTransferID uint64
+	c.filter = func(message *wire.RaftMessage) bool {
+		lastTransferID = max(lastTransferID, message.Chunk.GetTransferId())
+		return true
+	}
+	start := c.Now()
+	c.place(0, 1, 2, 4)
+	c.waitUntil(time.Second, func() bool { return lastTransferID > 0 })
+	c.write(0, 600)
+	c.waitUntilConverged()
+	require.EqualValues(t, 1, lastTransferID)
+	require.Greater(t, c.Now()-start, 5*time.Second, "the rate limit applies")
+}
+
+func FuzzDecodeChunk(f *testing.F) {
+	f.Add(appendField(appendField(nil, []byte("key")), []byte("value")))
+	f.Add(appendField(appendField(nil, []byte(stateKey)), nil))
+	f.Add([]byte{1, 'k', 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, err := decodeChunk(&wire.SnapshotChunk{Data: data, Checksum: xxh3.Hash(data) + 1})
+		require.ErrorContains(t, err, "checksum")
+		entries, err := decodeChunk(&wire.SnapshotChunk{Data: data, Checksum: xxh3.Hash(data)})
+		if err != nil {
+			require.Empty(t, entries)
+			return
+		}
+		var encoded []byte
+		for _, entry := range entries {
+			require.False(t, isReservedKey(entry.key))
+			encoded = appendField(appendField(encoded, entry.key), entry.value)
+		}
+		decoded, err := decodeChunk(&wire.SnapshotChunk{Data: encoded, Checksum: xxh3.Hash(encoded)})
+		require.NoError(t, err)
+		require.Equal(t, entries, decoded)
+	})
+}
