@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/pprof"
 	"strconv"
 	"time"
 
@@ -45,7 +46,7 @@ func newBenchCommand() *cobra.Command {
 
 func newWorkloadCommand(name, summary string, connection *connectionFlags, run benchFunc, addFlags func(*pflag.FlagSet, *bench.Options)) *cobra.Command {
 	var options bench.Options
-	var outputPath string
+	var outputPath, profilePath string
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
@@ -62,6 +63,17 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 			return err
 		}
 		defer client.Close()
+		if profilePath != "" {
+			profile, err := os.Create(profilePath)
+			if err != nil {
+				return err
+			}
+			defer profile.Close()
+			if err := pprof.StartCPUProfile(profile); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
+		}
 		options.Progress = command.ErrOrStderr()
 		result, err := run(command.Context(), client, options)
 		if err != nil {
@@ -78,6 +90,7 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 		return err
 	})
 	flags.StringVar(&options.PIDFile, "pid-file", "", "`file` with the IDs of the server processes on this machine, for their CPU time")
+	flags.StringVar(&profilePath, "cpu-profile", "", "`file` for a CPU profile of this generator")
 	addOutputFlag(flags, &outputPath)
 	return command
 }

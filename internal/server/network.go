@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/gateway"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/transport"
 )
@@ -25,6 +27,7 @@ const (
 type network struct {
 	logger     *slog.Logger
 	pool       *transport.Pool
+	gateway    *gateway.Gateway
 	httpServer *http.Server
 	serving    sync.WaitGroup
 	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
@@ -61,6 +64,9 @@ func (n *network) attachNode(started *node.Node) {
 		mux:       http.NewServeMux(),
 	}
 	attached.mux.Handle(transport.Path, attached.transport)
+	attached.mux.HandleFunc("/debug/pprof/", pprof.Index)
+	attached.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	attached.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	n.attached.Store(attached)
 }
 
