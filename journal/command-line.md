@@ -25,7 +25,7 @@ nodes running.
 
 ## Measurements
 
-On a 16-CPU machine that ran other work at the same time, one run each:
+On a 32-CPU machine that ran other work at the same time, one run each:
 
 | case | result |
 | --- | --- |
