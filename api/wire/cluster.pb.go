@@ -1416,8 +1416,13 @@ type ShardReport struct {
 	ExpiredTxns         uint64                 `protobuf:"varint,12,opt,name=expired_txns,json=expiredTxns,proto3" json:"expired_txns,omitempty"`
 	Overloads           uint64                 `protobuf:"varint,13,opt,name=overloads,proto3" json:"overloads,omitempty"`
 	InvariantViolations uint64                 `protobuf:"varint,14,opt,name=invariant_violations,json=invariantViolations,proto3" json:"invariant_violations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node's monotonic clock, from which two reports give a rate.
+	ClockMs       uint64            `protobuf:"varint,15,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	WriteLatency  *LatencyHistogram `protobuf:"bytes,16,opt,name=write_latency,json=writeLatency,proto3" json:"write_latency,omitempty"`
+	OldestLocks   []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
+	ContendedKeys []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -1548,6 +1553,270 @@ func (x *ShardReport) GetInvariantViolations() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *ShardReport) GetWriteLatency() *LatencyHistogram {
+	if x != nil {
+		return x.WriteLatency
+	}
+	return nil
+}
+
+func (x *ShardReport) GetOldestLocks() []*OldLock {
+	if x != nil {
+		return x.OldestLocks
+	}
+	return nil
+}
+
+func (x *ShardReport) GetContendedKeys() []*ContendedKey {
+	if x != nil {
+		return x.ContendedKeys
+	}
+	return nil
+}
+
+type LatencyHistogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By bucket, without trailing zeros. shard.GetLatencyBound gives the bounds.
+	Counts        []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	SumUs         uint64   `protobuf:"varint,2,opt,name=sum_us,json=sumUs,proto3" json:"sum_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_wire_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LatencyHistogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *LatencyHistogram) GetSumUs() uint64 {
+	if x != nil {
+		return x.SumUs
+	}
+	return 0
+}
+
+// KeyPrefix is a key, or the start of a long one.
+type KeyPrefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Truncated     bool                   `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPrefix) Reset() {
+	*x = KeyPrefix{}
+	mi := &file_wire_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPrefix) ProtoMessage() {}
+
+func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
+func (*KeyPrefix) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *KeyPrefix) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *KeyPrefix) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+type OldLock struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     *KeyPrefix             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	StartTs uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary *KeyPrefix             `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	AgeMs   uint64                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The requests that wait for the transaction on this shard.
+	WaiterCount   uint32 `protobuf:"varint,5,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldLock) Reset() {
+	*x = OldLock{}
+	mi := &file_wire_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldLock) ProtoMessage() {}
+
+func (x *OldLock) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
+func (*OldLock) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OldLock) GetKey() *KeyPrefix {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *OldLock) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *OldLock) GetPrimary() *KeyPrefix {
+	if x != nil {
+		return x.Primary
+	}
+	return nil
+}
+
+func (x *OldLock) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *OldLock) GetWaiterCount() uint32 {
+	if x != nil {
+		return x.WaiterCount
+	}
+	return 0
+}
+
+type ContendedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *KeyPrefix             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A lower bound of the recent conflicts and waits.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContendedKey) Reset() {
+	*x = ContendedKey{}
+	mi := &file_wire_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContendedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContendedKey) ProtoMessage() {}
+
+func (x *ContendedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
+func (*ContendedKey) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ContendedKey) GetKey() *KeyPrefix {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ContendedKey) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type ReportResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks *Watermarks            `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
@@ -1559,7 +1828,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1840,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1853,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -1612,7 +1881,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1893,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1906,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -1665,7 +1934,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1946,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1959,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -1718,7 +1987,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1999,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +2012,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -1765,7 +2034,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2046,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2059,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -1818,7 +2087,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2099,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2112,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -1871,7 +2140,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2152,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2165,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -1921,7 +2190,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2202,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2215,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 type ClusterStatus struct {
@@ -1969,7 +2238,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2250,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2263,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2073,7 +2342,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2354,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2367,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2178,7 +2447,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2459,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2472,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2274,7 +2543,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2555,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2568,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Problem) GetDescription() string {
@@ -2331,7 +2600,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2612,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2625,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -2404,7 +2673,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2685,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2698,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -2470,7 +2739,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2751,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2764,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -2604,7 +2873,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xcc\x03\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xa9\x05\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -2622,7 +2891,26 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05turns\x18\v \x01(\x04R\x05turns\x12!\n" +
 	"\fexpired_txns\x18\f \x01(\x04R\vexpiredTxns\x12\x1c\n" +
 	"\toverloads\x18\r \x01(\x04R\toverloads\x121\n" +
-	"\x14invariant_violations\x18\x0e \x01(\x04R\x13invariantViolations\"\x85\x01\n" +
+	"\x14invariant_violations\x18\x0e \x01(\x04R\x13invariantViolations\x12\x19\n" +
+	"\bclock_ms\x18\x0f \x01(\x04R\aclockMs\x12C\n" +
+	"\rwrite_latency\x18\x10 \x01(\v2\x1e.primakv.wire.LatencyHistogramR\fwriteLatency\x128\n" +
+	"\foldest_locks\x18\x11 \x03(\v2\x15.primakv.wire.OldLockR\voldestLocks\x12A\n" +
+	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\"A\n" +
+	"\x10LatencyHistogram\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"=\n" +
+	"\tKeyPrefix\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xbc\x01\n" +
+	"\aOldLock\x12)\n" +
+	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x19\n" +
+	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x121\n" +
+	"\aprimary\x18\x03 \x01(\v2\x17.primakv.wire.KeyPrefixR\aprimary\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12!\n" +
+	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
+	"\fContendedKey\x12)\n" +
+	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x85\x01\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -2722,7 +3010,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: primakv.wire.NodeState
 	(InitPhase)(0),                  // 1: primakv.wire.InitPhase
@@ -2745,22 +3033,26 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*NodeReport)(nil),              // 18: primakv.wire.NodeReport
 	(*ReplicaReport)(nil),           // 19: primakv.wire.ReplicaReport
 	(*ShardReport)(nil),             // 20: primakv.wire.ShardReport
-	(*ReportResponse)(nil),          // 21: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),     // 22: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),     // 23: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),          // 24: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),         // 25: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),      // 26: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),            // 27: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil), // 28: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 29: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),              // 30: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),             // 31: primakv.wire.GroupStatus
-	(*Problem)(nil),                 // 32: primakv.wire.Problem
-	(*MetadataState)(nil),           // 33: primakv.wire.MetadataState
-	(*RetentionState)(nil),          // 34: primakv.wire.RetentionState
-	(*TimestampSample)(nil),         // 35: primakv.wire.TimestampSample
-	(*ReplicaStatus)(nil),           // 36: primakv.wire.ReplicaStatus
+	(*LatencyHistogram)(nil),        // 21: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),               // 22: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                 // 23: primakv.wire.OldLock
+	(*ContendedKey)(nil),            // 24: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),          // 25: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),     // 26: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),     // 27: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),          // 28: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),         // 29: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),      // 30: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),            // 31: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil), // 32: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 33: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),              // 34: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),             // 35: primakv.wire.GroupStatus
+	(*Problem)(nil),                 // 36: primakv.wire.Problem
+	(*MetadataState)(nil),           // 37: primakv.wire.MetadataState
+	(*RetentionState)(nil),          // 38: primakv.wire.RetentionState
+	(*TimestampSample)(nil),         // 39: primakv.wire.TimestampSample
+	(*ReplicaStatus)(nil),           // 40: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	8,  // 0: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
@@ -2770,48 +3062,54 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	14, // 4: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
 	15, // 5: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
 	17, // 6: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	24, // 7: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	26, // 8: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	28, // 7: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	30, // 8: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
 	18, // 9: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	22, // 10: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	23, // 11: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	28, // 12: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	26, // 10: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	27, // 11: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	32, // 12: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
 	13, // 13: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
 	18, // 14: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	25, // 15: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	27, // 16: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	21, // 17: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	29, // 15: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	31, // 16: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	25, // 17: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
 	7,  // 18: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	29, // 19: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	33, // 19: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
 	1,  // 20: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
 	7,  // 21: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
 	1,  // 22: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
 	7,  // 23: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
 	19, // 24: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	36, // 25: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	40, // 25: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
 	20, // 26: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	5,  // 27: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	7,  // 28: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	0,  // 29: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	36, // 30: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	30, // 31: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	31, // 32: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	31, // 33: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	5,  // 34: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	32, // 35: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	0,  // 36: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	36, // 37: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	20, // 38: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	7,  // 39: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	34, // 40: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	5,  // 41: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	35, // 42: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	35, // 43: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 27: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	23, // 28: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	24, // 29: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	22, // 30: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	22, // 31: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	22, // 32: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	5,  // 33: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	7,  // 34: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	0,  // 35: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	40, // 36: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	34, // 37: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	35, // 38: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	35, // 39: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	5,  // 40: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	36, // 41: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	0,  // 42: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	40, // 43: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	20, // 44: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	7,  // 45: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	38, // 46: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	5,  // 47: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	39, // 48: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	39, // 49: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -2847,7 +3145,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,6 +159,11 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+// GetVersionMemory returns the bytes that recent versions use, and their limit.
+func (n *Node) GetVersionMemory() (usage, limit int64) {
+	return n.budget.Usage(), n.config.getVersionMemoryLimit()
+}
+
 // Shutdown hands the node's leaderships to other replicas and then calls done, on any goroutine.
 // The caller may then stop the loops.
 func (n *Node) Shutdown(done func()) {

@@ -57,5 +57,7 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		AppliedCommands: report.AppliedCommands, Commits: report.Commits, Aborts: report.Aborts, Reads: report.Reads, Scans: report.Scans,
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
+		ClockMs: uint64(s.node.getWorker(s.group).loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
+		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys,
 	}
 }

@@ -10,6 +10,7 @@ import (
 func (s *Shard) Apply(data []byte, isLocal bool) {
 	if isLocal {
 		for _, proposed := range s.leader.proposals.popInFlight() {
+			s.recordWriteLatency(&proposed)
 			s.applyCommand(proposed.command, &proposed.request)
 		}
 		return

@@ -23,6 +23,7 @@ type leader struct {
 	lease        lease
 	turns        turnTable
 	reservations reservationTable
+	contention   contentionSummary
 	// deciding has a key for each transaction with an unapplied Commit, Abort or Finalize. The
 	// value holds the later ones, which the first one's result answers without another command.
 	deciding map[keyspace.Timestamp][]request

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 )
@@ -44,13 +45,23 @@ type Report struct {
 	LockCount     int
 	OldestLockAge time.Duration
 	Counters
+	// WriteLatency runs from the arrival of a prewrite or a commit at the leader until it is applied.
+	// It is cumulative like the counters, and nil while it is empty.
+	WriteLatency *wire.LatencyHistogram
+	// Only a leader reports these short lists.
+	OldestLocks   []*wire.OldLock
+	ContendedKeys []*wire.ContendedKey
 }
 
 // Report returns the replica's current report.
 func (s *Shard) Report() Report {
-	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters}
+	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters, WriteLatency: s.writeLatency.encode()}
 	for _, txn := range s.locks.txns {
 		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.createdAt)
+	}
+	if s.leader != nil {
+		now := s.config.Loop.Now()
+		report.OldestLocks, report.ContendedKeys = s.locks.listOldestLocks(now), s.leader.contention.listTopKeys(now)
 	}
 	return report
 }

@@ -42,8 +42,9 @@ type Shard struct {
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
 
-	leader   *leader // nil unless the replica leads.
-	counters Counters
+	leader       *leader // nil unless the replica leads.
+	counters     Counters
+	writeLatency latencyHistogram
 }
 
 // Open loads the last checkpoint in config.Space.

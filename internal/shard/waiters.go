@@ -49,6 +49,7 @@ func (l *leader) expireWaiters(waiters *[]request) {
 // waitForLock parks r until held is released or removed.
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
+	l.contention.record(held.mutation.Key, l.config.Loop.Now())
 	l.park(&held.txn.waiters, len(held.txn.waiters), r)
 	if held.txn.release != nil {
 		l.config.Replica.RequestProposal()
@@ -71,6 +72,7 @@ func (l *leader) waitOrConflict(r request, startTS keyspace.Timestamp, held *loc
 func (l *leader) refuse(r request, err *wire.Error) {
 	if err.Code == wire.ErrorCode_CONFLICT {
 		l.counters.Conflicts++
+		l.contention.record(err.Key, l.config.Loop.Now())
 	}
 	r.Fail(err)
 }

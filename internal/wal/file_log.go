@@ -197,6 +197,13 @@ func (l *FileLog) End() Position {
 	return l.end
 }
 
+// GetRetainedSize returns the bytes of the log from the start of its oldest segment.
+func (l *FileLog) GetRetainedSize() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uint64(l.end - l.segments[0].start)
+}
+
 func wake(wakeup chan<- struct{}) {
 	select {
 	case wakeup <- struct{}{}:

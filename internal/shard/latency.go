@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// LatencyBoundCount is the number of latency buckets with an upper bound. One more follows them.
+	LatencyBoundCount = 17
+	firstLatencyBound = 100 * time.Microsecond
+)
+
+// GetLatencyBound returns the inclusive upper bound of the latency bucket with index.
+func GetLatencyBound(index int) time.Duration { return firstLatencyBound << index }
+
+// latencyHistogram counts durations in buckets whose bounds double.
+type latencyHistogram struct {
+	counts [LatencyBoundCount + 1]uint64
+	sumUs  uint64
+}
+
+func (h *latencyHistogram) record(latency time.Duration) {
+	h.counts[min(bits.Len64(uint64((latency-1)/firstLatencyBound)), LatencyBoundCount)]++
+	h.sumUs += uint64(latency.Microseconds())
+}
+
+// encode returns nil if h is empty.
+func (h *latencyHistogram) encode() *wire.LatencyHistogram {
+	for index, count := range slices.Backward(h.counts[:]) {
+		if count > 0 {
+			return &wire.LatencyHistogram{Counts: slices.Clone(h.counts[:index+1]), SumUs: h.sumUs}
+		}
+	}
+	return nil
+}
+
+// recordWriteLatency counts the time since the arrival of a prewrite or a commit that is being
+// applied. It skips the other commands, which no successful transaction waits for.
+func (s *Shard) recordWriteLatency(proposed *proposal) {
+	if deadline := proposed.request.deadline; deadline != 0 && (proposed.command.Prewrite != nil || proposed.command.Commit != nil) {
+		s.writeLatency.record(s.config.Loop.Now() - (deadline - rpc.MaxWait))
+	}
+}
