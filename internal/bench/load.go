@@ -45,7 +45,7 @@ func RunLoad(ctx context.Context, client *primakv.Client, options Options) (Resu
 	run.blockCount = countBatches(countBatches(options.Keys, residentBlockSize)-int64(options.GeneratorIndex), int64(options.GeneratorCount))
 	bar := progressbar.NewOptions64(max(1, min(options.Keys, run.blockCount*residentBlockSize)),
 		progressbar.OptionSetWriter(options.Progress), progressbar.OptionSetDescription("loading"),
-		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+		progressbar.OptionSetRenderBlankState(true), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
 	start := time.Now()
 	if options.StartAt.After(start) {
 		start = options.StartAt

@@ -1,0 +1,57 @@
+package jobqueue_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+// This example needs a cluster, such as that of "primakv local".
+func Example() {
+	if err := sendReceipt(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func sendReceipt(ctx context.Context) error {
+	client, err := primakv.Open(ctx, primakv.Config{Endpoints: []string{"127.0.0.1:7400"}})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	queue, err := jobqueue.New(jobqueue.Config{Prefix: "mail/", LeaseDuration: 30 * time.Second})
+	if err != nil {
+		return err
+	}
+
+	// The order and its job are stored together or not at all.
+	job := jobqueue.Job{ID: jobqueue.NewID(), Tenant: "acme", Payload: []byte("receipt for order 7"), MaxAttempts: 5}
+	if err := client.Update(ctx, func(txn *primakv.Txn) error {
+		if _, err := queue.Enqueue(ctx, txn, job); err != nil {
+			return err
+		}
+		return txn.Put([]byte("order/7"), []byte("paid"))
+	}); err != nil {
+		return err
+	}
+
+	// A worker claims the job. It would poll again after ErrEmpty, or if the job has expired.
+	var lease jobqueue.Lease
+	if err := client.Update(ctx, func(txn *primakv.Txn) (err error) {
+		job, lease, err = queue.Claim(ctx, txn, "acme", 0, time.Now())
+		return err
+	}); err != nil || job.State == jobqueue.Dead {
+		return err
+	}
+	fmt.Printf("sending %s\n", job.Payload)
+
+	// This fails with ErrLeaseLost if the job was requeued in the meantime.
+	return client.Update(ctx, func(txn *primakv.Txn) error {
+		_, err := queue.Complete(ctx, txn, lease, time.Now())
+		return err
+	})
+}
