@@ -25,7 +25,8 @@ type commit struct {
 	ownsRecord   bool
 	isStopped    bool // No further step may start. Late responses are ignored.
 	isCommitSent bool
-	pendingCount int // The unanswered requests of the current step.
+	pendingCount int                // The unanswered requests of the current step.
+	minCommitTS  keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	node            listNode[commit]
 	ttl             time.Duration
@@ -103,6 +104,7 @@ func (m *commit) sendPrewrite(p *participant) {
 		if m.isStopped {
 			return
 		}
+		m.minCommitTS = max(m.minCommitTS, response.GetStatus().GetMinCommitTs())
 		if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
 			m.isShared = true
 		}
@@ -137,9 +139,16 @@ func (m *commit) completePrewrites() {
 	}
 }
 
-// chooseCommitTS asks the oracle only now that every lock is in place, so that each read at or above
-// the result meets a lock or the committed write.
+// chooseCommitTS picks a timestamp above every read that a participant served before it took the
+// locks, so that each read at or above the result meets a lock or the committed write.
+//
+// minCommitTS qualifies, and lies between an issued timestamp and the next, so every transaction
+// that begins later starts above it. Once that gap is used up, the oracle issues the timestamp.
 func (m *commit) chooseCommitTS() {
+	if m.minCommitTS%keyspace.TimestampStep != 0 {
+		m.validate(m.minCommitTS)
+		return
+	}
 	m.getTimestamp(func(commitTS keyspace.Timestamp, err error) {
 		switch {
 		case m.isStopped:

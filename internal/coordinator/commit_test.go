@@ -293,3 +293,15 @@ func TestPinFollowsOldestOpenTxn(t *testing.T) {
 	h.loop.Advance(time.Minute)
 	h.expectSent()
 }
+
+func TestCommitTSIsTheHighestBoundOfTheParticipants(t *testing.T) {
+	const step = keyspace.TimestampStep
+	for bound, expected := range map[keyspace.Timestamp]keyspace.Timestamp{step + 7: step + 7, 2 * step: 9 * step} {
+		h := newHarness(t)
+		h.commit(h.put(h.begin(Options{}), key1, key2))
+		h.oracleTS = 8 * step
+		h.answer(&wire.Response{Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: bound}}}, "prewrite@1")
+		h.answer(&wire.Response{Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: step + 1}}}, "prewrite@2")
+		require.Equal(t, expected, h.expectSent("prewrite@1", "prewrite@2", "commit@1")[2].GetCommit().CommitTs)
+	}
+}
