@@ -66,7 +66,7 @@ func (x *ShardEntry) GetCommands() []*ShardCommand {
 	return nil
 }
 
-// ShardCommand has exactly one field set.
+// ShardCommand has exactly one field set, apart from one_phase_commit_ts.
 type ShardCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Prewrite *PrewriteRequest       `protobuf:"bytes,1,opt,name=prewrite,proto3" json:"prewrite,omitempty"`
@@ -74,10 +74,12 @@ type ShardCommand struct {
 	Finalize *FinalizeRequest       `protobuf:"bytes,3,opt,name=finalize,proto3" json:"finalize,omitempty"`
 	Abort    *AbortRequest          `protobuf:"bytes,4,opt,name=abort,proto3" json:"abort,omitempty"`
 	// Extends the read lease of the entry's term through this timestamp.
-	LeaseEnd      uint64      `protobuf:"varint,5,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
-	Watermarks    *Watermarks `protobuf:"bytes,6,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseEnd   uint64      `protobuf:"varint,5,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	Watermarks *Watermarks `protobuf:"bytes,6,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// If set, a successful prewrite commits at this timestamp.
+	OnePhaseCommitTs uint64 `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardCommand) Reset() {
@@ -152,6 +154,13 @@ func (x *ShardCommand) GetWatermarks() *Watermarks {
 	return nil
 }
 
+func (x *ShardCommand) GetOnePhaseCommitTs() uint64 {
+	if x != nil {
+		return x.OnePhaseCommitTs
+	}
+	return 0
+}
+
 // ShardState is the replicated state of a shard apart from its versions and outcomes.
 type ShardState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +229,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0ewire/txn.proto\"D\n" +
 	"\n" +
 	"ShardEntry\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xc2\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xf1\x02\n" +
 	"\fShardCommand\x129\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1d.primakv.wire.PrewriteRequestR\bprewrite\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.primakv.wire.CommitRequestR\x06commit\x129\n" +
@@ -229,7 +238,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\tlease_end\x18\x05 \x01(\x04R\bleaseEnd\x128\n" +
 	"\n" +
 	"watermarks\x18\x06 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
-	"watermarks\"\x9e\x01\n" +
+	"watermarks\x12-\n" +
+	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"\x9e\x01\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +

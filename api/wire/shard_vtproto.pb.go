@@ -53,6 +53,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Abort = m.Abort.CloneVT()
 	r.LeaseEnd = m.LeaseEnd
 	r.Watermarks = m.Watermarks.CloneVT()
+	r.OnePhaseCommitTs = m.OnePhaseCommitTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +164,11 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnePhaseCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnePhaseCommitTs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Watermarks != nil {
 		size, err := m.Watermarks.MarshalToSizedBufferVT(dAtA[:i])
@@ -326,6 +332,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.Watermarks != nil {
 		l = m.Watermarks.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnePhaseCommitTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnePhaseCommitTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -667,6 +676,25 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnePhaseCommitTs", wireType)
+			}
+			m.OnePhaseCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnePhaseCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1142,6 +1170,25 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnePhaseCommitTs", wireType)
+			}
+			m.OnePhaseCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnePhaseCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

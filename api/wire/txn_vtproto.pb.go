@@ -252,6 +252,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.Digest = m.Digest
 	r.TtlMs = m.TtlMs
 	r.TurnTicket = m.TurnTicket
+	r.OnePhase = m.OnePhase
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1146,6 +1147,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnePhase {
+		i--
+		if m.OnePhase {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.TurnTicket != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnTicket))
@@ -2098,6 +2109,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.TurnTicket != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTicket))
+	}
+	if m.OnePhase {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3817,6 +3831,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnePhase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnePhase = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6810,6 +6844,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnePhase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnePhase = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,9 @@ func (m *commit) abortShared(cause error) {
 	m.isStopped = true
 	m.cancelPrewrites()
 	id := m.prepared.ID
-	m.call(m.newAbortRequest(id, m.prepared.Participants), func(response *wire.Response) {
+	// A resumed transaction is retried by its remote caller.
+	isCancelled := func() bool { return m.done == nil || m.txn.isResumed }
+	m.callUntilAnswered(m.newAbortRequest(id, m.prepared.Participants), isCancelled, func(response *wire.Response) {
 		decided, ok := readDecision(id, response)
 		switch {
 		case !ok:

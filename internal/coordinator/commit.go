@@ -77,6 +77,9 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 func (m *commit) prewrite() {
 	count, offset := len(m.participants), 0
 	switch {
+	case count == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared:
+		// The shard may commit by itself, so only it can report an abort from here on.
+		m.participants[0].prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, true
 	case m.isShared && !m.ownsRecord:
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:

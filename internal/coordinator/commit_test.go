@@ -109,11 +109,11 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 
 func TestOracleFailureAfterPrewriteAborts(t *testing.T) {
 	h := newHarness(t)
-	committed, _ := h.commit(h.put(h.begin(Options{LockTTL: time.Minute}), key1))
+	committed, _ := h.commit(h.put(h.begin(Options{LockTTL: time.Minute}), key1, key2))
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
-	h.answer(preparedResponse, "prewrite@1")
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
 	committed.expect(ErrUnavailable)
-	h.expectSent("prewrite@1", "abort@1")
+	h.expectSent("prewrite@1", "prewrite@2", "abort@1", "finalize(ABORTED)@2")
 
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
 	h.advance(resendDelay)
@@ -304,4 +304,23 @@ func TestCommitTSIsTheHighestBoundOfTheParticipants(t *testing.T) {
 		h.answer(&wire.Response{Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: step + 1}}}, "prewrite@2")
 		require.Equal(t, expected, h.expectSent("prewrite@1", "prewrite@2", "commit@1")[2].GetCommit().CommitTs)
 	}
+}
+
+func TestSingleShardCommitsInOnePhase(t *testing.T) {
+	h := newHarness(t)
+	committed, _ := h.commit(h.put(h.begin(Options{}), key1))
+	require.True(t, h.expectSent("prewrite@1")[0].GetPrewrite().OnePhase)
+	h.answer(committedResponse, "prewrite@1")
+	committed.expect()
+	h.expectSent()
+}
+
+func TestUnansweredOnePhaseCommitIsSettledAtThePrimary(t *testing.T) {
+	h := newHarness(t)
+	committed, _ := h.commit(h.put(h.begin(Options{}), key1))
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "prewrite@1", "abort@1")
+	h.advance(time.Second)
+	require.False(t, committed.isDone)
+	h.answer(newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse), "abort@1")
+	committed.expect()
 }

@@ -40,7 +40,7 @@ func TestPredictedConflict(t *testing.T) {
 
 // retryAfterConflict fails an attempt that wrote key1 and retries it.
 func (h *harness) retryAfterConflict(txn *Txn) (*Txn, *result) {
-	h.commit(txn)
+	h.commit(h.put(txn, key2))
 	h.answer(newConflict(key1), "prewrite@1")
 	h.skipSent()
 	require.True(h.t, txn.IsRetryable())

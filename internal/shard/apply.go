@@ -31,8 +31,14 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 	switch {
 	case command.Prewrite != nil:
 		result := s.applyPrewrite(command.Prewrite)
+		if command.OnePhaseCommitTs != 0 && result.created != nil {
+			result = s.applyOnePhase(result, command.OnePhaseCommitTs)
+		}
 		if origin != nil {
 			s.leader.completePrewrite(*origin, result)
+			if command.OnePhaseCommitTs != 0 {
+				s.leader.removeOldestIntent()
+			}
 		}
 	case command.Watermarks != nil:
 		s.applyWatermarks(command.Watermarks)

@@ -246,6 +246,9 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
 			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
 		}}
+		if prewrite := request.GetPrewrite(); a.data.HasArg("one-phase") {
+			prewrite.OnePhase, prewrite.Participants = true, []uint32{group}
+		}
 	case "validate":
 		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, Keys: keys, Ranges: ranges}}
 	case "commit":

@@ -21,6 +21,7 @@ type leader struct {
 	*Shard
 	proposals    proposalQueue
 	lease        lease
+	intents      intentTable
 	turns        turnTable
 	reservations reservationTable
 	contention   contentionSummary
@@ -48,7 +49,7 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys = nil, nil
-	unanswered := slices.Concat(l.lease.waiters, l.unconfirmed)
+	unanswered := slices.Concat(l.lease.waiters, l.intents.waiters, l.unconfirmed)
 	for _, proposed := range append(slices.Concat(l.proposals.inFlight...), l.proposals.queued...) {
 		unanswered = append(unanswered, proposed.request)
 	}

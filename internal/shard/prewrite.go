@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 )
@@ -54,7 +55,14 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 			}
 		}
 	}
-	l.propose(&wire.ShardCommand{Prewrite: prewrite}, r)
+	command := &wire.ShardCommand{Prewrite: prewrite}
+	l.planOnePhase(command)
+	l.propose(command, r)
+}
+
+// getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.
+func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timestamp {
+	return max(l.lease.maxTS, prewrite.StartTs) + 1
 }
 
 func (l *leader) findExhaustedResource() string {
@@ -112,12 +120,12 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 		return
 	}
 	prewrite := r.Request.GetPrewrite()
-	minCommitTS := max(l.lease.maxTS, prewrite.StartTs) + 1
+	minCommitTS := l.getMinCommitTS(prewrite)
 	if result.created != nil {
 		l.trackTxn(result.created, minCommitTS)
-		for _, mutation := range prewrite.Mutations {
-			l.reservations.release(aliasKey(mutation.Key), prewrite.StartTs)
-		}
+	}
+	for _, mutation := range prewrite.Mutations {
+		l.reservations.release(aliasKey(mutation.Key), prewrite.StartTs)
 	}
 	status := &wire.TxnStatus{State: result.record.State, CommitTs: result.record.CommitTS, MinCommitTs: minCommitTS}
 	r.Reply(&wire.Response{Body: &wire.Response_Status{Status: status}})

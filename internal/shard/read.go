@@ -15,6 +15,10 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 	if !l.admitRead(r, read.Ts, read.Ts) {
 		return
 	}
+	if l.intents.coversKeys(read.Ts, read.Keys...) {
+		l.waitForIntents(r)
+		return
+	}
 	response := &wire.ReadResponse{Values: make([]*wire.Value, 0, len(read.Keys))}
 	size := 0
 	for _, key := range read.Keys {

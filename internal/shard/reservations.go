@@ -37,7 +37,7 @@ func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
 			return true
 		}
 	}
-	return false
+	return l.intents.coversKeys(startTS, key)
 }
 
 func (l *leader) reserveEntries(entries []*wire.KeyValue, owner keyspace.Timestamp) {

@@ -59,6 +59,7 @@ func (l *leader) sweep() {
 		l.resolve(txn)
 	}
 	l.expireWaiters(&l.lease.waiters)
+	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
 	l.reservations.expire(l.config.Loop.Now())
 	if len(l.proposals.queued) > 0 {

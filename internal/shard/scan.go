@@ -23,6 +23,9 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 	}
 	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.Ts)
+	} else if l.intents.coversRange(scan.Ts, examined.GetStart(), examined.GetEnd()) {
+		l.waitForIntents(r)
+		return
 	}
 	l.counters.Scans++
 	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{Entries: entries, Remainder: remainder}}})

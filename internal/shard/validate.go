@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+)
 
 // handleValidate succeeds if no other transaction has committed, or can still commit, a write to
 // the keys and ranges in (start_ts, commit_ts]. It also fails on a version above commit_ts, which
@@ -15,6 +19,11 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	}
 	if blocker := l.findValidationBlocker(validate); blocker != nil {
 		l.waitOrConflict(r, validate.StartTs, blocker)
+		return
+	}
+	coversRange := func(read *wire.KeyRange) bool { return l.intents.coversRange(validate.CommitTs, read.Start, read.End) }
+	if l.intents.coversKeys(validate.CommitTs, validate.Keys...) || slices.ContainsFunc(validate.Ranges, coversRange) {
+		l.waitForIntents(r)
 		return
 	}
 	r.Reply(new(wire.Response))

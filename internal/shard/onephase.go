@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// maxIntentCount bounds the cost of checking a read against the intents.
+const maxIntentCount = 128
+
+// intentTable holds the one-phase commits that are proposed but not applied. Such a command already
+// has its commit timestamp and takes no lock, so reads at or above that timestamp must wait for it.
+type intentTable struct {
+	commands []*wire.ShardCommand // In log order, which is also the order of their timestamps.
+	waiters  []request
+}
+
+// planOnePhase makes command commit when it is applied, if its coordinator allows that and the
+// leader can compute a commit timestamp.
+func (l *leader) planOnePhase(command *wire.ShardCommand) {
+	commitTS := l.getMinCommitTS(command.Prewrite)
+	if command.Prewrite.OnePhase && commitTS%keyspace.TimestampStep != 0 && len(l.intents.commands) < maxIntentCount {
+		command.OnePhaseCommitTs = commitTS
+		l.observeTimestamp(commitTS)
+		l.intents.commands = append(l.intents.commands, command)
+	}
+}
+
+// applyOnePhase commits the transaction that result created. It leaves it prepared if one of its
+// adds would precede a version that was applied after the leader chose commitTS.
+func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp) prewriteResult {
+	prewrite := result.created.prewrite
+	for _, mutation := range prewrite.Mutations {
+		if mutation.Operation == wire.Operation_ADD && s.store.ChangedSince(mutation.Key, commitTS-1) {
+			return result
+		}
+	}
+	commit := &wire.CommitRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, CommitTs: commitTS}
+	record, err := txnstate.DecideCommit(commit, result.record, s.watermarks.Horizon)
+	s.storeDecision(result.created.getID(), record)
+	return prewriteResult{record: record, err: err}
+}
+
+func (l *leader) removeOldestIntent() {
+	l.intents.commands = slices.Delete(l.intents.commands, 0, 1)
+	l.wake(&l.intents.waiters)
+}
+
+func (l *leader) waitForIntents(r request) { l.park(&l.intents.waiters, len(l.intents.waiters), r) }
+
+// coversRange reports whether an intent may write a key in [start, end) at or below ts.
+func (t *intentTable) coversRange(ts keyspace.Timestamp, start, end []byte) bool {
+	for _, command := range t.commands {
+		if command.OnePhaseCommitTs > ts {
+			break
+		}
+		mutations := command.Prewrite.Mutations
+		index, _ := slices.BinarySearchFunc(mutations, start, func(m *wire.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
+		if index < len(mutations) && (len(end) == 0 || bytes.Compare(mutations[index].Key, end) < 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// coversKeys is like coversRange for single keys.
+func (t *intentTable) coversKeys(ts keyspace.Timestamp, keys ...[]byte) bool {
+	return len(t.commands) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return t.coversRange(ts, key, keyspace.Successor(key)) })
+}
