@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/gateway"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/transport"
 )
@@ -27,7 +26,6 @@ const (
 type network struct {
 	logger     *slog.Logger
 	pool       *transport.Pool
-	gateway    *gateway.Gateway
 	httpServer *http.Server
 	serving    sync.WaitGroup
 	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
