@@ -20,7 +20,7 @@ func getDecisionID(command *wire.ShardCommand) txnstate.ID {
 
 // evaluateDecision returns the record after command, without storing it.
 func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Record) (txnstate.Record, *wire.Error) {
-	switch horizon := s.watermarks.Horizon; {
+	switch horizon := s.getHorizon(getDecisionID(command)); {
 	case command.Commit != nil:
 		return txnstate.DecideCommit(command.Commit, record, horizon)
 	case command.Abort != nil:

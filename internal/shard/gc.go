@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/txnstate"
+)
 
 // SetWatermarks replicates the metadata group's watermarks if this replica leads and they rose.
 func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
@@ -25,3 +28,12 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 // none, so that no version can still appear there. A released lock counts until its Finalize is
 // applied, since the next leader would have to resolve it again.
 func (s *Shard) getRecordFloor() uint64 { return s.locks.getOldestStartTS(s.watermarks.SafePoint) }
+
+// getHorizon returns the timestamp below which this shard may have dropped its record of id. Above
+// it, a missing primary record proves that the transaction has not committed.
+func (s *Shard) getHorizon(id txnstate.ID) uint64 {
+	if s.holdsKey(id.Primary) {
+		return s.watermarks.OutcomeHorizon
+	}
+	return s.watermarks.Horizon
+}

@@ -55,7 +55,7 @@ func (l *leader) answerQuery(r request) {
 		return
 	}
 	record := l.getRecord(id.StartTS)
-	if err := txnstate.CheckLookup(id, record, l.watermarks.Horizon); err != nil {
+	if err := txnstate.CheckLookup(id, record, l.getHorizon(id)); err != nil {
 		r.Fail(err)
 		return
 	}
