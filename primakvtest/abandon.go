@@ -4,6 +4,8 @@ package primakvtest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
@@ -27,5 +29,9 @@ const (
 // to the cluster. If the commit fails before phase, Abandon cleans up and returns what Commit would.
 // After a successful Abandon, Commit and Rollback of txn send nothing.
 func Abandon(ctx context.Context, txn *primakv.Txn, phase Phase) error {
-	return (*client.Txn)(txn).Abandon(ctx, coordinator.Phase(phase))
+	err := (*client.Txn)(txn).Abandon(ctx, coordinator.Phase(phase))
+	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
+		return fmt.Errorf("%w: %w", &primakv.OutcomeUnknownError{ID: primakv.TxnID(unknown.ID)}, unknown.Cause)
+	}
+	return err
 }
