@@ -41,3 +41,10 @@ Costs of this choice:
 
 `BenchmarkGenerator` (driver, recorder, job generation, sums and scheduling, with no store) took 0.79 and
 0.81 µs per transaction on 1 CPU, and 0.49 and 0.57 µs of wall time on 4, on a busy machine.
+
+## Timeouts as a test
+
+Killing a node produced no unknown outcome, because the client retried through it. Timeouts of 5 to 12 ms
+produced thousands of failures, and with `--abandon` also violations: `primakvtest.Abandon` returned an
+internal error type for an unknown outcome, so those commits were never settled.
+`TestVerificationIsExactAfterTimeouts` now runs that combination.

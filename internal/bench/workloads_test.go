@@ -74,7 +74,7 @@ func TestJobQueueVerifiesWithSeveralGeneratorsAndResidentKeys(t *testing.T) {
 // A timeout near the latency of a commit leaves many outcomes unknown until they are settled.
 func TestVerificationIsExactAfterTimeouts(t *testing.T) {
 	client := primakvtest.StartCluster(t)
-	options := Options{Tenants: 20, Workers: 8, Duration: 300 * time.Millisecond, JobDuration: 20 * time.Millisecond}
+	options := Options{Tenants: 20, Workers: 8, Duration: 300 * time.Millisecond, Abandon: 0.5, JobDuration: 20 * time.Millisecond}
 	calibration, err := RunClaim(t.Context(), client, options)
 	require.NoError(t, err)
 	options.Timeout = max(time.Microsecond, time.Duration(0.8*calibration.P50Milliseconds*float64(time.Millisecond)))
