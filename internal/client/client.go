@@ -100,6 +100,9 @@ func (r receiver) ReceiveDisconnect(address string, cause error) {
 	r.client.loop.Post(func() { r.client.router.HandleDisconnect(address, cause) })
 }
 
+// ShardCount returns the number of shards of the cluster.
+func (c *Client) ShardCount() int { return c.coordinator.ShardCount() }
+
 // Close drains the coordinator and closes the connections. It may be repeated.
 func (c *Client) Close() {
 	c.closeOnce.Do(func() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // Txn is safe for concurrent use: its methods run one at a time.
@@ -110,6 +111,9 @@ func (t *Txn) ID() coordinator.TxnID {
 	return t.txn.ID()
 }
 
+// Release ends this process's use of the transaction. See coordinator.Txn.Release.
+func (t *Txn) Release() { t.txn.Release() }
+
 // ExportReadSet returns a copy of what the transaction has read, for Resume.
 func (t *Txn) ExportReadSet() coordinator.ReadSet {
 	t.mutex.Lock()
@@ -152,6 +156,28 @@ func (t *Txn) Scan(ctx context.Context, keyRange coordinator.KeyRange, options c
 		}
 		yield(coordinator.KeyValue{}, err)
 	}
+}
+
+// ShardScan iterates over the entries of one shard.
+type ShardScan struct {
+	txn  *Txn
+	scan *coordinator.Scan
+}
+
+// NewShardScan starts a scan of shard at start. See coordinator.Txn.NewShardScan.
+func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*ShardScan, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	scan, err := t.txn.NewShardScan(shard, start)
+	if err != nil {
+		return nil, err
+	}
+	return &ShardScan{txn: t, scan: scan}, nil
+}
+
+// Next returns an entry with a nil Key at the end. The scan is unusable after an error.
+func (s *ShardScan) Next(ctx context.Context) (coordinator.KeyValue, error) {
+	return s.txn.readNext(ctx, s.scan)
 }
 
 // readNext returns an entry with a nil Key at the end of scan.

@@ -77,6 +77,9 @@ func New(config Config) *Coordinator {
 	return &Coordinator{loop: config.Loop, router: config.Router, shardCount: config.ShardCount}
 }
 
+// ShardCount returns the number of shards of the cluster.
+func (c *Coordinator) ShardCount() int { return c.shardCount }
+
 // Drain refuses new transactions, aborts the commits that have not sent Commit and releases the
 // pin. It calls done once every remaining commit and abort has been answered and has passed its
 // Finalize requests to the router. It may be called once.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -74,6 +75,16 @@ func (t *Txn) NewScan(keyRange KeyRange, options ScanOptions) (*Scan, error) {
 		s.buffered.open(&t.keys, s.keyRange, options.Reverse)
 	}
 	return s, nil
+}
+
+// NewShardScan is like NewScan, but yields only what shard stores from start on. It is for
+// read-only transactions, which have no writes to overlay.
+func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) {
+	scan, err := t.NewScan(KeyRange{Start: start}, ScanOptions{})
+	if err == nil {
+		scan.stored.drained = slices.DeleteFunc(scan.stored.drained, func(cursor *shardCursor) bool { return cursor.shard != shard })
+	}
+	return scan, err
 }
 
 // Fetch reads the next page of each shard whose entries are used up.

@@ -87,6 +87,10 @@ func (c *Coordinator) Begin(options Options, done func(error)) *Txn {
 // CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.
 func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 
+// Release frees the pin, the reservations and the pending reads, and decides nothing. The caller
+// then uses only ID, with which any coordinator may Resume the transaction.
+func (t *Txn) Release() { t.coordinator.loop.Post(t.releaseAll) }
+
 func (t *Txn) start(done func(error)) {
 	c := t.coordinator
 	c.getTimestamp(func(startTS keyspace.Timestamp, err error) {
