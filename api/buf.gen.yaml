@@ -6,3 +6,7 @@ plugins:
   - local: protoc-gen-go-vtproto
     out: .
     opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone]
+    types: [primakv.wire]
+  - local: protoc-gen-connect-go
+    out: .
+    opt: [paths=source_relative, package_suffix=, simple]

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	maxKeysPerRead = 1000
+	maxReadSize    = keyspace.MaxTxnSize
+	// readBatchSize is the most values that a Read fetches before it checks maxReadSize.
+	readBatchSize = 64
+
+	defaultScanLimit = 100
+	maxScanLimit     = 10_000
+	// fullPageSize keeps a page with one more entry below 4 MiB, the default limit of gRPC clients.
+	fullPageSize = 2 << 20
+)
+
+func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
+	keys, err := selectKeys(request)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.ReadResponse{}
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(txn *client.Txn) (err error) {
+		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
+		return err
+	})
+	return response, err
+}
+
+func selectKeys(request *api.ReadRequest) ([][]byte, error) {
+	keys := request.KeysBytes
+	if len(keys) > 0 && len(request.Keys) > 0 {
+		return nil, newArgumentError("both keys and keys_bytes are set")
+	}
+	if count := len(keys) + len(request.Keys); count > maxKeysPerRead {
+		return nil, fmt.Errorf("read is %w: %d keys, the limit is %d", coordinator.ErrTooLarge, count, maxKeysPerRead)
+	}
+	for _, key := range request.Keys {
+		keys = append(keys, []byte(key))
+	}
+	return keys, nil
+}
+
+func readEntries(ctx context.Context, txn *client.Txn, keys [][]byte, format api.Format) ([]*api.Entry, error) {
+	entries, size := make([]*api.Entry, 0, len(keys)), 0
+	for batch := range slices.Chunk(keys, readBatchSize) {
+		values, err := txn.BatchGet(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for index, value := range values {
+			if size += len(value); size > maxReadSize {
+				return nil, fmt.Errorf("read is %w: its values exceed %d bytes; request fewer keys", coordinator.ErrTooLarge, maxReadSize)
+			}
+			entries = append(entries, newEntry(format, batch[index], value))
+		}
+	}
+	return entries, nil
+}
+
+func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanResponse, error) {
+	keyRange, err := selectRange(request)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.Limit > maxScanLimit:
+		return nil, fmt.Errorf("scan is %w: limit is %d, expected at most %d", coordinator.ErrTooLarge, request.Limit, maxScanLimit)
+	case len(request.Cursor) > 0 && request.Txn == "":
+		return nil, newArgumentError("cursor is set without the txn of the previous page")
+	}
+	response := &api.ScanResponse{}
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(txn *client.Txn) (err error) {
+		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
+		return err
+	})
+	return response, err
+}
+
+// selectRange returns the part of the requested range that follows the cursor, which is a key.
+func selectRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
+	prefix, prefixErr := selectBytes("prefix", request.Prefix, request.PrefixBytes)
+	start, startErr := selectBytes("start", request.Start, request.StartBytes)
+	end, endErr := selectBytes("end", request.End, request.EndBytes)
+	if err := cmp.Or(prefixErr, startErr, endErr); err != nil {
+		return coordinator.KeyRange{}, err
+	}
+	if prefix != nil {
+		if start != nil || end != nil {
+			return coordinator.KeyRange{}, newArgumentError("prefix is set together with start or end")
+		}
+		start, end = prefix, keyspace.PrefixEnd(prefix)
+	}
+	switch cursor := request.Cursor; {
+	case len(cursor) == 0:
+	case bytes.Compare(cursor, start) < 0 || (end != nil && bytes.Compare(cursor, end) >= 0):
+		return coordinator.KeyRange{}, newArgumentError("cursor belongs to a scan of another range")
+	case request.Reverse:
+		end = cursor
+	default:
+		start = keyspace.Successor(cursor)
+	}
+	return coordinator.KeyRange{Start: start, End: end}, nil
+}
+
+func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRange, request *api.ScanRequest) (entries []*api.Entry, cursor []byte, err error) {
+	options := coordinator.ScanOptions{
+		Limit: cmp.Or(int(request.Limit), defaultScanLimit), Reverse: request.Reverse, KeysOnly: request.KeysOnly, SkipLocked: request.SkipLocked,
+	}
+	size := 0
+	for entry, err := range txn.Scan(ctx, keyRange, options) {
+		if err != nil {
+			return nil, nil, err
+		}
+		entries = append(entries, newEntry(request.Format, entry.Key, entry.Value))
+		if size += len(entry.Key) + len(entry.Value); size >= fullPageSize || len(entries) == options.Limit {
+			return entries, entry.Key, nil
+		}
+	}
+	return entries, nil, nil
+}
+
+// readSnapshot calls read with the transaction txnText, or with a new one if that is empty. It
+// returns the transaction's ID and the token for what was read.
+func (s service) readSnapshot(ctx context.Context, txnText string, read func(*client.Txn) error) (string, []byte, error) {
+	if txnText == "" {
+		id, err := s.createTxnID(ctx, nil)
+		if err != nil {
+			return "", nil, err
+		}
+		txnText = id.String()
+	}
+	id, cluster, err := s.parseTxnID(txnText)
+	if err != nil {
+		return "", nil, err
+	}
+	txn, err := cluster.Resume(ctx, id, coordinator.ReadSet{}, coordinator.Options{})
+	if err != nil {
+		return "", nil, err
+	}
+	if err := read(txn); err != nil {
+		// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
+		txn.Release()
+		if errors.Is(err, coordinator.ErrTxnTooOld) {
+			err = fmt.Errorf("%w; %w", err, errRestart)
+		}
+		return "", nil, err
+	}
+	token, err := encodeReadToken(id.StartTS, txn.ExportReadSet())
+	return txnText, token, err
+}
