@@ -31,7 +31,7 @@ func listen(config Config) (net.Listener, string, error) {
 	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
-		tlsConfig.NextProtos = []string{"http/1.1"} // HTTP/2 has no Upgrade.
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"} // The transport offers neither, and so gets HTTP/1.1.
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, net.JoinHostPort(host, strconv.Itoa(port)), nil

@@ -6,12 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/gateway"
+	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/transport"
 )
@@ -26,6 +27,7 @@ const (
 type network struct {
 	logger     *slog.Logger
 	pool       *transport.Pool
+	gateway    *gateway.Gateway
 	httpServer *http.Server
 	serving    sync.WaitGroup
 	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
@@ -40,8 +42,14 @@ type attachedNode struct {
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
 	n := &network{logger: config.Logger}
 	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID})
+	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true) // For gRPC without TLS.
 	n.httpServer = &http.Server{
-		Handler:           n,
+		Handler:           newOriginGuard(config, listener.Addr(), n),
+		Protocols:         &protocols,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
@@ -55,20 +63,20 @@ func startNetwork(listener net.Listener, address string, config Config, onFailur
 }
 
 // attachNode mounts the node's endpoints.
-func (n *network) attachNode(started *node.Node) {
+func (n *network) attachNode(started *node.Node, monitoringConfig monitoring.Config) {
 	attached := &attachedNode{
 		node:      started,
 		transport: transport.NewServer(transport.ServerConfig{Handler: started, ClusterID: started.ClusterID, Logger: n.logger}),
 		mux:       http.NewServeMux(),
 	}
 	attached.mux.Handle(transport.Path, attached.transport)
-	attached.mux.HandleFunc("/debug/pprof/", pprof.Index)
-	attached.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	attached.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	attached.mux.Handle(gateway.Path, n.gateway)
+	monitoring.Mount(attached.mux, monitoringConfig)
 	n.attached.Store(attached)
 }
 
 func (n *network) close() {
+	n.gateway.Close()
 	_ = n.httpServer.Close() // Serve reports a broken listener.
 	n.serving.Wait()
 	if attached := n.attached.Load(); attached != nil {
@@ -83,7 +91,7 @@ func (n *network) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		attached.mux.ServeHTTP(writer, request)
 		return
 	}
-	http.Error(writer, "the node is starting", http.StatusServiceUnavailable)
+	monitoring.ServeStarting(writer, request)
 }
 
 // ReceiveResponses implements rpc.Receiver. A response that precedes attachNode is lost.
