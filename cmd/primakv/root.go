@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand())
 	addCommandGroup(root, "Operate a cluster:",
 		newInitCommand(), newStatusCommand(), newNodeCommand(), newCertCommand(), newRecoverCommand())
+	addCommandGroup(root, "Back up and restore:", newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Inspect and end transactions:", newLocksCommand(), newResolveCommand(), newAbortCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())
 	return root

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/internal/backup"
+)
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore PATH",
+		Short: "Load a backup into an empty cluster",
+		Long: `Load a backup into an empty cluster of any size and shard count. The whole file is verified
+before anything is written.
+
+Start applications only after the restore has succeeded. If it is interrupted, run it again.`,
+		Example: `  primakv restore /backups/monday.pkv
+  primakv restore --verify-only /backups/monday.pkv`,
+		Args: requireArguments("PATH"),
+	}
+	flags := addTransferFlags(command, 16, "number of transactions to write at once")
+	verifyOnly := command.Flags().Bool("verify-only", false, "check the file and connect to no cluster")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		start, path := time.Now(), arguments[0]
+		file, err := openBackup(command.Context(), command.ErrOrStderr(), path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if *verifyOnly {
+			return flags.printSummary(command.OutOrStdout(), "verified", path, file.Summary, time.Since(start))
+		}
+		if err := flags.transferKeys(command, "restoring", file.KeyCount, file.Restore); err != nil {
+			return explainRestoreError(command.Context(), err)
+		}
+		return flags.printSummary(command.OutOrStdout(), "restored", path, file.Summary, time.Since(start))
+	}
+	return command
+}
+
+func openBackup(ctx context.Context, progressOutput io.Writer, path string) (file *backup.File, err error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	if !info.Mode().IsRegular() {
+		return nil, newUsageError("%s is not a regular file", path)
+	}
+	err = showProgress(progressOutput, "verifying", info.Size(), func(onProgress func(int)) (err error) {
+		file, err = backup.Open(ctx, path, onProgress)
+		return err
+	}, progressbar.OptionShowBytes(true))
+	if errors.Is(err, backup.ErrInvalidFile) {
+		return nil, usageError{err}
+	}
+	return file, err
+}
+
+func explainRestoreError(ctx context.Context, err error) error {
+	if !errors.Is(err, backup.ErrIncomplete) {
+		return err
+	}
+	if ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", backup.ErrIncomplete, errInterrupted)
+	}
+	return fmt.Errorf("%w\nThe cluster holds part of the backup. Run the same command again before any application uses it", err)
+}

@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"encoding/binary"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// block is a sequence of entries, uncompressed. The zero value is empty.
+type block struct {
+	data       []byte
+	entryCount int
+}
+
+func (b *block) appendEntry(key, value []byte) {
+	b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(key))), uint64(len(value)))
+	b.data = append(append(b.data, key...), value...)
+	b.entryCount++
+}
+
+// visitEntries calls visit with slices of data, until that fails. It refuses an entry that a cluster
+// would refuse.
+func visitEntries(data []byte, visit func(key, value []byte) error) error {
+	for len(data) > 0 {
+		keySize, keySizeLength := binary.Uvarint(data)
+		valueSize, valueSizeLength := binary.Uvarint(data[max(keySizeLength, 0):])
+		if keySizeLength <= 0 || valueSizeLength <= 0 {
+			return newFormatError("damaged: a block holds a malformed entry size")
+		}
+		data = data[keySizeLength+valueSizeLength:]
+		if keySize == 0 || keySize > keyspace.MaxKeySize || valueSize > keyspace.MaxValueSize || keySize+valueSize > uint64(len(data)) {
+			return newFormatError("damaged: an entry declares a key of %d bytes and a value of %d, with %d left in its block", keySize, valueSize, len(data))
+		}
+		if err := visit(data[:keySize], data[keySize:keySize+valueSize]); err != nil {
+			return err
+		}
+		data = data[keySize+valueSize:]
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// fullBlockSize leaves room below maxPayloadSize for one more entry of any size.
+	fullBlockSize = 1 << 20
+	retryDelay    = 100 * time.Millisecond
+)
+
+// Options configure Create and File.Restore.
+type Options struct {
+	// Concurrency is the number of shards that are read, or transactions that are written, at once.
+	Concurrency int
+	// Timeout is how long one block or transaction may take, including its retries.
+	Timeout time.Duration
+	// OnProgress gets the number of keys of each completed step, from any goroutine.
+	OnProgress func(keyCount int)
+}
+
+// Create writes the cluster's current snapshot to a new file at path.
+func Create(ctx context.Context, cluster *client.Client, path string, options Options) (summary Summary, err error) {
+	err = publishFile(path, func(output io.Writer) (err error) {
+		summary, err = writeSnapshot(ctx, cluster, output, options)
+		return err
+	})
+	if errors.Is(err, coordinator.ErrTxnTooOld) {
+		err = fmt.Errorf("the snapshot expired, because the backup took over an hour or was cut off from the cluster: %w", err)
+	}
+	return summary, err
+}
+
+func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer, options Options) (Summary, error) {
+	pinned, err := pinSnapshot(ctx, cluster, options.Timeout)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer pinned.Release()
+	id := pinned.ID()
+	file, err := newWriter(output, id.StartTS)
+	if err != nil {
+		return Summary{}, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(options.Concurrency)
+	for index := range cluster.ShardCount() {
+		source := &shardSource{cluster: cluster, id: id, shard: keyspace.GroupID(index + 1)}
+		group.Go(func() error { return source.copyTo(ctx, file, options) })
+	}
+	if err := group.Wait(); err != nil {
+		return Summary{}, err
+	}
+	return file.finish()
+}
+
+// pinSnapshot begins the transaction that keeps the snapshot from being garbage collected.
+func pinSnapshot(ctx context.Context, cluster *client.Client, timeout time.Duration) (txn *client.Txn, err error) {
+	err = retryTransient(ctx, timeout, func(ctx context.Context) error {
+		if txn, err = cluster.Begin(ctx, coordinator.Options{ReadOnly: true, Primary: markerKey}); err != nil {
+			return err
+		}
+		if err = checkNoMarker(ctx, txn); err != nil {
+			txn.Release()
+		}
+		return err
+	})
+	return txn, err
+}
+
+// retryTransient repeats operation while a shard is unavailable or overloaded, until timeout.
+func retryTransient(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var transientErr error
+	for {
+		err := operation(ctx)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, coordinator.ErrUnavailable) && !errors.Is(err, coordinator.ErrOverloaded) {
+			return errors.Join(err, transientErr)
+		}
+		transientErr = err
+		time.Sleep(retryDelay)
+	}
+}
+
+// shardSource reads one shard of the snapshot. It resumes the pinned transaction, because a
+// client.Txn serves one caller at a time.
+type shardSource struct {
+	cluster *client.Client
+	id      coordinator.TxnID
+	shard   keyspace.GroupID
+
+	scan    *client.ShardScan // Nil before the first read and after an error.
+	lastKey []byte            // The last key that was read.
+	pending block
+	isDone  bool
+}
+
+func (s *shardSource) copyTo(ctx context.Context, file *writer, options Options) error {
+	for !s.isDone {
+		if err := retryTransient(ctx, options.Timeout, s.fillBlock); err != nil {
+			return fmt.Errorf("read shard %d: %w", s.shard, err)
+		}
+		if err := file.writeBlock(s.pending); err != nil {
+			return err
+		}
+		options.OnProgress(s.pending.entryCount)
+		s.pending = block{data: s.pending.data[:0]}
+	}
+	s.pending = block{}
+	return nil
+}
+
+// fillBlock reads until the pending block is full or the shard ends. It continues after an error.
+func (s *shardSource) fillBlock(ctx context.Context) error {
+	if s.scan == nil {
+		txn, err := s.cluster.Resume(ctx, s.id, coordinator.ReadSet{}, coordinator.Options{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		if s.scan, err = txn.NewShardScan(s.shard, keyspace.Successor(s.lastKey)); err != nil {
+			return err
+		}
+	}
+	for len(s.pending.data) < fullBlockSize {
+		entry, err := s.scan.Next(ctx)
+		if err != nil {
+			s.scan = nil
+			return err
+		}
+		if s.isDone = entry.Key == nil; s.isDone {
+			break
+		}
+		s.pending.appendEntry(entry.Key, entry.Value)
+		s.lastKey = entry.Key
+	}
+	return nil
+}
