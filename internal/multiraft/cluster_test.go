@@ -313,9 +313,9 @@ func (c *testCluster) isConverged(group keyspace.GroupID) bool {
 	return len(leader.applied.Voters) == len(desired) && len(leader.applied.Learners) == 0
 }
 
-// requireNoLeader checks that group has no leader for a long time, once its last one has noticed.
-func (c *testCluster) requireNoLeader(group keyspace.GroupID) {
+// requireNoLeader checks that group 0 has no leader for a long time, once its last one has noticed.
+func (c *testCluster) requireNoLeader() {
 	c.t.Helper()
 	c.Advance(3 * time.Second)
-	require.False(c.t, c.advanceUntil(10*time.Second, func() bool { return c.findLeader(group) != 0 }), c.describe())
+	require.False(c.t, c.advanceUntil(10*time.Second, func() bool { return c.findLeader(0) != 0 }), c.describe())
 }

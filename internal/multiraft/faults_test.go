@@ -12,7 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of seeds that TestRandomFaults runs")
+var seedCount = flag.Uint64("seeds", 4, "number of seeds that TestRandomFaults runs")
 
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {

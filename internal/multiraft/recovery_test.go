@@ -39,7 +39,7 @@ func TestGroupWaitsForTheOnlyCompleteReplica(t *testing.T) {
 		loseState()
 		c.start(3)
 		c.getNode(2).isIsolated = false
-		c.requireNoLeader(0)
+		c.requireNoLeader()
 		require.Contains(t, c.getReplica(2, 0).getStatus().WaitReason, "nodes [1] have not granted their vote")
 		c.start(1)
 		c.waitUntilConverged()
@@ -60,7 +60,7 @@ func TestDeposedLeaderCannotAdmitAReplica(t *testing.T) {
 		c.filter = nil
 		require.True(t, c.getReplica(1, 0).isServing())
 		response := c.call(1, c.makeWrite(0, 0))
-		c.requireNoLeader(0)
+		c.requireNoLeader()
 		require.Nil(t, *response)
 		c.start(2)
 		c.waitUntilConverged()
@@ -75,7 +75,7 @@ func TestRestartOfAllNodesToleratesOneLostDisk(t *testing.T) {
 		loseState()
 		c.getNode(1).isIsolated = false
 		c.start(1, 3)
-		c.requireNoLeader(0)
+		c.requireNoLeader()
 		c.start(2)
 		c.waitUntilConverged()
 	})
@@ -92,12 +92,31 @@ func TestRestartedReplicaKeepsItsIDAndIsTrustedAgain(t *testing.T) {
 	c.write(0, 1)
 }
 
+func TestReplicaIsNotTrustedBeforeItHasCaughtUp(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.crash(3)
+	c.write(0, 200)
+	c.Advance(time.Second)
+	c.filter = func(message *wire.RaftMessage) bool {
+		// Appends end at index 100.
+		message.Entries = message.Entries[:min(len(message.Entries), max(0, 100-int(message.Index)))]
+		return true
+	}
+	c.start(3)
+	c.Advance(2 * time.Second)
+	status := c.getReplica(3, 0).getStatus()
+	require.EqualValues(t, 100, status.LastIndex)
+	require.True(t, status.Recovering)
+	c.filter = nil
+	c.waitUntilConverged()
+}
+
 func TestFourOfFiveRestartedVotersElectALeader(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5})
 	c.write(0, 10)
 	c.crash(1, 2, 3, 4, 5)
 	c.start(1, 2, 3)
-	c.requireNoLeader(0)
+	c.requireNoLeader()
 	c.start(4)
 	c.write(0, 1)
 }
@@ -107,7 +126,7 @@ func TestVouchEndsTheWaitForADeadNode(t *testing.T) {
 	c.write(0, 10)
 	c.crash(2, 3)
 	c.start(3)
-	c.requireNoLeader(0)
+	c.requireNoLeader()
 	require.Contains(t, c.getReplica(3, 0).getStatus().WaitReason, "primakv recover")
 	c.vouch(3)
 	c.write(0, 1)
@@ -120,7 +139,7 @@ func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
 		c.crash(1)
 		c.wipe(nodeIDs[1:]...)
 		c.start(nodeIDs...)
-		c.requireNoLeader(0)
+		c.requireNoLeader()
 		c.vouch(1)
 		c.waitUntilConverged()
 	}

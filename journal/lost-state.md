@@ -1,0 +1,71 @@
+# Replicas that lost state
+
+## Problem
+
+Raft assumes that a replica remembers its votes and the entries that it acknowledged. A node that
+restarts on an empty disk or an old copy breaks that assumption and cannot tell that it does. With
+three voters, one such node and one lagging node form a majority that lacks committed entries. The
+Raft library also panics if a heartbeat's commit index exceeds the last index.
+
+## Options
+
+- Trust every restart: loses committed entries, as above.
+- Give every restarted replica a new ID: each restart costs a snapshot, and a restart of the whole
+  cluster has no quorum to change the configuration.
+- Chosen: every replica starts as *recovering* with a random nonce, and gets a new ID only if it
+  provably lost state. The rules sit around an unmodified `RawNode`.
+
+## Design
+
+**Rejoining** (`recovery.go`). A recovering replica ignores a leader and asks it for admission. The
+leader answers after a ReadIndex round that started after the request, which the requester does not
+acknowledge. The replica then follows that term's leader, and is trusted once it has durably
+acknowledged the leader's last index as of the admission. The leader replaces the replica ID instead
+if the described log lacks what the replica acknowledged, or if a voter is empty.
+
+**Elections** (`ballots.go`). The candidate withholds grants from Raft until trusted grants are a
+majority, or until grants are a majority and, with at most one abstention of an empty replica, reach
+`min(n, n - majority + 2)`: 3 of 3, 4 of 5. Such a set shares two voters with every majority, so one
+lost disk is tolerated. The voters that were counted are admitted without a round, because the leader
+may have no other quorum.
+
+**Vouching** marks a node's non-empty replicas as trusted and lets them count abstentions as grants
+until the group next exchanges a heartbeat, so one disk can restore a group.
+
+## What reading the Raft library added to the first design
+
+- A vote can be older than another voter's restart, so being counted did not prove that the leader was
+  confirmed after that restart. A recovering vote now counts only if its nonce was in the pre-vote.
+- Raft repeats a vote for the same candidate in the same term, so a leader restored from an old copy
+  could lead one term twice. A pre-vote for a term that the voter has reached is now rejected.
+- Clamping a heartbeat's commit index to the last index is not enough: an old copy can hold a
+  conflicting suffix below it. The index is used only if the last entry has the heartbeat's term.
+- The commit index is not synced by itself, so a restart could return to a configuration with a
+  replaced voter and wait for it forever. Applying a configuration change now writes a record, and a
+  node abstains for its earlier incarnations.
+
+## Evidence
+
+`TestRandomFaults` (5 nodes; groups of 3, 3 and 5; crashes, isolation, moves, up to 5% loss,
+duplication and delay; at most one wiped or restored disk per round) passed 400 seeds.
+
+| rule removed | tests that failed |
+| --- | --- |
+| only trusted grants form a plain majority | 6 |
+| admission waits for the ReadIndex round | 2 |
+| engine flush before the log is released | 2 |
+| responses wait for the sync | 1 |
+| trust requires the admission's index | 0, so `TestReplicaIsNotTrustedBeforeItHasCaughtUp` was added |
+
+The four rules of the previous section are reasoned. No test is known to fail without them.
+
+## Limits
+
+- With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
+- Two disks that lose state before either has caught up can lose committed entries.
+- With five voters, a replica on an old copy can forget a vote for a candidate that is still
+  campaigning, while three others confirm the previous leader. A loss needs that single election to
+  span the restart, the admission and a commit. With three voters the candidate is part of the
+  confirming quorum, so this cannot happen.
+- Vouching for an old copy can lose entries. A replica that returns later with different committed
+  entries is replaced if their index or term shows the difference.
