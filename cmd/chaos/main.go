@@ -61,10 +61,11 @@ func parseFlags() *command {
 	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; clock-skew always builds its own)")
 	pflag.IntVar(&c.options.NodeCount, "nodes", 0, "number of nodes (default: depends on the scenario)")
 	pflag.IntVar(&c.options.ShardCount, "shards", 0, "number of shards (default: depends on the scenario)")
-	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 2000)")
+	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 1000)")
 	pflag.DurationVar(&c.options.Duration, "duration", 0, "length of the fault phase (default: depends on the scenario)")
 	pflag.StringSliceVar(&c.options.Endpoints, "endpoints", nil, "addresses of an existing cluster, for workload, resolver-storm and coordinator-crash")
 	pflag.BoolVar(&c.options.SkipChecksums, "skip-checksums", false, "do not compare the replicas, because other clients write to the existing cluster")
+	pflag.BoolVar(&c.options.KeepFiles, "keep", false, "keep the data, logs and history of a run without violations too")
 	pflag.Parse()
 	return c
 }

@@ -27,6 +27,8 @@ type Options struct {
 	Endpoints []string
 	// SkipChecksums is for an existing cluster that others write to, whose replicas never agree.
 	SkipChecksums bool
+	// KeepFiles keeps the run's directory even without a violation.
+	KeepFiles bool
 
 	Rate     int           // Transactions per second of the background workload.
 	Duration time.Duration // The length of the fault phase, where a scenario has no fixed steps.
@@ -46,7 +48,7 @@ type scenario struct {
 // WorkloadScenario injects no fault. It checks a cluster whose faults come from outside.
 const WorkloadScenario = "workload"
 
-const defaultRate = 2000
+const defaultRate = 1000
 
 var scenarios = []scenario{
 	{name: "resolver-storm", nodeCount: 3, shardCount: 8, duration: 10 * time.Second, execute: runResolverStorm},
@@ -93,13 +95,14 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		r.addViolation(err)
 	}
 	r.stopWorkloads()
+	r.logTimeline()
 	r.verify()
 	r.close()
 	result := r.summarize()
 	switch {
 	case ctx.Err() != nil:
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(r.directory))
-	case result.Violations == 0:
+	case result.Violations == 0 && !options.KeepFiles:
 		return result, os.RemoveAll(r.directory)
 	}
 	result.Directory = r.directory

@@ -17,6 +17,8 @@ import (
 const (
 	// doubleFailureCount of the diskDamages, chosen by the seed, also run while a peer is down.
 	doubleFailureCount = 2
+	// healthyInterval lets the workload commit between two cases.
+	healthyInterval = 300 * time.Millisecond
 	// waitObservation is how long a shard without a trusted majority is offered a read.
 	waitObservation = 1500 * time.Millisecond
 )
@@ -67,7 +69,7 @@ func (d *diskLoss) runCase(name string, inject func() error) error {
 		return fmt.Errorf("case %s: %w", name, err)
 	}
 	d.raiseDuration(name+"_rejoin_ms", start)
-	return d.waitUntilReadable(d.listSentinels())
+	return errors.Join(d.waitUntilReadable(d.listSentinels()), sleep(d.ctx, healthyInterval))
 }
 
 func (d *diskLoss) damageAlone(damage diskDamage) error {

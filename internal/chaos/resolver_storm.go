@@ -85,32 +85,34 @@ func (r *run) prepareStorm(index int) (s *storm, err error) {
 
 func (s *storm) appendToKeys(a *attempt) error { return a.appendToLists(s.keys...) }
 
-// race releases all parties when the lock expires, and returns the resolvers' latencies.
+// race starts all parties when the lock expires, and returns the resolvers' latencies.
 func (s *storm) race() samples {
-	latencies, release := make(samples, resolverCount), make(chan struct{})
 	var parties sync.WaitGroup
-	var releasedAt time.Duration
-	start := func(delay time.Duration, party func() error) {
+	start := func(offset time.Duration, party func() error) {
 		parties.Go(func() {
-			<-release
-			time.Sleep(delay)
+			time.Sleep(s.expiry + offset - readClock())
 			if err := party(); err != nil && !errors.Is(err, primakv.ErrTxnCommitted) {
 				s.addViolation(fmt.Errorf("a request in the storm of txn %d failed: %w", s.victim.record.StartTS, err))
 			}
 		})
 	}
-	for index := range resolverCount {
-		start(0, s.newResolver(index, func() { latencies[index].latency = readClock() - releasedAt }))
+	latencies, resolvers := make(samples, resolverCount), make([]func() error, resolverCount)
+	var preparation sync.WaitGroup
+	for index := range resolvers {
+		preparation.Go(func() {
+			resolvers[index] = s.newResolver(index, func() { latencies[index].latency = readClock() - s.expiry })
+		})
+	}
+	preparation.Wait()
+	for _, resolver := range resolvers {
+		start(0, resolver)
 	}
 	for range 3 {
 		start(drawDuration(s.random, 0, time.Millisecond), func() error { return s.session.rollback(s.victim) })
 	}
-	start(drawDuration(s.random, -time.Millisecond, time.Millisecond), func() error {
+	start(drawDuration(s.random, -2*time.Millisecond, 2*time.Millisecond), func() error {
 		return s.requestOutcome(func() (primakv.Outcome, error) { return s.session.client.CommitPrepared(s.ctx, s.prepared) })
 	})
-	time.Sleep(s.expiry - readClock())
-	releasedAt = readClock()
-	close(release)
 	parties.Wait()
 	return latencies
 }

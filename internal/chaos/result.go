@@ -14,8 +14,11 @@ import (
 	"time"
 )
 
-// maxMessageCount bounds the violations that a Result describes. faults.log has all of them.
-const maxMessageCount = 5
+const (
+	// maxMessageCount bounds the violations that a Result describes. faults.log has all of them.
+	maxMessageCount  = 5
+	timelineInterval = 500 * time.Millisecond
+)
 
 // Result summarizes one run. The rate and the latencies cover all its workloads, faults included.
 type Result struct {
@@ -31,7 +34,7 @@ type Result struct {
 	LocksLeft        int                `json:"locks_left"`
 	Figures          map[string]float64 `json:"figures,omitempty"`
 	Messages         []string           `json:"messages,omitempty"`
-	Directory        string             `json:"directory,omitempty"` // Set if there are violations.
+	Directory        string             `json:"directory,omitempty"` // Set if the files were kept.
 }
 
 // String returns a description of several lines.
@@ -67,13 +70,28 @@ func MergeResults(scenario string, results []Result) Result {
 	return merged
 }
 
-// summarize requires that the workloads have stopped.
-func (r *run) summarize() Result {
-	var all samples
-	start, end := readClock(), time.Duration(0)
+// collectSamples requires that the workloads have stopped.
+func (r *run) collectSamples() (all samples, start, end time.Duration) {
+	start = readClock()
 	for _, w := range r.workloads {
 		all, start, end = append(all, w.samples...), min(start, w.startedAt), max(end, w.stoppedAt)
 	}
+	return all, start, end
+}
+
+// logTimeline writes one line per timelineInterval, for comparison with the times of the faults.
+func (r *run) logTimeline() {
+	all, start, end := r.collectSamples()
+	for ; start < end; start += timelineInterval {
+		scheduled := all.selectScheduled(start, start+timelineInterval)
+		r.logger.Printf("from %s: %6.0f txn/s acknowledged; of %d scheduled, %d failed, p50 %.1f ms, p99 %.1f ms",
+			time.Now().Add(start-readClock()).Format("15:04:05.000"), all.computeGoodput(start, start+timelineInterval),
+			len(scheduled), scheduled.countFailed(), scheduled.computePercentile(50), scheduled.computePercentile(99))
+	}
+}
+
+func (r *run) summarize() Result {
+	all, start, end := r.collectSamples()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := Result{

@@ -16,8 +16,13 @@ type sample struct {
 type samples []sample
 
 // selectScheduled returns the samples that were scheduled in [start, end).
-func (s samples) selectScheduled(start, end time.Duration) samples {
-	return slices.DeleteFunc(slices.Clone(s), func(each sample) bool { return each.scheduled < start || each.scheduled >= end })
+func (s samples) selectScheduled(start, end time.Duration) (selected samples) {
+	for _, each := range s {
+		if each.scheduled >= start && each.scheduled < end {
+			selected = append(selected, each)
+		}
+	}
+	return selected
 }
 
 func (s samples) countFailed() (count int) {

@@ -68,7 +68,8 @@ func stallCommits(endpoints []string, config stallConfig, events *eventWriter) {
 		slots <- struct{}{}
 		point := noStall
 		if index < config.TxnCount {
-			point = stallPoint(index) % stallPointCount
+			// Commits that have been acknowledged send no heartbeats, so they come last.
+			point = stallPoint(index) * stallPointCount / stallPoint(config.TxnCount)
 		} else if index == config.TxnCount+2*stallConcurrency {
 			events.writeEvent(childEvent{IsReady: true})
 		}

@@ -26,9 +26,15 @@ const (
 // verify runs after the faults and the workloads. It waits for the locks first, since the later
 // steps would resolve them.
 func (r *run) verify() {
-	r.logger.Print("verify")
-	for _, step := range []func() error{r.waitUntilReady, r.checkNoLocks, r.settleOutcomes, r.readBack, r.compareChecksums, r.checkInvariants} {
-		if err := step(); err != nil {
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"readiness", r.waitUntilReady}, {"locks", r.checkNoLocks}, {"outcomes", r.settleOutcomes},
+		{"values", r.readBack}, {"checksums", r.compareChecksums}, {"invariants", r.checkInvariants},
+	} {
+		r.logger.Print("verify ", step.name)
+		if err := step.run(); err != nil {
 			r.addViolation(err)
 			break
 		}
@@ -86,13 +92,18 @@ func (r *run) settleOutcomes() error {
 	for index := range r.history.Txns {
 		txn := &r.history.Txns[index]
 		keys := listWrittenKeys(txn)
-		if len(keys) == 0 || isDecided[txn.StartTS] && index%repeatInterval != 0 || groupCtx.Err() != nil {
+		if len(keys) == 0 || isDecided[txn.StartTS] && index%repeatInterval != 0 {
 			continue
 		}
 		if !isDecided[txn.StartTS] {
 			r.addFigure("settled_outcomes", 1)
 		}
-		group.Go(func() error { return r.settleOutcome(primakv.TxnID{StartTS: txn.StartTS, Primary: keys[0]}, keys) })
+		group.Go(func() error {
+			if groupCtx.Err() != nil {
+				return nil
+			}
+			return r.settleOutcome(primakv.TxnID{StartTS: txn.StartTS, Primary: keys[0]}, keys)
+		})
 	}
 	return group.Wait()
 }
@@ -115,9 +126,12 @@ func (r *run) readBack() error {
 	group, groupCtx := errgroup.WithContext(r.ctx)
 	group.SetLimit(verifyConcurrency)
 	for batch := range slices.Chunk(slices.Sorted(maps.Keys(keys)), readBackBatchSize) {
-		if groupCtx.Err() == nil {
-			group.Go(func() error { return r.waitUntilReadable(batch) })
-		}
+		group.Go(func() error {
+			if groupCtx.Err() != nil {
+				return nil
+			}
+			return r.waitUntilReadable(batch)
+		})
 	}
 	return group.Wait()
 }
