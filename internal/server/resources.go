@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/monitoring"
 )
 
 // The default and the minimum of Config.MemoryLimit, in bytes.
@@ -45,6 +46,13 @@ func splitMemory(limit int64) memorySplit {
 		split.goRuntime -= split.engine
 	}
 	return split
+}
+
+func (s *Server) getResources() monitoring.Resources {
+	resources := monitoring.Resources{MemoryLimit: s.config.MemoryLimit}
+	resources.VersionMemoryUsage, resources.VersionMemoryLimit = s.node.GetVersionMemory()
+	resources.LogSize, resources.Engine = s.store.getSizes()
+	return resources
 }
 
 // TuneGarbageCollector configures the Go runtime of a process that runs one Server with memoryLimit.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
 )
 
@@ -84,7 +85,7 @@ func (s *Server) start(listener net.Listener) error {
 		s.network.close()
 		return errors.Join(err, s.directory.lock.Close())
 	}
-	s.network.attachNode(s.node)
+	s.network.attachNode(s.node, monitoring.Config{Address: s.address, TLS: s.config.TLS, GetStatus: s.node.GetStatus, GetResources: s.getResources})
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,9 +28,27 @@ const (
 type store struct {
 	log    *wal.FileLog
 	engine *engine.Pebble
+
+	mutex    sync.Mutex // Orders close and getSizes, whose HTTP request can outlive the listener.
+	isClosed bool
 }
 
-func (s *store) close() error { return errors.Join(s.log.Close(), s.engine.Close()) }
+func (s *store) close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	return errors.Join(s.log.Close(), s.engine.Close())
+}
+
+// getSizes returns zeros after close.
+func (s *store) getSizes() (logSize uint64, metrics engine.PebbleMetrics) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return 0, engine.PebbleMetrics{}
+	}
+	return s.log.GetRetainedSize(), s.engine.GetMetrics()
+}
 
 func isCorruption(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, engine.ErrCorrupt)

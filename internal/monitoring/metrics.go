@@ -1,0 +1,125 @@
+package monitoring
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/shard"
+)
+
+const maxConcurrentScrapes = 8
+
+// newMetricsHandler builds its registry at the first scrape.
+func newMetricsHandler(config Config) http.HandlerFunc {
+	getHandler := sync.OnceValue(func() http.Handler {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(
+			collectors.NewGoCollector(),
+			collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+			prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collectMetrics(config, output) }),
+		)
+		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+	})
+	return func(writer http.ResponseWriter, request *http.Request) { getHandler().ServeHTTP(writer, request) }
+}
+
+func collectMetrics(config Config, output chan<- prometheus.Metric) {
+	status, nodeMetrics := config.GetStatus(), emitter{output: output}
+	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", status.IsReady)
+	nodeMetrics.emitGauge("cluster_map_version", "Version of the node's cluster map.", float64(status.Report.MapVersion))
+	nodeMetrics.emitResources(config.GetResources())
+	for _, replica := range status.Report.Replicas {
+		groupMetrics := emitter{output: output, labels: prometheus.Labels{"group": strconv.Itoa(int(replica.Status.Group))}}
+		groupMetrics.emitReplica(replica.Status)
+		if replica.Shard != nil {
+			groupMetrics.emitShard(replica.Shard)
+		}
+	}
+}
+
+// emitter sends metrics with one set of labels.
+type emitter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (e emitter) emitResources(resources Resources) {
+	e.emitGauge("memory_limit_bytes", "The node's --memory-limit.", float64(resources.MemoryLimit))
+	e.emitGauge("version_memory_bytes", "Memory of recent versions.", float64(resources.VersionMemoryUsage))
+	e.emitGauge("version_memory_limit_bytes", "Memory budget of recent versions.", float64(resources.VersionMemoryLimit))
+	e.emitGauge("wal_bytes", "Retained size of the write-ahead log.", float64(resources.LogSize))
+	engine := resources.Engine
+	e.emitGauge("engine_disk_bytes", "Disk space of the storage engine.", float64(engine.DiskBytes))
+	e.emitGauge("engine_compaction_debt_bytes", "Estimated data that awaits compaction.", float64(engine.CompactionDebtBytes))
+	e.emitGauge("engine_read_amplification", "Sorted runs that a read may consult.", float64(engine.ReadAmplification))
+	e.emitGauge("engine_memtable_bytes", "Memory of the engine's memtables.", float64(engine.MemtableBytes))
+	e.emitGauge("engine_block_cache_bytes", "Memory of the engine's block cache.", float64(engine.BlockCacheBytes))
+	e.emitCounter("engine_block_cache_hits", "Block cache hits.", uint64(engine.BlockCacheHits))
+	e.emitCounter("engine_block_cache_misses", "Block cache misses.", uint64(engine.BlockCacheMisses))
+}
+
+func (e emitter) emitReplica(status *wire.ReplicaStatus) {
+	e.emitFlag("replica_is_leader", "Whether the replica leads and serves.", status.Serving)
+	e.emitFlag("replica_has_leader", "Whether the replica knows a leader.", status.LeaderNodeId != 0)
+	e.emitFlag("replica_is_recovering", "Whether the replica's log is unconfirmed since its start.", status.Recovering)
+	e.emitGauge("replica_term", "Raft term.", float64(status.Term))
+	e.emitGauge("replica_commit_index", "Last Raft index known to be committed.", float64(status.CommitIndex))
+	e.emitGauge("replica_applied_index", "Last applied Raft index.", float64(status.AppliedIndex))
+}
+
+func (e emitter) emitShard(report *wire.ShardReport) {
+	e.emitGauge("locks", "Locks held.", float64(report.LockCount))
+	e.emitGauge("oldest_lock_age_seconds", "Age of the oldest lock.", float64(report.OldestLockAgeMs)/1e3)
+	e.emitCounter("applied_commands", "Commands applied, also as a follower.", report.AppliedCommands)
+	e.emitCounter("commits", "Committed transactions whose primary key is in the shard.", report.Commits)
+	e.emitCounter("aborts", "Aborted transactions whose primary key is in the shard.", report.Aborts)
+	e.emitCounter("reads", "Keys read.", report.Reads)
+	e.emitCounter("scans", "Scan pages served.", report.Scans)
+	e.emitCounter("conflicts", "Requests refused for a conflict.", report.Conflicts)
+	e.emitCounter("lock_waits", "Requests that waited for a lock.", report.LockWaits)
+	e.emitCounter("turns", "Retries admitted one at a time on a contended key.", report.Turns)
+	e.emitCounter("expired_txns", "Aborts requested because a lock's TTL elapsed.", report.ExpiredTxns)
+	e.emitCounter("overloads", "Requests refused because a queue was full.", report.Overloads)
+	e.emitCounter("invariant_violations", "Requests refused because they violate an invariant.", report.InvariantViolations)
+	if report.WriteLatency != nil {
+		e.emitLatency("write_latency_seconds", "Time from the arrival of a prewrite or a commit until it is replicated and applied.", report.WriteLatency)
+	}
+}
+
+func (e emitter) describeMetric(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("primakv_"+name, help, nil, e.labels)
+}
+
+func (e emitter) emitGauge(name, help string, value float64) {
+	e.output <- prometheus.MustNewConstMetric(e.describeMetric(name, help), prometheus.GaugeValue, value)
+}
+
+func (e emitter) emitFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	e.emitGauge(name, help, value)
+}
+
+func (e emitter) emitCounter(name, help string, value uint64) {
+	e.output <- prometheus.MustNewConstMetric(e.describeMetric(name+"_total", help), prometheus.CounterValue, float64(value))
+}
+
+func (e emitter) emitLatency(name, help string, histogram *wire.LatencyHistogram) {
+	var counts [shard.LatencyBoundCount + 1]uint64
+	copy(counts[:], histogram.Counts)
+	cumulativeCounts, total := make(map[float64]uint64, shard.LatencyBoundCount), uint64(0)
+	for index, count := range counts {
+		if total += count; index < shard.LatencyBoundCount {
+			cumulativeCounts[float64(shard.GetLatencyBound(index).Microseconds())/1e6] = total
+		}
+	}
+	e.output <- prometheus.MustNewConstHistogram(e.describeMetric(name, help), total, float64(histogram.SumUs)/1e6, cumulativeCounts)
+}

@@ -1,0 +1,99 @@
+// Package monitoring serves a node's Prometheus metrics, health checks, profiles and status page.
+//
+// It works only while it answers a request: it has no goroutine, timer or connection in between, and
+// the status page keeps the history of its plots in the browser. With TLS, the page and the profiles
+// need an admin or node certificate.
+package monitoring
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/security"
+)
+
+const healthPath = "/healthz"
+
+// Config describes the node that is monitored. Its functions are called concurrently.
+type Config struct {
+	// Address and TLS let the status page query the cluster through this node. TLS may be nil.
+	Address string
+	TLS     *tls.Config
+
+	GetStatus    func() node.Status
+	GetResources func() Resources
+}
+
+// Resources is a node's use of memory and disk. Sizes are in bytes.
+type Resources struct {
+	MemoryLimit        int64
+	VersionMemoryUsage int64
+	VersionMemoryLimit int64
+	LogSize            uint64
+	Engine             engine.PebbleMetrics
+}
+
+// Mount adds the endpoints to mux.
+func Mount(mux *http.ServeMux, config Config) {
+	mux.HandleFunc("GET "+healthPath, serveOK)
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		if status := config.GetStatus(); !status.IsReady {
+			http.Error(writer, "not ready: "+explainUnreadiness(status), http.StatusServiceUnavailable)
+			return
+		}
+		serveOK(writer, request)
+	})
+	mux.Handle("GET /metrics", newMetricsHandler(config))
+
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET /{$}":                 servePageFile("index.html"),
+		"GET /status/page.css":     servePageFile("page.css"),
+		"GET /status/page.js":      servePageFile("page.js"),
+		"GET /status/rates.js":     servePageFile("rates.js"),
+		"GET /status/plot.js":      servePageFile("plot.js"),
+		"GET /status/cluster.json": newClusterHandler(config),
+		"GET /debug/pprof/":        pprof.Index,
+		"GET /debug/pprof/profile": pprof.Profile,
+		"GET /debug/pprof/trace":   pprof.Trace,
+	} {
+		mux.HandleFunc(pattern, requireAdministrator(handler))
+	}
+}
+
+// ServeStarting answers every request that precedes Mount. The node is healthy then, so that a
+// supervisor does not end a long recovery.
+func ServeStarting(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == healthPath {
+		serveOK(writer, request)
+		return
+	}
+	http.Error(writer, "the node is starting", http.StatusServiceUnavailable)
+}
+
+func serveOK(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
+
+func explainUnreadiness(status node.Status) string {
+	if status.Report.NodeId == 0 {
+		return "the node is starting, or waits for `primakv init` or for a cluster at --join"
+	}
+	for _, replica := range status.Report.Replicas {
+		if reason := replica.Status.WaitReason; reason != "" {
+			return fmt.Sprintf("group %d: %s", replica.Status.Group, reason)
+		}
+	}
+	return "the node lacks an assigned replica, is shutting down or has been removed"
+}
+
+func requireAdministrator(next http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if role := security.RoleOf(request.TLS); request.TLS != nil && role != security.RoleAdmin && role != security.RoleNode {
+			http.Error(writer, fmt.Sprintf("%s needs an admin or node certificate, but the role is %q", request.URL.Path, role), http.StatusForbidden)
+			return
+		}
+		next(writer, request)
+	}
+}

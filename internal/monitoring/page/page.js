@@ -1,0 +1,164 @@
+// Polls the cluster view and renders it. Its strings enter the document only as text nodes.
+
+import { drawPlot, formatNumber, historyMs } from "./plot.js";
+import { computeRates } from "./rates.js";
+
+// Nodes report once per second, so each poll sees a newer report of every live node.
+const pollIntervalMs = 2000;
+const fetchTimeoutMs = 15000;
+const severities = ["error", "warning", "ok"];
+
+const getElement = (id) => document.getElementById(id);
+
+function createElement(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+// Each column is [title, className, getText]. A table is not replaced while the user selects text in it.
+function renderTable(id, columns, rows, emptyText) {
+  const header = createElement("tr", "", ...columns.map(([title, className]) => createElement("th", className, title)));
+  const createRow = (row) => createElement("tr", row.severity ?? "", ...columns.map(([, className, getText]) => createElement("td", className, getText(row))));
+  const content = rows?.length ? createElement("table", "", header, ...rows.map(createRow)) : createElement("p", "empty", emptyText);
+  const container = getElement(id);
+  const selection = getSelection();
+  if (selection.isCollapsed || !container.contains(selection.anchorNode)) {
+    container.replaceChildren(content);
+  }
+}
+
+function renderGrid(id, rows, getTitle) {
+  getElement(id).replaceChildren(...rows.map((row) => Object.assign(createElement("span", row.severity), { title: getTitle(row) })));
+}
+
+const sortBySeverity = (rows) => rows.toSorted((a, b) => severities.indexOf(a.severity) - severities.indexOf(b.severity));
+
+function classifyNode(node) {
+  if (!node.isLive) {
+    return { severity: "error", condition: node.state === "active" ? "down" : `down, ${node.state}` };
+  }
+  return node.state === "active" ? { severity: "ok", condition: "live" } : { severity: "warning", condition: node.state };
+}
+
+function classifyGroup(group) {
+  if (group.leaderNodeId === 0) {
+    return { severity: "error", condition: "no leader" };
+  }
+  return group.isReady ? { severity: "ok", condition: "serving" } : { severity: "warning", condition: "degraded" };
+}
+
+function renderHealth(text, severity) {
+  Object.assign(getElement("health"), { textContent: text, className: `badge ${severity}` });
+  document.title = `PrimaKV: ${text}`;
+}
+
+function renderSummary({ clusterId, nodes, groups, problems = [] }) {
+  if (groups.some((group) => group.leaderNodeId === 0)) {
+    renderHealth("unavailable", "error");
+  } else if (problems.length > 0) {
+    renderHealth("degraded", "warning");
+  } else {
+    renderHealth("healthy", "ok");
+  }
+  const shards = groups.slice(1);
+  getElement("summary").textContent = [
+    `${nodes.filter((node) => node.isLive).length} of ${nodes.length} nodes live`,
+    `${shards.filter((shard) => shard.leaderNodeId !== 0).length} of ${shards.length} shards serving`,
+    `cluster ${clusterId}`,
+  ].join(" · ");
+  getElement("problems-section").hidden = problems.length === 0;
+  getElement("problems").replaceChildren(...problems.map((problem) =>
+    createElement("div", "problem", problem.description, createElement("div", "action", `Action: ${problem.action}`))));
+}
+
+function renderNodes(view) {
+  const nodes = view.nodes.map((node) => ({ ...node, ...classifyNode(node) }));
+  renderGrid("node-grid", nodes, (node) => `node ${node.id} at ${node.address}: ${node.condition}`);
+  renderTable("nodes", [
+    ["Node", "", (node) => node.id],
+    ["Address", "", (node) => node.address],
+    ["Zone", "", (node) => node.zone || "–"],
+    ["State", "", (node) => node.condition],
+    ["Replicas", "number", (node) => node.replicaCount],
+    ["Leaders", "number", (node) => node.leaderCount],
+    ["Metadata", "", (node) => (node.holdsMetadata ? "yes" : "")],
+  ], sortBySeverity(nodes));
+}
+
+function renderShards(view, ratesByGroup) {
+  const groups = view.groups.map((group) => ({ ...group, ...classifyGroup(group), rates: ratesByGroup[group.group] }));
+  renderGrid("shard-grid", groups.slice(1), (shard) => `shard ${shard.group}: ${shard.condition}`);
+  renderTable("shards", [
+    ["Shard", "", (group) => group.group || "metadata"],
+    ["State", "", (group) => group.condition],
+    ["Leader", "", (group) => (group.leaderNodeId ? `node ${group.leaderNodeId}` : "–")],
+    ["Replicas", "", (group) => group.nodeIds.join(", ")],
+    ["Commits/s", "number", (group) => formatNumber(group.rates?.commits)],
+    ["Reads/s", "number", (group) => formatNumber(group.rates?.reads)],
+    ["Locks", "number", (group) => formatNumber(group.lockCount)],
+  ], sortBySeverity(groups));
+}
+
+function renderKeys(view) {
+  renderTable("locks", [
+    ["Key", "code", (lock) => lock.key],
+    ["Shard", "number", (lock) => lock.shard],
+    ["Age", "number", (lock) => `${formatNumber(lock.ageMs / 1000)} s`],
+    ["Waiters", "number", (lock) => lock.waiterCount],
+    ["Transaction", "code", (lock) => lock.txnId || "see `primakv locks`"],
+  ], view.oldestLocks, "No lock is older than 100 ms.");
+  renderTable("keys", [
+    ["Key", "code", (entry) => entry.key],
+    ["Shard", "number", (entry) => entry.shard],
+    ["Count", "number", (entry) => formatNumber(entry.count)],
+  ], view.contendedKeys, "No recent conflicts or lock waits.");
+}
+
+function renderPlots(samples) {
+  drawPlot(getElement("rate-plot"), samples, [
+    { name: "commits", className: "accent" }, { name: "conflicts", className: "warning" }, { name: "aborts", className: "error" },
+  ]);
+  drawPlot(getElement("latency-plot"), samples, [{ name: "p50", className: "accent" }, { name: "p99", className: "warning" }]);
+}
+
+function renderError(error) {
+  Object.assign(getElement("error"), { hidden: !error, textContent: error ? `Cannot get the cluster's status from this node: ${error.message}` : "" });
+  document.querySelector("main").classList.toggle("stale", Boolean(error));
+  if (error) {
+    renderHealth("unknown", "error");
+  }
+}
+
+async function fetchView() {
+  const response = await fetch("status/cluster.json", { signal: AbortSignal.timeout(fetchTimeoutMs) });
+  if (!response.ok) {
+    throw new Error(await response.text());
+  }
+  return response.json();
+}
+
+let previousView = null;
+let samples = [];
+
+async function refreshPage() {
+  let total = {};
+  try {
+    const view = await fetchView();
+    const rates = computeRates(previousView, view);
+    [previousView, total] = [view, rates.total];
+    renderError(null);
+    renderSummary(view);
+    renderNodes(view);
+    renderShards(view, rates.byGroup);
+    renderKeys(view);
+  } catch (error) {
+    renderError(error);
+  }
+  const time = Date.now();
+  samples = [...samples.filter((sample) => time - sample.time < historyMs), { time, ...total }];
+  renderPlots(samples);
+  setTimeout(refreshPage, pollIntervalMs);
+}
+
+refreshPage();
