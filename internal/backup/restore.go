@@ -36,7 +36,9 @@ type restoreRun struct {
 // same backup. After ErrIncomplete, it should be called again.
 func (f *File) Restore(ctx context.Context, cluster *client.Client, options Options) error {
 	run := &restoreRun{cluster: cluster, options: options, marker: newMarker(f.Summary)}
-	if err := run.runTxn(ctx, run.marker.acquire); err != nil {
+	if err := run.runTxn(ctx, run.marker.acquire); errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	} else if err != nil {
 		return err
 	}
 	err := run.loadEntries(ctx, f)

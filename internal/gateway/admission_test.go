@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+func TestAdmissionPrecedesBuffering(t *testing.T) {
+	const bodySize = 4 << 20
+	for name, test := range map[string]struct {
+		freeSize, contentLength int64
+		tlsState                *tls.ConnectionState
+		expectedCode            string
+		maxReadSize             int
+	}{
+		"declared size": {maxAdmittedSize, maxRequestSize + 1, nil, "resource_exhausted", 0},
+		"no budget":     {0, bodySize, nil, "unavailable", 0},
+		"streamed size": {1 << 20, -1, nil, "unavailable", bodySize / 2},
+		"no role":       {maxAdmittedSize, bodySize, &tls.ConnectionState{}, "permission_denied", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := New(Config{})
+			defer g.Close()
+			require.True(t, g.budget.TryAcquire(maxAdmittedSize-test.freeSize))
+			body, recorder := strings.NewReader(strings.Repeat(" ", bodySize)), httptest.NewRecorder()
+			request := httptest.NewRequest(http.MethodPost, Path+"Begin", io.NopCloser(body))
+			request.Header.Set("Content-Type", "application/json")
+			request.ContentLength, request.TLS = test.contentLength, test.tlsState
+			g.ServeHTTP(recorder, request)
+
+			require.Contains(t, recorder.Body.String(), fmt.Sprintf(`"code":%q`, test.expectedCode))
+			require.LessOrEqual(t, bodySize-body.Len(), test.maxReadSize)
+			require.True(t, g.budget.TryAcquire(test.freeSize), "the request returned its part of the budget")
+			require.Nil(t, g.client)
+		})
+	}
+}
+
+func TestCommitInDoubtIsNeverReportedAsAborted(t *testing.T) {
+	for cause, expected := range map[error]connect.Code{
+		context.DeadlineExceeded: connect.CodeUnavailable,
+		coordinator.ErrClosed:    connect.CodeUnavailable,
+		coordinator.ErrTxnTooOld: connect.CodeOutOfRange,
+	} {
+		require.Equal(t, expected, convertError(explainCommitError(&coordinator.OutcomeUnknownError{Cause: cause})).Code(), cause)
+	}
+	require.Equal(t, connect.CodeAborted, convertError(explainCommitError(coordinator.ErrTxnTooOld)).Code())
+}
