@@ -59,6 +59,7 @@ func containsBallot(ballots []*wire.RaftMessage, id, nonce uint64) bool {
 // receiveBallot handles a vote or pre-vote response, the replica's own included.
 func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 	if ballot.Reject {
+		r.adoptCommit(ballot)
 		r.step(decodeMessage(ballot))
 		return
 	}

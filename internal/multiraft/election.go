@@ -103,6 +103,9 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		if !isCandidateBehind && request.Term > r.store.term {
 			r.timer.silentTicks, r.timer.isStarting = 0, false
 		}
+	case isCandidateBehind && r.hasRemoved(r.id):
+		r.rejectAsRemoved(request)
+		return
 	case request.Term <= r.store.term:
 		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
 		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true})

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/primakv/primakv/api/wire"
 )
 
 // reconcile takes at most one step from the applied configuration toward the cluster map.
@@ -99,37 +97,4 @@ func (r *replica) transferLeadership(successor *peer) {
 	r.leadership.isTransferring = true
 	r.raft.TransferLeader(successor.id)
 	r.worker.markDirty(r)
-}
-
-// hasRemoved reports whether this replica has applied the removal of the replica id.
-func (r *replica) hasRemoved(id uint64) bool {
-	return !r.store.isEmpty() && r.applied.AppliedIndex >= incarnationOf(id) && !r.isVoter(id) && !r.isLearner(id)
-}
-
-// checkRemoval looks for proof that a replica that hears no leader has been removed.
-func (r *replica) checkRemoval() {
-	switch {
-	case r.isDesired(r.id):
-	case r.store.isEmpty() || r.hasRemoved(r.id):
-		r.destroyIfUndesired()
-	default:
-		for _, nodeID := range r.getDesiredNodes() {
-			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: makeReplicaID(0, nodeID)})
-		}
-	}
-}
-
-func (r *replica) receiveRemovalQuery(query *wire.RaftMessage) {
-	if r.hasRemoved(query.From) {
-		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_PROOF, To: query.From})
-	}
-}
-
-// destroyIfUndesired destroys a replica that is removed or empty. If its node is still desired,
-// the first message to its next incarnation does so.
-func (r *replica) destroyIfUndesired() {
-	if !r.isDesired(r.id) {
-		r.logger.Info("destroying removed replica")
-		r.worker.destroyReplica(r)
-	}
 }

@@ -45,6 +45,8 @@ type replica struct {
 	ballots  ballotBox
 	recovery recovery
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
+	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
+	removalWitnesses []uint32
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
@@ -129,7 +131,7 @@ func (r *replica) receive(message *wire.RaftMessage) {
 	case wire.RaftMessageType_RAFT_REMOVAL_QUERY:
 		r.receiveRemovalQuery(message)
 	case wire.RaftMessageType_RAFT_REMOVAL_PROOF:
-		r.destroyIfUndesired()
+		r.receiveRemovalProof(message)
 	default:
 		r.receiveFromLeader(message)
 	}

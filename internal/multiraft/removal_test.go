@@ -1,0 +1,47 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// The leader loses its disk when only it and the removed node 2 know that the removal is committed,
+// so nodes 3 and 4 still count four voters.
+func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
+	for name, extraEntryCount := range map[string]int{"equal logs": 0, "removed replica has the longest log": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 4, threeNodes)
+			c.write(0, 10)
+			c.place(0, 1, 3, 4)
+			leader, removed := c.getReplica(1, 0), c.getReplica(2, 0)
+			c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
+			index := leader.store.lastIndex() + 1
+			c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index && message.Term == leader.store.term }
+			c.waitUntil(time.Second, func() bool { return !leader.isVoter(2) })
+			require.Equal(t, index, leader.store.lastIndex())
+
+			// This append was sent before the leader applied the removal.
+			announcement := &wire.RaftMessage{
+				Type: wire.RaftMessageType_RAFT_APPEND, From: 1, To: 2, Term: leader.store.term, Index: index, LogTerm: leader.store.term, Commit: index,
+			}
+			for range extraEntryCount {
+				announcement.Entries = append(announcement.Entries, &wire.RaftEntry{Term: leader.store.term})
+			}
+			c.Advance(10 * time.Millisecond)
+			c.wipe(1)
+			c.getNode(2).process.host.HandleFrame(&wire.Frame{RaftMessages: []*wire.RaftMessage{announcement}}, nil)
+			c.Advance(5 * time.Second)
+			require.True(t, removed.hasRemoved(2))
+			require.True(t, c.getReplica(3, 0).isVoter(2))
+
+			c.filter = nil
+			c.start(1)
+			c.waitUntilConverged()
+			require.Len(t, c.histories[0], 10)
+		})
+	}
+}
