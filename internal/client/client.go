@@ -31,6 +31,7 @@ type Client struct {
 	pool        *transport.Pool
 	router      *router.Router
 	coordinator *coordinator.Coordinator
+	admission   admission
 
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
@@ -43,7 +44,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{loop: eventloop.StartRunner(), closed: make(chan struct{})}
+	c := &Client{loop: eventloop.StartRunner(), admission: admission{limit: initialAdmissionLimit}, closed: make(chan struct{})}
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
 	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: slices.Clone(endpoints)})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -53,8 +54,13 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if err := c.admission.acquire(ctx); err != nil {
+		return err
+	}
+	var latency time.Duration
+	defer func() { c.admission.release(latency) }()
 	options.UsesRetry = true
-	w := newWaiter()
+	w, startedAt := newWaiter(), time.Now()
 	txn := c.coordinator.Begin(options, w.done)
 	var previousErr error
 	for {
@@ -63,7 +69,11 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 			return addPreviousError(err, previousErr)
 		}
 		if err == nil {
-			if err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
+			var bodyDuration time.Duration
+			if bodyDuration, err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
+				if previousErr == nil {
+					latency = time.Since(startedAt) - bodyDuration
+				}
 				return nil
 			}
 		}
@@ -91,17 +101,19 @@ func addPreviousError(interruption, previousErr error) error {
 
 var errPanicked = errors.New("the transaction function did not return")
 
-func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error) {
+func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (bodyDuration time.Duration, err error) {
 	err = errPanicked
 	defer func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.txn.Discard(err)
 	}()
+	startedAt := time.Now()
 	if err = body(t); err != nil {
-		return err
+		return 0, err
 	}
-	return t.Commit(ctx)
+	bodyDuration = time.Since(startedAt)
+	return bodyDuration, t.Commit(ctx)
 }
 
 // ID implements primakv.Txn.ID.

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// newFullAdmission returns an admission without a free slot, whose limit changes only on adjustLimit.
+func newFullAdmission() *admission {
+	return &admission{limit: initialAdmissionLimit, activeCount: initialAdmissionLimit, isTicking: true}
+}
+
+func TestAdmissionLimitFollowsLatency(t *testing.T) {
+	a := newFullAdmission()
+	runInterval := func(latencies ...time.Duration) {
+		for _, latency := range latencies {
+			a.release(latency)
+		}
+		a.activeCount = a.limit
+		a.adjustLimit()
+	}
+	runInterval(time.Millisecond, time.Millisecond, time.Second)
+	require.Greater(t, a.limit, initialAdmissionLimit)
+	for range 100 {
+		runInterval(time.Millisecond, time.Second, time.Second)
+	}
+	require.Equal(t, minAdmissionLimit, a.limit)
+}
+
+func TestAdmissionSkipsWaitersThatCannotFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newFullAdmission()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		early, late := make(chan error, 1), make(chan error, 1)
+		go func() { early <- a.acquire(ctx) }()
+		time.Sleep(600 * time.Millisecond)
+		go func() { late <- a.acquire(t.Context()) }()
+		synctest.Wait()
+
+		a.release(0)
+		require.NoError(t, <-late)
+		err := <-early
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.ErrorIs(t, err, coordinator.ErrOverloaded)
+		require.Equal(t, initialAdmissionLimit, a.activeCount)
+	})
+}
+
+func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockedCount = 10 * initialAdmissionLimit
+		a := &admission{limit: initialAdmissionLimit}
+		for range blockedCount {
+			require.NoError(t, a.acquire(t.Context()))
+		}
+		for range blockedCount {
+			a.release(0)
+		}
+		time.Sleep(2 * admissionInterval)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		require.False(t, a.isTicking)
+	})
+}
