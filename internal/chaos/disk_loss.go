@@ -10,17 +10,17 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
 )
 
 const (
-	// doubleFailureCount of the diskDamages, chosen by the seed, also run while a peer is down.
-	doubleFailureCount = 2
 	// healthyInterval lets the workload commit between two cases.
 	healthyInterval = 300 * time.Millisecond
 	// waitObservation is how long a shard without a trusted majority is offered a read.
-	waitObservation = 1500 * time.Millisecond
+	waitObservation = 2 * time.Second
 )
 
 // diskLoss damages the replicas of the first shard. Each case starts and ends with a healthy cluster.
@@ -42,8 +42,7 @@ func runDiskLoss(r *run) error {
 			return err
 		}
 	}
-	for index := range uint64(doubleFailureCount) {
-		damage := diskDamages[(r.Seed*doubleFailureCount+index)%uint64(len(diskDamages))]
+	for _, damage := range diskDamages {
 		if err := d.runCase(damage.name+"_peer_down", func() error { return d.damageWithPeerDown(damage) }); err != nil {
 			return err
 		}
@@ -225,11 +224,20 @@ func (d *diskLoss) exposeLatentDamage(damage diskDamage) error {
 
 // checkShardWaits requires that the first shard answers no read, and that the status says why.
 func (d *diskLoss) checkShardWaits() error {
-	ctx, cancel := context.WithTimeout(d.ctx, waitObservation)
-	defer cancel()
-	if d.readKeys(ctx, d.listSentinels()[:1]) == nil {
-		return errors.New("shard 1 answered a read while one replica was down and another was unconfirmed")
-	}
+	var group errgroup.Group
+	group.Go(d.waitUntilStatusNamesPeer)
+	group.Go(func() error {
+		ctx, cancel := context.WithTimeout(d.ctx, waitObservation)
+		defer cancel()
+		if d.readKeys(ctx, d.listSentinels()[:1]) == nil {
+			return errors.New("shard 1 answered a read while one replica was down and another was unconfirmed")
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (d *diskLoss) waitUntilStatusNamesPeer() error {
 	return d.waitUntil("the status names the node to start", func(ctx context.Context) error {
 		status, err := d.admin.GetStatus(ctx)
 		for _, problem := range status.GetProblems() {
