@@ -20,7 +20,9 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 			leader, removed := c.getReplica(1, 0), c.getReplica(2, 0)
 			c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
 			index := leader.store.lastIndex() + 1
-			c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index && message.Term == leader.store.term }
+			c.filter = func(message *wire.RaftMessage) bool {
+				return message.Commit < index && message.Term == leader.store.term
+			}
 			c.waitUntil(time.Second, func() bool { return !leader.isVoter(2) })
 			require.Equal(t, index, leader.store.lastIndex())
 
