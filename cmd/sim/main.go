@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,11 +34,17 @@ func main() {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	eventCounts, seedCounts, failureCount := sim.Coverage{}, sim.Coverage{}, 0
+	slowestSeed, longestElapsed := *firstSeed, time.Duration(0)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
+			startedAt := time.Now()
 			result := sim.Run(seed, logOutput)
+			elapsed := time.Since(startedAt)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if elapsed > longestElapsed {
+				slowestSeed, longestElapsed = seed, elapsed
+			}
 			for event, count := range result.Coverage {
 				eventCounts[event] += count
 				seedCounts[event]++
@@ -54,7 +61,7 @@ func main() {
 	for _, event := range slices.Sorted(maps.Keys(eventCounts)) {
 		fmt.Printf("%12d %8d  %s\n", eventCounts[event], seedCounts[event], event)
 	}
-	fmt.Printf("%d seeds, %d failed\n", *seedCount, failureCount)
+	fmt.Printf("%d seeds, %d failed; the slowest, seed %d, took %v\n", *seedCount, failureCount, slowestSeed, longestElapsed.Round(time.Millisecond))
 	if err != nil {
 		os.Exit(1)
 	}

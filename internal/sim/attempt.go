@@ -117,6 +117,9 @@ func (a *attempt) end() {
 	case 6:
 		task := a.commit()
 		a.After(drawDuration(random, 10*a.network.latency), func() { task.Cancel(errCancelled) })
+	case 7, 8:
+		a.startResumedCommits()
+		a.scheduleTxn()
 	default:
 		a.commit()
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -21,17 +22,63 @@ func (s *simulation) checkRecovery() error {
 			c.kill(true)
 		}
 	}
-	if err := s.waitUntil(s.checkReplicas); err != nil {
-		return fmt.Errorf("no recovery: %w", err)
+	if err := s.waitForRecovery(); err != nil {
+		return fmt.Errorf("no recovery: %w\n%s", err, s.describeReplicas())
 	}
 	s.settleWriters()
-	if err := s.waitUntil(s.commitFinalTxn); err != nil {
+	if err := s.settleMismatchedTxns(); err != nil {
+		return err
+	}
+	if err := s.waitUntil(recoveryTimeout, s.commitFinalTxn); err != nil {
 		return fmt.Errorf("no progress: %w", err)
 	}
 	if count := s.coverage["log: invariant violation"]; count > 0 {
 		return fmt.Errorf("shards logged %d invariant violations", count)
 	}
-	return s.waitUntil(s.checkReplicas)
+	return s.waitUntil(recoveryTimeout, s.checkReplicas)
+}
+
+// waitForRecovery runs `primakv recover` only where it is documented as necessary: a group waits if
+// one replica is gone for good and another has restarted. All other disks are current.
+func (s *simulation) waitForRecovery() error {
+	if !s.unreliableDisk.isLost {
+		return s.waitUntil(recoveryTimeout, s.checkReplicas)
+	}
+	s.addSpareMachines()
+	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
+		s.coverage["operator vouched for the remaining disks"]++
+		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
+		for _, m := range s.machines {
+			_, err := s.callNode(m.address, request)
+			s.logf("recover %s: error %v", m.address, err)
+		}
+	}
+	return s.waitUntil(recoveryTimeout, s.checkReplicas)
+}
+
+// addSpareMachines provides a node for each replica of the metadata group, which has 5 once there
+// are 5 active nodes. A lost node counts as active until an operator removes it.
+func (s *simulation) addSpareMachines() {
+	const metadataReplicaCount = 5
+	requiredCount := metadataReplicaCount + 1
+	if s.isDraining {
+		requiredCount++
+	}
+	for len(s.machines) >= metadataReplicaCount && len(s.machines) < requiredCount {
+		s.addMachine().start()
+	}
+}
+
+func (s *simulation) describeReplicas() string {
+	var description strings.Builder
+	for _, m := range s.machines {
+		if !m.isLost {
+			for _, replica := range m.node.GetStatus().Report.Replicas {
+				fmt.Fprintf(&description, "  %s: %v\n", m.address, replica.Status)
+			}
+		}
+	}
+	return description.String()
 }
 
 func (s *simulation) checkReplicas() error {

@@ -7,22 +7,78 @@ import (
 	"strings"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wal"
 )
 
 // Coverage counts events by name, which shows that runs reach the rare branches.
 type Coverage map[string]int
 
-func (c Coverage) countFrame(frame *wire.Frame) {
-	for _, request := range frame.Requests {
-		if request.Body != nil {
-			c[reflect.TypeOf(request.Body).Elem().Name()]++
-		}
+// observer infers events from the messages that processes send.
+type observer struct {
+	coverage Coverage
+	leaders  map[keyspace.GroupID]leaderTerm // The leader of each group's highest term.
+}
+
+type leaderTerm struct {
+	address string
+	term    uint64
+}
+
+func newObserver(coverage Coverage) *observer {
+	return &observer{coverage: coverage, leaders: map[keyspace.GroupID]leaderTerm{}}
+}
+
+func (o *observer) countRequest(request *wire.Request) {
+	if request.Body != nil {
+		o.coverage[reflect.TypeOf(request.Body).Elem().Name()]++
 	}
-	for _, response := range frame.Responses {
-		if response.Error != nil {
-			c[wire.ErrorCode_name[int32(response.Error.Code)]]++
-		}
+}
+
+func (o *observer) countRaftMessage(sender string, message *wire.RaftMessage) {
+	switch {
+	case message.Type == wire.RaftMessageType_RAFT_APPEND && message.Term > o.leaders[message.Group].term:
+		o.leaders[message.Group] = leaderTerm{sender, message.Term}
+		o.coverage["raft: new leader"]++
+	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
+		o.coverage["raft: leadership transfer"]++
+	case message.Abstains:
+		o.coverage["raft: abstention"]++
+	case message.Chunk.GetIsLast() && message.Chunk.Sequence > 1:
+		o.coverage["raft: snapshot of several chunks"]++
 	}
+}
+
+func (o *observer) countResponse(sender string, request *wire.Request, response *wire.Response) {
+	isOnePhase := request.GetPrewrite().GetOnePhase()
+	switch status := response.GetStatus(); {
+	case response.Error != nil:
+		o.coverage[wire.ErrorCode_name[int32(response.Error.Code)]]++
+	case (response.GetRead() != nil || response.GetScan() != nil) && o.leaders[request.Group].address != sender:
+		o.coverage["read served by a deposed leader"]++
+	case isOnePhase && status.GetState() == wire.TxnState_COMMITTED:
+		o.coverage["one-phase prewrite: committed"]++
+	case isOnePhase:
+		o.coverage["one-phase prewrite: only prepared"]++
+	case status.GetMinCommitTs() != 0 && status.MinCommitTs%keyspace.TimestampStep == 0:
+		o.coverage["prewrite: commit timestamp left to the oracle"]++
+	}
+}
+
+// countingLog counts the rare uses of a node's write-ahead log.
+type countingLog struct {
+	wal.Log
+	coverage Coverage
+}
+
+func (l countingLog) Read(position wal.Position) []byte {
+	l.coverage["wal: record read from disk"]++
+	return l.Log.Read(position)
+}
+
+func (l countingLog) Release(position wal.Position) {
+	l.coverage["wal: records released after checkpoints"]++
+	l.Log.Release(position)
 }
 
 // logCounter is a node's slog.Handler. It counts each message and passes it to the run's log.

@@ -18,6 +18,9 @@ var faults = []fault{
 	{"crash of all nodes", (*simulation).crashAllNodes},
 	{"empty or old disk", (*simulation).replaceDisk},
 	{"pause", (*simulation).pauseProcess},
+	{"stalled loop", (*simulation).stallLoop},
+	{"graceful restart", (*simulation).restartGracefully},
+	{"lost machine", (*simulation).loseMachine},
 	{"partition", (*simulation).partitionNetwork},
 	{"isolated node", (*simulation).isolateNode},
 	{"unreliable network", (*simulation).degradeNetwork},
@@ -94,6 +97,42 @@ func (s *simulation) replaceDisk(*machine) func() {
 		m.disk, m.oldCopy = *m.oldCopy, nil
 	}
 	return restart
+}
+
+// loseMachine ends a node for good, and adds a machine that can take its replicas.
+func (s *simulation) loseMachine(*machine) func() {
+	if s.crashNode(s.unreliableDisk) != nil {
+		s.logf("%s is lost", s.unreliableDisk.address)
+		s.unreliableDisk.isLost = true
+		s.addMachine().start()
+	}
+	return nil
+}
+
+// restartGracefully lets the node transfer its leaderships before it stops.
+func (s *simulation) restartGracefully(target *machine) func() {
+	if target.endpoint.isDead {
+		return nil
+	}
+	stopping := target.endpoint
+	var restart func()
+	stop := func() {
+		if !stopping.isDead {
+			restart = s.crashNode(target)
+		}
+	}
+	target.node.Shutdown(func() { stopping.Post(stop) })
+	return func() {
+		if stop(); restart != nil {
+			restart()
+		}
+	}
+}
+
+func (s *simulation) stallLoop(target *machine) func() {
+	stalled := drawOne(s.scheduler.Rand(), target.loops)
+	stalled.isPaused = true
+	return stalled.resume
 }
 
 // drawEndpoint returns the process of target, or sometimes that of a client.

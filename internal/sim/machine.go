@@ -24,8 +24,11 @@ type machine struct {
 	sim      *simulation
 	address  string
 	disk     disk
-	oldCopy  *disk     // An earlier crash-consistent state of disk, or nil.
-	endpoint *endpoint // The latest process.
+	oldCopy  *disk      // An earlier crash-consistent state of disk, or nil.
+	endpoint *endpoint  // The latest process.
+	loops    []*process // Those of endpoint.
+	node     *node.Node // Runs on loops.
+	isLost   bool       // The machine never starts again.
 }
 
 func (s *simulation) addMachine() *machine {
@@ -57,11 +60,17 @@ func (m *machine) captureDisk() disk {
 func (m *machine) start() {
 	s := m.sim
 	m.endpoint = s.network.attach(m.address)
+	m.loops = nil
+	var loops []eventloop.Loop
+	for index := range s.settings.loopCount {
+		m.loops = append(m.loops, m.endpoint.newLoop())
+		loops = append(loops, m.loops[index])
+	}
 	started, err := node.Start(node.Config{
 		Address:          m.address,
 		Join:             s.listNodeAddresses(),
-		Loops:            []eventloop.Loop{m.endpoint.process},
-		Log:              m.disk.log,
+		Loops:            loops,
+		Log:              countingLog{m.disk.log, s.coverage},
 		Engine:           m.disk.engine,
 		Sender:           m.endpoint,
 		MemoryLimit:      s.settings.memoryLimit,
@@ -70,11 +79,13 @@ func (m *machine) start() {
 		VersionRetention: s.settings.versionRetention,
 		OutcomeRetention: s.settings.outcomeRetention,
 		ReportInterval:   s.settings.reportInterval,
+		ReplaceAfter:     s.settings.replaceAfter,
+		Timing:           s.settings.timing,
 	})
 	if err != nil {
 		panic(fmt.Errorf("start %s: %w", m.address, err))
 	}
-	m.endpoint.handler, m.endpoint.receiver = started, started
+	m.node, m.endpoint.handler, m.endpoint.receiver = started, started, started
 }
 
 // crash kills the node and drops a random part of its unsynced writes.

@@ -28,7 +28,7 @@ type network struct {
 	cuts      map[link]int // The number of partitions that include each link.
 	endpoints []*endpoint
 	trace     *xxh3.Hasher // Of every frame and the time at which it was sent.
-	coverage  Coverage
+	observer  *observer
 }
 
 // endpoint is a process's address. It implements rpc.Sender.
@@ -63,7 +63,6 @@ func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Fra
 		panic(fmt.Errorf("encode frame from %s: %w", route.from, err))
 	}
 	_, _ = fmt.Fprint(n.trace, int64(n.scheduler.Now()), xxh3.Hash(data)) // A hash never fails.
-	n.coverage.countFrame(frame)
 	random := n.scheduler.Rand()
 	if n.cuts[route] > 0 || random.Float64() < n.faults.loss {
 		return
@@ -84,17 +83,19 @@ func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Fra
 }
 
 func (e *endpoint) SendRequest(address string, request *wire.Request) {
+	e.network.observer.countRequest(request)
 	e.sendFrame(address, &wire.Frame{Requests: []*wire.Request{request}})
 }
 
 func (e *endpoint) SendRaft(address string, message *wire.RaftMessage) {
+	e.network.observer.countRaftMessage(e.address, message)
 	e.sendFrame(address, &wire.Frame{RaftMessages: []*wire.RaftMessage{message}})
 }
 
 func (e *endpoint) sendFrame(address string, frame *wire.Frame) {
 	e.network.transmit(link{e.address, address}, frame, func(frame *wire.Frame) {
 		if target := e.network.findEndpoint(address); target != nil && target.handler != nil {
-			target.run(func() { target.handler.HandleFrame(frame, responder{address, e}) })
+			target.run(func() { target.handler.HandleFrame(frame, responder{address, e, frame}) })
 		} else {
 			e.reportDisconnect(address)
 		}
@@ -121,9 +122,11 @@ func (e *endpoint) kill(isSilent bool) {
 type responder struct {
 	address string
 	caller  *endpoint
+	frame   *wire.Frame // Holds the one request.
 }
 
 func (r responder) Respond(response *wire.Response) {
+	r.caller.network.observer.countResponse(r.address, r.frame.Requests[0], response)
 	r.caller.network.transmit(link{r.address, r.caller.address}, &wire.Frame{Responses: []*wire.Response{response}}, func(frame *wire.Frame) {
 		r.caller.run(func() { r.caller.receiver.ReceiveResponses(r.address, frame.Responses) })
 	})

@@ -12,6 +12,8 @@ const (
 	operatorTimeout = 2 * time.Second
 	// recoveryTimeout is how long the cluster may take to reach each goal once faults have stopped.
 	recoveryTimeout = time.Minute
+	// vouchDelay is how long the operator waits for the replacement of a lost machine.
+	vouchDelay = 15 * time.Second
 )
 
 // runUntilDone calls start and advances time until the operation that it starts calls done.
@@ -26,8 +28,8 @@ func (s *simulation) runUntilDone(start func(done func())) {
 }
 
 // waitUntil repeats check until it returns nil, and otherwise returns its last error.
-func (s *simulation) waitUntil(check func() error) error {
-	deadline := s.scheduler.Now() + recoveryTimeout
+func (s *simulation) waitUntil(timeout time.Duration, check func() error) error {
+	deadline := s.scheduler.Now() + timeout
 	for {
 		if err := check(); err == nil || s.scheduler.Now() > deadline {
 			return err

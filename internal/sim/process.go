@@ -10,18 +10,27 @@ import (
 // process is one incarnation of a node or client: an eventloop.Loop with its own clock, which can
 // be paused or killed.
 type process struct {
+	*clock
 	scheduler *eventloop.Scheduler
+	parent    *process // Not nil for one of a node's loops, which also stops while its parent does.
 	isDead    bool
 	isPaused  bool
 	backlog   []func() // The callbacks that became due during a pause.
+}
 
+type clock struct {
 	clockOffset time.Duration
 	clockRate   float64
 }
 
 func newProcess(scheduler *eventloop.Scheduler) *process {
 	random := scheduler.Rand()
-	return &process{scheduler: scheduler, clockOffset: drawDuration(random, time.Hour), clockRate: 0.9 + random.Float64()/5}
+	return &process{scheduler: scheduler, clock: &clock{drawDuration(random, time.Hour), 0.9 + random.Float64()/5}}
+}
+
+// newLoop returns a loop of p that can be paused while the others run.
+func (p *process) newLoop() *process {
+	return &process{scheduler: p.scheduler, clock: p.clock, parent: p}
 }
 
 // drawDuration returns a uniform duration in [0, limit].
@@ -59,6 +68,8 @@ func (p *process) run(callback func()) {
 	case p.isDead:
 	case p.isPaused:
 		p.backlog = append(p.backlog, callback)
+	case p.parent != nil:
+		p.parent.run(callback)
 	default:
 		callback()
 	}

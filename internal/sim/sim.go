@@ -16,6 +16,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/history"
+	"github.com/primakv/primakv/internal/multiraft"
 )
 
 // Result describes one run.
@@ -34,7 +35,9 @@ type settings struct {
 	memoryLimit                   int64
 	versionRetention              time.Duration
 	outcomeRetention              time.Duration
-	reportInterval                time.Duration
+	reportInterval, replaceAfter  time.Duration
+	loopCount                     int
+	timing                        multiraft.Timing
 }
 
 func drawSettings(random *rand.Rand) settings {
@@ -52,6 +55,14 @@ func drawSettings(random *rand.Rand) settings {
 		versionRetention: drawOne(random, []time.Duration{50 * ms, 300 * ms, 10 * time.Second}),
 		outcomeRetention: drawOne(random, []time.Duration{100 * ms, time.Hour, time.Hour, time.Hour}),
 		reportInterval:   drawOne(random, []time.Duration{50 * ms, 250 * ms}),
+		replaceAfter:     drawOne(random, []time.Duration{1500 * ms, 5 * time.Second}),
+		loopCount:        1 + random.IntN(3),
+		timing: multiraft.Timing{
+			LeaderTransferDelay: drawOne(random, []time.Duration{0, 300 * ms}),
+			LogRetentionBytes:   drawOne(random, []int64{0, 500, 4000, 30000}),
+			EntryCacheBytes:     drawOne(random, []int{0, 1, 1000}),
+			SnapshotChunkBytes:  drawOne(random, []int{0, 100, 1000}),
+		},
 	}
 }
 
@@ -68,10 +79,11 @@ type simulation struct {
 
 	history           history.History
 	writers           []coordinator.TxnID // The attempts that began to commit.
+	mismatchedTxns    []*resumedTxn
 	clientCount       int
 	elementCount      uint64
 	isWorkloadStopped bool
-	// unreliableDisk is the one machine whose disk may be lost or replaced by an old copy.
+	// unreliableDisk is the one machine that may be lost for good, or get an empty or old disk.
 	unreliableDisk *machine
 	isDraining     bool
 }
@@ -85,7 +97,7 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 		latency:   drawOne(scheduler.Rand(), []time.Duration{200 * time.Microsecond, time.Millisecond, 5 * time.Millisecond}),
 		cuts:      map[link]int{},
 		trace:     xxh3.New(),
-		coverage:  s.coverage,
+		observer:  newObserver(s.coverage),
 	}
 	defer func() {
 		if cause := recover(); cause != nil {

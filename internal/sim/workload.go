@@ -72,24 +72,32 @@ func (a *attempt) recordOperation(operation history.Operation) {
 	a.record.Operations = append(a.record.Operations, operation)
 }
 
-func (a *attempt) write(operation history.Operation) {
-	key := []byte(operation.Key)
-	switch operation.Kind {
+// bufferWrite passes operation to txn, unless it is a read or a scan.
+func bufferWrite(txn *coordinator.Txn, operation history.Operation) {
+	switch key := []byte(operation.Key); operation.Kind {
 	case history.Delete:
-		mustSucceed(a.txn.Delete(key))
+		mustSucceed(txn.Delete(key))
 	case history.Add:
-		mustSucceed(a.txn.Add(key, operation.Delta))
-	default:
-		mustSucceed(a.txn.Put(key, []byte(operation.Value)))
+		mustSucceed(txn.Add(key, operation.Delta))
+	case history.Put, history.Append:
+		mustSucceed(txn.Put(key, []byte(operation.Value)))
 	}
+}
+
+func (a *attempt) write(operation history.Operation) {
+	bufferWrite(a.txn, operation)
 	a.recordOperation(operation)
-	a.writtenKeys = append(a.writtenKeys, key)
+	a.writtenKeys = append(a.writtenKeys, []byte(operation.Key))
+}
+
+func drawWrite(random *rand.Rand, kind history.OperationKind, key string) history.Operation {
+	value := binary.LittleEndian.AppendUint64(nil, random.Uint64())
+	return history.Operation{Kind: kind, Key: key, Value: string(value), Delta: 1 + random.Int64N(1000)}
 }
 
 func newWriteStep(kind history.OperationKind, key string) step {
 	return func(a *attempt, next func()) {
-		value := binary.LittleEndian.AppendUint64(nil, a.Rand().Uint64())
-		a.write(history.Operation{Kind: kind, Key: key, Value: string(value), Delta: 1 + a.Rand().Int64N(1000)})
+		a.write(drawWrite(a.Rand(), kind, key))
 		next()
 	}
 }
