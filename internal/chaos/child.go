@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/primakv/primakv/internal/history"
 )
@@ -86,6 +88,7 @@ type child struct {
 	command  *exec.Cmd
 	ready    chan struct{}
 	exited   chan struct{}
+	txnCount atomic.Int64
 	withheld [][]byte // Complete once exited is closed.
 }
 
@@ -126,6 +129,7 @@ func (r *run) receiveEvents(c *child, output io.Reader) {
 			return
 		case event.Txn != nil:
 			r.history.RecordTxn(*event.Txn)
+			c.txnCount.Add(1)
 		case event.Report != nil:
 			r.history.RecordReport(*event.Report)
 		case event.Withheld != nil:
@@ -138,16 +142,22 @@ func (r *run) receiveEvents(c *child, output io.Reader) {
 	}
 }
 
+// waitUntilReady fails once the process has started no transaction for recoveryTimeout.
 func (c *child) waitUntilReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	select {
-	case <-c.ready:
-		return nil
-	case <-c.exited:
-		return errors.New("a client process ended before it was ready")
-	case <-ctx.Done():
-		return fmt.Errorf("wait until a client process is ready: %w", ctx.Err())
+	for {
+		txnCount := c.txnCount.Load()
+		select {
+		case <-c.ready:
+			return nil
+		case <-c.exited:
+			return errors.New("a client process ended before it was ready")
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(recoveryTimeout):
+			if c.txnCount.Load() == txnCount {
+				return fmt.Errorf("a client process made no progress for %v after %d transactions", recoveryTimeout, txnCount)
+			}
+		}
 	}
 }
 
