@@ -38,6 +38,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrNotInitialized reports that the endpoints belong to no cluster.
 	ErrNotInitialized = errors.New("the cluster is not initialized")
+	// ErrPermissionDenied reports that the client's certificate may not administer the cluster.
+	ErrPermissionDenied = errors.New("permission denied")
 	// ErrAlreadyInitialized reports that Init found a node that belongs to a cluster.
 	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 )
@@ -110,6 +112,8 @@ func (c *Client) awaitResponse(ctx context.Context, send func(done func(*wire.Re
 			return response, nil
 		case failure.Code == wire.ErrorCode_UNAVAILABLE:
 			return nil, fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
+		case failure.Code == wire.ErrorCode_PERMISSION_DENIED:
+			return nil, fmt.Errorf("%w: %s", ErrPermissionDenied, failure.Message)
 		default:
 			return nil, errors.New(failure.Message)
 		}
@@ -120,13 +124,13 @@ func wrapRequest(request *wire.AdminRequest) *wire.Request {
 	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_Admin{Admin: request}}
 }
 
-// pollUntil repeats check until it returns isDone, and returns its error. If ctx ends first, the
-// result includes the last error of check that ctx did not cause.
+// pollUntil repeats check until it returns isDone or ErrPermissionDenied, and returns its error. If
+// ctx ends first, the result includes the last error of check that ctx did not cause.
 func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error {
 	var lastError error
 	for {
 		isDone, err := check()
-		if isDone {
+		if isDone || errors.Is(err, ErrPermissionDenied) {
 			return err
 		}
 		if ctx.Err() == nil || lastError == nil {
