@@ -40,6 +40,7 @@ func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) 
 		if isRepeat {
 			queue.waiters[index] = r
 		} else {
+			l.contention.record(acquire.Key, l.config.Loop.Now())
 			l.park(&queue.waiters, index, r)
 		}
 	}

@@ -93,7 +93,7 @@ function renderShards(view, ratesByGroup) {
     ["Shard", "", (group) => group.group || "metadata"],
     ["State", "", (group) => group.condition],
     ["Leader", "", (group) => (group.leaderNodeId ? `node ${group.leaderNodeId}` : "–")],
-    ["Replicas", "", (group) => group.nodeIds.join(", ")],
+    ["Replicas", "list", (group) => group.nodeIds.join(", ")],
     ["Commits/s", "number", (group) => formatNumber(group.rates?.commits)],
     ["Reads/s", "number", (group) => formatNumber(group.rates?.reads)],
     ["Locks", "number", (group) => formatNumber(group.lockCount)],
@@ -112,7 +112,7 @@ function renderKeys(view) {
     ["Key", "code", (entry) => entry.key],
     ["Shard", "number", (entry) => entry.shard],
     ["Count", "number", (entry) => formatNumber(entry.count)],
-  ], view.contendedKeys, "No recent conflicts or lock waits.");
+  ], view.contendedKeys, "No recent conflicts or waits.");
 }
 
 function renderPlots(samples) {

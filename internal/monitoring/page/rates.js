@@ -30,12 +30,15 @@ function computeQuantile(counts, bounds, quantile) {
 }
 
 // Returns the cluster's rates and quantiles between two views, and each group's rates in byGroup.
+// The cluster's rates are null if a shard's leader is new or has not reported: a partial sum would
+// look like a drop in traffic.
 export function computeRates(previous, current) {
   const byGroup = current.groups.map((group) => computeGroupRates(previous?.groups[group.group], group));
   const known = byGroup.filter((rates) => rates !== null);
+  const isComplete = known.length > 0 && current.groups.slice(1).every((shard) => shard.leaderNodeId === 0 || byGroup[shard.group]);
   const sumRates = (getRate) => known.reduce((sum, rates) => sum + (getRate(rates) ?? 0), 0);
   const bounds = current.latencyBoundsMs;
   const counts = Array.from({ length: bounds.length + 1 }, (_, index) => sumRates((rates) => rates.latencyCounts[index]));
-  const total = Object.fromEntries(counterNames.map((name) => [name, known.length > 0 ? sumRates((rates) => rates[name]) : null]));
+  const total = Object.fromEntries(counterNames.map((name) => [name, isComplete ? sumRates((rates) => rates[name]) : null]));
   return { byGroup, total: { ...total, p50: computeQuantile(counts, bounds, 0.5), p99: computeQuantile(counts, bounds, 0.99) } };
 }
