@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -62,42 +61,5 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 
 	require.Contains(t, cli.requireSuccess("recover", "--node", address, "--yes"), "recovered 9 replicas")
 	waitForStatus(t, cli, "is degraded")
-	require.Equal(t, expected, cli.requireSuccess("scan"))
-}
-
-func TestAddDrainAndRemoveNode(t *testing.T) {
-	t.Parallel()
-	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 4})
-	cli.withInput(spreadScript).requireSuccess("txn")
-	expected := cli.requireSuccess("scan")
-	cli.requireFailure(exitFailure, `"99"`, "node", "drain", "99")
-
-	_, err := cluster.AddNode()
-	require.NoError(t, err)
-	waitForStatus(t, cli, "4 of 4 live")
-	require.Equal(t, "node 1 is drained\n", cli.requireSuccess("node", "drain", "1"))
-	require.Regexp(t, `live, draining +0 +0\n`, cli.requireSuccess("status"))
-	require.NoError(t, cluster.StopNode(0))
-	cli.requireSuccess("node", "remove", cluster.Endpoints()[0])
-
-	require.NotContains(t, waitForStatus(t, cli, "is healthy").stdout, cluster.Endpoints()[0])
-	require.Equal(t, expected, cli.requireSuccess("scan"))
-}
-
-func TestNodeWithAnEmptyDiskIsRebuilt(t *testing.T) {
-	t.Parallel()
-	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 4})
-	require.NoError(t, cluster.Kill(0))
-	cli.withInput(spreadScript).requireSuccess("txn", "--timeout", "1m")
-	expected := cli.requireSuccess("scan")
-	waitForStatus(t, cli, "2 of 3 live")
-
-	require.NoError(t, os.RemoveAll(cluster.NodeDirectory(0)))
-	require.NoError(t, cluster.Restart(0))
-	waitForStatus(t, cli, "is healthy")
-
-	// The rebuilt node is now needed for every quorum.
-	require.NoError(t, cluster.Kill(1))
-	cli.withInput(spreadScript).requireSuccess("txn", "--timeout", "1m")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"crypto/tls"
+	"net/http"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/security"
 )
 
 func TestMutualTLS(t *testing.T) {
@@ -21,12 +26,40 @@ func TestMutualTLS(t *testing.T) {
 	cli.requireSuccess("cert", "ca", "--cert-dir", getPath("foreign"))
 	cli.requireSuccess("cert", "admin", "--cert-dir", getPath("foreign"))
 
-	cli = startLocal(t, t.TempDir(), "--cert-dir", getPath("node")).cli
+	cluster := startLocal(t, t.TempDir(), "--cert-dir", getPath("node"))
+	cli = cluster.cli
+	clientTLS, err := security.LoadClientConfig(getPath("client"))
+	require.NoError(t, err)
+	client, err := primakv.Open(newContext(t), primakv.Config{Endpoints: cluster.endpoints, TLS: clientTLS})
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	load := startTransferLoad(t, client)
 	cli.requireSuccess("put", "key", "value", "--cert-dir", getPath("client"))
 	require.Equal(t, "value", cli.withVariable("PRIMAKV_CERT_DIR", getPath("admin")).requireSuccess("get", "key"))
 	require.Contains(t, cli.requireSuccess("status", "--cert-dir", getPath("admin")), "is healthy")
 
-	cli.requireFailure(exitFailure, "certificate", "node", "drain", "1", "--cert-dir", getPath("client"))
+	for _, arguments := range [][]string{
+		{"status"}, {"init", "--nodes=3", "--shards=1"}, {"node", "drain", "1"}, {"node", "remove", "1"}, {"recover", "--yes", "--node", cluster.endpoints[0]},
+	} {
+		cli.withVariable("PRIMAKV_CERT_DIR", getPath("client")).requireFailure(exitFailure, "admin or node certificate", arguments...)
+	}
 	cli.requireFailure(exitUnavailable, "certificate", "get", "key", "--cert-dir", getPath("foreign"))
 	require.Contains(t, cli.requireFailure(exitUnavailable, "HTTPS server", "get", "key").stderr, "--cert-dir")
+
+	url := "https://" + cluster.endpoints[0]
+	adminTLS, err := security.LoadClientConfig(getPath("admin"))
+	require.NoError(t, err)
+	for _, path := range []string{"/", "/status/cluster.json", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/trace?seconds=0.01"} {
+		requireResponse(t, newHTTPSClient(adminTLS), url+path, http.StatusOK, "")
+		requireResponse(t, newHTTPSClient(clientTLS), url+path, http.StatusForbidden, "admin or node certificate")
+	}
+	for _, path := range []string{"/metrics", "/healthz"} {
+		requireResponse(t, newHTTPSClient(clientTLS), url+path, http.StatusOK, "")
+		requireResponse(t, newHTTPSClient(&tls.Config{RootCAs: clientTLS.RootCAs}), url+path, 0, "")
+	}
+	load.stopAndVerify()
+}
+
+func newHTTPSClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: hangTimeout}
 }
