@@ -177,6 +177,9 @@ func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response
 		return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}
 	}
 	status := &wire.TxnStatus{State: arguments.getOutcome(), CommitTs: arguments.getNumber("at")}
+	if arguments.data.HasArg("pending") {
+		status.State = wire.TxnState_PREPARED
+	}
 	if !arguments.data.HasArg("not-participant") {
 		status.Participants = []uint32{1, 2}
 	}
