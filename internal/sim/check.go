@@ -9,6 +9,8 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/history"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
 )
 
 // maxSearchedTxnCount is the size of the largest history that Porcupine checks.
@@ -56,15 +58,14 @@ func (s *simulation) waitForRecovery() error {
 	return s.waitUntil(recoveryTimeout, s.checkReplicas)
 }
 
-// addSpareMachines provides a node for each replica of the metadata group, which has 5 once there
-// are 5 active nodes. A lost node counts as active until an operator removes it.
+// addSpareMachines provides a usable node for each replica. The lost node still counts as active,
+// so it can raise the metadata group's replica count.
 func (s *simulation) addSpareMachines() {
-	const metadataReplicaCount = 5
-	requiredCount := metadataReplicaCount + 1
+	unusableCount := 1
 	if s.isDraining {
-		requiredCount++
+		unusableCount++
 	}
-	for len(s.machines) >= metadataReplicaCount && len(s.machines) < requiredCount {
+	for len(s.machines)-unusableCount < placement.GetReplicaCount(keyspace.MetadataGroup, len(s.machines)) {
 		s.addMachine().start()
 	}
 }
