@@ -157,6 +157,8 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		h.leader.SetWatermarks(&wire.Watermarks{
 			SafePoint: arguments.getNumber("safe-point"), Horizon: arguments.getNumber("horizon"), OutcomeHorizon: arguments.getNumber("outcomes"),
 		})
+	case "stored": // Reads the store directly, which requests below the safe point cannot.
+		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)
 	case "report":
 		report := h.leader.Report()
 		return fmt.Sprintf("floor=%d locks=%d commands=%d", report.RecordFloor, report.LockCount, report.AppliedCommands)
