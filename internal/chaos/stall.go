@@ -73,7 +73,7 @@ func stallCommits(endpoints []string, config stallConfig, events *eventWriter) {
 		} else if index == config.TxnCount+2*stallConcurrency {
 			events.writeEvent(childEvent{IsReady: true})
 		}
-		s.startCommit(txns, config, &stalledCommit{point: point, onStalled: func() { <-slots }})
+		go s.startCommit(txns, config, &stalledCommit{point: point, onStalled: func() { <-slots }})
 	}
 }
 
