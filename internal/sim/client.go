@@ -79,7 +79,11 @@ func (s *simulation) startRivals(id coordinator.TxnID, keys [][]byte, prepared *
 	for range 1 + random.IntN(4) {
 		rival := s.clients[random.IntN(len(s.clients))]
 		rival.After(drawDuration(random, time.Second>>random.IntN(12)), func() {
-			switch choice := random.IntN(5); {
+			switch choice := random.IntN(6); {
+			case choice == 5:
+				// The answer concerns another TxnID, but the request must not split this transaction.
+				mistaken := coordinator.TxnID{StartTS: id.StartTS, Primary: []byte(drawKey(random, "mistaken"))}
+				rival.coordinator.Abort(mistaken, keys, func(coordinator.Outcome, error) {})
 			case choice == 0:
 				rival.coordinator.Abort(id, keys, s.newReporter(id))
 			case choice == 1:

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // fault starts a disturbance and returns the function that ends it, or nil.
@@ -17,11 +19,13 @@ var faults = []fault{
 	{"crash", (*simulation).crashNode},
 	{"crash of all nodes", (*simulation).crashAllNodes},
 	{"empty or old disk", (*simulation).replaceDisk},
+	{"empty or old disk", (*simulation).replaceDisk},
 	{"pause", (*simulation).pauseProcess},
 	{"stalled loop", (*simulation).stallLoop},
 	{"graceful restart", (*simulation).restartGracefully},
 	{"lost machine", (*simulation).loseMachine},
 	{"partition", (*simulation).partitionNetwork},
+	{"isolated node", (*simulation).isolateNode},
 	{"isolated node", (*simulation).isolateNode},
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"clock jump", (*simulation).advanceClock},
@@ -44,7 +48,7 @@ func (s *simulation) injectFaults() {
 			m.oldCopy = new(m.captureDisk())
 		}
 		s.scheduler.Advance(drawDuration(random, s.settings.faultInterval))
-		chosen, target := drawOne(random, enabled), drawOne(random, s.machines)
+		chosen, target := drawOne(random, enabled), s.drawTarget()
 		s.logf("fault: %s (%s)", chosen.name, target.address)
 		s.coverage["fault: "+chosen.name]++
 		if undo := chosen.inject(s, target); undo != nil {
@@ -59,6 +63,16 @@ func (s *simulation) injectFaults() {
 	for activeCount > 0 {
 		s.scheduler.Advance(10 * time.Millisecond)
 	}
+}
+
+// drawTarget prefers a machine that leads a group.
+func (s *simulation) drawTarget() *machine {
+	random := s.scheduler.Rand()
+	leader := s.network.observer.leaders[keyspace.GroupID(random.IntN(s.settings.shardCount+1))]
+	if index := slices.Index(s.listNodeAddresses(), leader.address); index >= 0 && random.IntN(2) == 0 {
+		return s.machines[index]
+	}
+	return drawOne(random, s.machines)
 }
 
 func (s *simulation) crashNode(target *machine) func() {
@@ -182,7 +196,15 @@ func (s *simulation) partitionNetwork(*machine) func() {
 }
 
 // isolateNode leaves the node's links to clients intact, so that a deposed leader keeps answering.
+// If its peers see their connections reset, they elect successors long before it steps down.
 func (s *simulation) isolateNode(target *machine) func() {
+	if s.scheduler.Rand().IntN(3) > 0 {
+		for _, m := range s.machines {
+			if m != target {
+				m.endpoint.reportDisconnect(target.address)
+			}
+		}
+	}
 	return s.cutLinks(func(fromIndex, toIndex int) bool {
 		from, to := s.network.endpoints[fromIndex], s.network.endpoints[toIndex]
 		return from.handler != nil && to.handler != nil && (from == target.endpoint || to == target.endpoint)

@@ -13,7 +13,7 @@ const (
 	// recoveryTimeout is how long the cluster may take to reach each goal once faults have stopped.
 	recoveryTimeout = time.Minute
 	// vouchDelay is how long the operator waits for the replacement of a lost machine.
-	vouchDelay = 15 * time.Second
+	vouchDelay = 10 * time.Second
 )
 
 // runUntilDone calls start and advances time until the operation that it starts calls done.

@@ -48,7 +48,7 @@ func drawSettings(random *rand.Rand) settings {
 		clientCount:      2 + random.IntN(2),
 		workersPerClient: 1 + random.IntN(3),
 		duration:         2*time.Second + drawDuration(random, 6*time.Second),
-		thinkTime:        drawOne(random, []time.Duration{20 * ms, 100 * ms, 1000 * ms}),
+		thinkTime:        drawOne(random, []time.Duration{30 * ms, 100 * ms, 200 * ms, 1000 * ms}),
 		faultInterval:    drawOne(random, []time.Duration{400 * ms, 1000 * ms, 3000 * ms}),
 		syncLatency:      drawOne(random, []time.Duration{ms / 2, 3 * ms, 20 * ms}),
 		memoryLimit:      drawOne(random, []int64{16 << 10, 128 << 10, 64 << 20}),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/history"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -36,7 +37,7 @@ func drawKey(random *rand.Rand, prefix string) string {
 func generateBody(random *rand.Rand) []step {
 	body := make([]step, 1+random.IntN(4))
 	for index := range body {
-		switch random.IntN(16) {
+		switch random.IntN(17) {
 		case 0, 1, 2, 3:
 			body[index] = newAppendStep(drawKey(random, drawOne(random, listPrefixes)))
 		case 4, 5:
@@ -54,6 +55,8 @@ func generateBody(random *rand.Rand) []step {
 			body[index] = newWriteStep(history.Add, drawKey(random, drawOne(random, registerPrefixes)))
 		case 13, 14:
 			body[index] = newWriteStep(history.Add, drawKey(random, counterPrefix))
+		case 15:
+			body[index] = newUnissuedReadStep(drawKey(random, drawOne(random, allPrefixes)))
 		default:
 			delay := drawDuration(random, time.Second>>random.IntN(8))
 			body[index] = func(a *attempt, next func()) { a.After(delay, next) }
@@ -122,6 +125,16 @@ func newReadStep(keys ...string) step {
 			}
 			next()
 		})
+	}
+}
+
+// newUnissuedReadStep reads just below the start timestamp, as a caller that supplies its own may.
+// That uses up the shard's gap below an issued timestamp, so older transactions need the oracle.
+func newUnissuedReadStep(key string) step {
+	return func(a *attempt, next func()) {
+		read := &wire.ReadRequest{Ts: a.record.StartTS - 1 - a.Rand().Uint64N(2), Keys: [][]byte{[]byte(key)}}
+		request := &wire.Request{Group: keyspace.LocateKey([]byte(key), a.sim.settings.shardCount), Body: &wire.Request_Read{Read: read}}
+		a.router.Call(request, time.Second, func(*wire.Response) { next() })
 	}
 }
 
