@@ -30,7 +30,9 @@ lost disk is tolerated. The voters that were counted are admitted without a roun
 may have no other quorum.
 
 **Vouching** marks a node's non-empty replicas as trusted and lets them count abstentions as grants
-until the group next exchanges a heartbeat, so one disk can restore a group.
+until they follow a leader, or lead and hear from a trusted voter, so one disk can restore a group.
+At first any heartbeat response ended the vouch. With two disks wiped under a live leader, 39 of 128
+shards then lost their leader again: its log held the removal of the one empty voter that elected it.
 
 ## What reading the Raft library added to the first design
 

@@ -149,7 +149,10 @@ func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 		p.silentTicks, p.isTrusted = 0, response.Nonce == 0
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
-			r.leadership.isProbeDue, r.recovery.isVouched = true, false
+			r.leadership.isProbeDue = true
+			if r.isServing() && p.isTrusted && r.isVoter(p.id) {
+				r.recovery.isVouched = false
+			}
 			if !p.isTrusted && r.getProgress(p.id).Match == r.store.lastIndex() {
 				// A recovering peer learns that its log is complete only from an append.
 				r.raft.ReportUnreachable(p.id)

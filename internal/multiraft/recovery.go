@@ -15,7 +15,8 @@ type recovery struct {
 	targetIndex  uint64 // That leader's last index at the admission.
 	// requestedTerm limits rejoin requests to one per tick and term.
 	requestedTerm uint64
-	// isVouched holds from Host.Vouch until the group exchanges a heartbeat.
+	// isVouched holds from Host.Vouch until the replica follows a leader, or serves as one with a
+	// trusted voter. Until it serves, an inherited configuration change may remove its electors.
 	isVouched bool
 }
 

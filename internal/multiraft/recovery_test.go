@@ -145,6 +145,20 @@ func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
 	}
 }
 
+// The leader proposes to remove one of the wiped voters before it loses its quorum. That voter may
+// later be the only one that elects it.
+func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startCluster(t, seed, Timing{}, 3, threeNodes)
+		c.write(0, 10)
+		c.wipe(2, 3)
+		c.start(2, 3)
+		c.requireNoLeader()
+		c.vouch(1)
+		c.waitUntilConverged()
+	}
+}
+
 func TestVouchedOldCopyIsReplacedByALiveLeader(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	restore := c.copyDisk(3)
