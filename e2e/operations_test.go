@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -61,5 +63,26 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 
 	require.Contains(t, cli.requireSuccess("recover", "--node", address, "--yes"), "recovered 9 replicas")
 	waitForStatus(t, cli, "is degraded")
+	require.Equal(t, expected, cli.requireSuccess("scan"))
+}
+
+func TestRecoverFromOneDisk(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 16})
+	cli.withInput(spreadScript).requireSuccess("txn")
+	expected := cli.requireSuccess("scan")
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
+	for _, index := range []int{1, 2} {
+		require.NoError(t, os.RemoveAll(cluster.NodeDirectory(index)))
+		require.NoError(t, cluster.Restart(index))
+	}
+	survivor := cluster.Endpoints()[0]
+	status := waitForStatus(t, cli, "the metadata group and shards 1, 2, 3, 4, 5, 6, 7, 8 and 8 more: no leader; the replicas on "+
+		strings.Join(cluster.Endpoints()[1:], ", ")+" have no data")
+	require.Contains(t, status.stdout, "`primakv recover --node ADDRESS` for "+survivor)
+
+	require.Contains(t, cli.requireSuccess("recover", "--node", survivor, "--yes"), "recovered 17 replicas")
+	waitForStatus(t, cli, "is healthy")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }

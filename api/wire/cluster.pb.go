@@ -2024,7 +2024,7 @@ func (x *RecoverRequest) GetDryRun() bool {
 
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replicas that no leader had confirmed when the request arrived.
+	// The replicas that no leader had confirmed, or that knew no leader, when the request arrived.
 	Replicas []*ReplicaStatus `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What could be lost, one sentence per replica.
 	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`

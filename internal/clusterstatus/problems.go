@@ -66,12 +66,20 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	if group.LeaderNodeId != 0 {
 		return diagnosis{}
 	}
-	var downIDs, recoveringIDs []uint32
+	var downIDs, recoveringIDs, emptyIDs, survivorIDs []uint32
 	for _, nodeID := range slices.Sorted(slices.Values(group.NodeIds)) {
 		if !d.isLive[nodeID] {
 			downIDs = append(downIDs, nodeID)
-		} else if findReplica(group, nodeID).GetRecovering() {
+			continue
+		}
+		replica := findReplica(group, nodeID)
+		if replica.GetRecovering() {
 			recoveringIDs = append(recoveringIDs, nodeID)
+		}
+		if replica.GetLastIndex() == 0 {
+			emptyIDs = append(emptyIDs, nodeID)
+		} else {
+			survivorIDs = append(survivorIDs, nodeID)
 		}
 	}
 	switch {
@@ -82,10 +90,15 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		}
 	case len(downIDs) > 0:
 		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
+	case len(survivorIDs) > 0 && len(emptyIDs) >= len(survivorIDs):
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
+			fmt.Sprintf("start those nodes on their disks; if these are lost, run `primakv recover --node ADDRESS` for %s, which first states what could be lost", d.nameNodes(survivorIDs)),
+		}
 	}
 	for _, replica := range group.Replicas {
-		if replica.WaitReason != "" {
-			return diagnosis{"no leader; " + replica.WaitReason, "wait for the election; if it does not end, check the network between the nodes"}
+		if replica.WaitReason != "" && replica.WaitReason != "no leader" {
+			return diagnosis{"no leader; " + strings.TrimPrefix(replica.WaitReason, "no leader: "), "wait for the election; if it does not end, check the network between the nodes"}
 		}
 	}
 	return diagnosis{"no leader", "wait for the election; if it does not end, check the network between the nodes"}

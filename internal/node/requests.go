@@ -58,7 +58,8 @@ func (n *Node) handleAdmin(call rpc.Call) {
 func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
 	response := new(wire.RecoverResponse)
 	for _, replica := range report.Replicas {
-		if replica.Status.Recovering {
+		// A replica whose peers have lost their disks is trusted, but finds no leader.
+		if replica.Status.Recovering || replica.Status.LeaderNodeId == 0 {
 			response.Replicas = append(response.Replicas, replica.Status)
 			response.Warnings = append(response.Warnings, describePossibleLoss(replica.Status))
 		}
@@ -82,7 +83,7 @@ func describePossibleLoss(status *wire.ReplicaStatus) string {
 	if status.Group == keyspace.MetadataGroup {
 		name, loss = "the metadata group", "membership changes and reserved timestamps"
 	}
-	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is an old copy, the %s after that index that only unreachable replicas have are lost",
+	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is an old copy or the other disks are lost, the %s after that index are lost",
 		name, status.LastIndex, status.Term, loss)
 }
 
