@@ -16,6 +16,8 @@ type hashIndex struct {
 	items  *arena
 	seed   maphash.Seed
 	tables [1 << hashPartitionBits]hashTable
+
+	prefetchSum uint32 // Never read. It keeps the compiler from removing the loads of prefetch.
 }
 
 // hashTable uses linear probing. Invariant: len(entries) is 0 or a power of two above count.

@@ -8,19 +8,25 @@ import (
 
 // Apply implements multiraft.StateMachine.
 func (s *Shard) Apply(data []byte, isLocal bool) {
+	var entry inFlightEntry
 	if isLocal {
-		for _, proposed := range s.leader.proposals.popInFlight() {
-			s.recordWriteLatency(&proposed)
-			s.applyCommand(proposed.command, &proposed.request)
+		entry = s.leader.proposals.popInFlight()
+	} else {
+		var decoded wire.ShardEntry
+		if err := decoded.UnmarshalVTUnsafe(data); err != nil {
+			panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
 		}
-		return
+		entry.commands = decoded.Commands
 	}
-	var entry wire.ShardEntry
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
-		panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
-	}
-	for _, command := range entry.Commands {
-		s.applyCommand(command, nil)
+	for index, command := range entry.commands {
+		if index%prefetchCommandCount == 0 {
+			s.prefetch(entry.commands[index:min(index+prefetchCommandCount, len(entry.commands))])
+		}
+		var origin *request
+		if isLocal {
+			origin = &entry.proposals[index].request
+		}
+		s.applyCommand(command, origin)
 	}
 }
 

@@ -50,8 +50,10 @@ func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys = nil, nil
 	unanswered := slices.Concat(l.lease.waiters, l.intents.waiters, l.unconfirmed)
-	for _, proposed := range append(slices.Concat(l.proposals.inFlight...), l.proposals.queued...) {
-		unanswered = append(unanswered, proposed.request)
+	for _, entry := range append(l.proposals.inFlight, inFlightEntry{proposals: l.proposals.queued}) {
+		for _, proposed := range entry.proposals {
+			unanswered = append(unanswered, proposed.request)
+		}
 	}
 	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
 		unanswered = append(unanswered, l.deciding[startTS]...)

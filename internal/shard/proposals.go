@@ -20,7 +20,12 @@ type proposal struct {
 type proposalQueue struct {
 	queued      []proposal
 	queuedBytes int
-	inFlight    [][]proposal // One element per entry.
+	inFlight    []inFlightEntry
+}
+
+type inFlightEntry struct {
+	commands  []*wire.ShardCommand
+	proposals []proposal // Parallel to commands.
 }
 
 func (q *proposalQueue) push(command *wire.ShardCommand, origin request) {
@@ -44,7 +49,7 @@ func (q *proposalQueue) takeEntry() []byte {
 		size += queued.size
 	}
 	count := len(entry.Commands)
-	q.inFlight = append(q.inFlight, q.queued[:count])
+	q.inFlight = append(q.inFlight, inFlightEntry{entry.Commands, q.queued[:count]})
 	q.queued = append(make([]proposal, 0, len(q.queued)), q.queued[count:]...)
 	q.queuedBytes -= size
 	data, err := entry.MarshalVT()
@@ -54,7 +59,7 @@ func (q *proposalQueue) takeEntry() []byte {
 	return data
 }
 
-func (q *proposalQueue) popInFlight() []proposal {
+func (q *proposalQueue) popInFlight() inFlightEntry {
 	oldest := q.inFlight[0]
 	q.inFlight = slices.Delete(q.inFlight, 0, 1)
 	return oldest

@@ -44,6 +44,7 @@ type Shard struct {
 
 	leader       *leader // nil unless the replica leads.
 	counters     Counters
+	prefetcher   prefetcher
 	writeLatency latencyHistogram
 }
 

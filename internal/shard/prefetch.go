@@ -1,0 +1,52 @@
+package shard
+
+import "github.com/primakv/primakv/api/wire"
+
+// prefetchCommandCount is the number of commands whose data fits the processor's first-level cache.
+const prefetchCommandCount = 32
+
+// prefetcher holds the scratch space of Shard.prefetch.
+type prefetcher struct {
+	txns []*preparedTxn
+	keys [][]byte
+	sum  byte // Never read. It keeps the compiler from removing the loads.
+}
+
+// prefetch loads the memory that commands will touch and changes nothing. Applying a command is a
+// chain of dependent cache misses. Each loop here takes one step of all chains, so their misses
+// overlap. See journal/apply-path.md.
+func (s *Shard) prefetch(commands []*wire.ShardCommand) {
+	p := &s.prefetcher
+	for _, command := range commands {
+		if command.Commit != nil || command.Finalize != nil {
+			if txn := s.locks.byStartTS[getDecisionID(command).StartTS]; txn != nil {
+				p.txns = append(p.txns, txn)
+			}
+		}
+	}
+	for _, txn := range p.txns {
+		p.sum += byte(txn.prewrite.StartTs + txn.prewrite.Digest)
+	}
+	for _, txn := range p.txns {
+		p.sum += txn.prewrite.Primary[0] + byte(txn.prewrite.Participants[0])
+		p.addKeys(txn.prewrite)
+	}
+	for _, command := range commands {
+		p.addKeys(command.Prewrite)
+	}
+	for _, key := range p.keys {
+		p.sum += key[0]
+	}
+	s.store.Prefetch(p.keys)
+	clear(p.txns)
+	clear(p.keys)
+	p.txns, p.keys = p.txns[:0], p.keys[:0]
+}
+
+// addKeys leaves out most keys of a large transaction, which would not stay cached.
+func (p *prefetcher) addKeys(prewrite *wire.PrewriteRequest) {
+	mutations := prewrite.GetMutations()
+	for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
+		p.keys = append(p.keys, mutation.Key)
+	}
+}
