@@ -23,7 +23,7 @@ func (r *replica) process() {
 		switch {
 		case r.raft.HasReady():
 			r.handleReady(r.raft.Ready())
-		case r.applyCommitted():
+		case r.isApplyDue() && r.applyCommitted():
 		case r.leadership != nil && (r.startReadRound() || r.propose()):
 		default:
 			return
@@ -95,7 +95,7 @@ func (r *replica) dispatch(message *raftpb.Message) {
 			r.runWhenDurable(func() { r.deliverResponses(message.Responses) })
 		}
 	case raftpb.MsgStorageApply:
-		r.pendingApplies = append(r.pendingApplies, message)
+		r.queueApply(message)
 	case raftpb.MsgSnap:
 		r.startOutgoingSnapshot(message.GetTo())
 	case raftpb.MsgApp:
@@ -130,8 +130,9 @@ func (r *replica) applyCommitted() bool {
 		for _, response := range r.pendingApplies[0].Responses {
 			r.step(response)
 		}
-		r.pendingApplies = append(r.pendingApplies[:0:0], r.pendingApplies[1:]...)
+		r.pendingApplies[0], r.pendingApplies = nil, r.pendingApplies[1:]
 	}
+	r.applyBatch.size, r.applyBatch.isDue = 0, len(r.pendingApplies) > 0
 	hasApplied := r.applied.AppliedIndex > previousIndex
 	if hasApplied || len(r.pendingApplies) > 0 {
 		retainedSize := 0

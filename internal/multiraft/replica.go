@@ -33,6 +33,7 @@ type replica struct {
 	applied *wire.ReplicaState
 	// pendingApplies holds the MsgStorageApply messages that are not completely applied.
 	pendingApplies []*raftpb.Message
+	applyBatch     applyBatch
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 

@@ -1,0 +1,42 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower applies entries in bursts, since nobody waits for its state. A transaction's prewrite
+// and commit then tend to fall into one burst, and the second finds the first's data in the
+// processor's cache. See journal/apply-path.md.
+const (
+	applyBurstSize = 128 << 10
+	maxApplyDelay  = 80 * time.Millisecond
+)
+
+// applyBatch tracks the committed entries that a follower holds back.
+type applyBatch struct {
+	size       int
+	isDue      bool
+	isTimerSet bool
+}
+
+// queueApply adds the entries of a MsgStorageApply to the pending ones.
+func (r *replica) queueApply(message *raftpb.Message) {
+	r.pendingApplies = append(r.pendingApplies, message)
+	batch := &r.applyBatch
+	for _, entry := range message.Entries {
+		batch.size += measureEntry(entry)
+		batch.isDue = batch.isDue || batch.size >= applyBurstSize || entry.GetType() != raftpb.EntryNormal
+	}
+	if !r.isApplyDue() && !batch.isTimerSet {
+		batch.isTimerSet = true
+		// The random delay keeps the replicas of a loop from all applying at once.
+		r.worker.loop.After(maxApplyDelay/2+r.worker.drawDuration(maxApplyDelay/2), func() {
+			batch.isTimerSet, batch.isDue = false, len(r.pendingApplies) > 0
+			r.resumeApplying()
+		})
+	}
+}
+
+func (r *replica) isApplyDue() bool { return r.leadership != nil || r.applyBatch.isDue }
