@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Starts the nodes of one machine of a benchmark fleet in the background, without TLS. Running it
+# again after a crash resumes their data.
+#
+#   start-machine.sh HOST ZONE JOIN_ADDRESSES DATA_DIRECTORY LOG_DIRECTORY
+set -euo pipefail
+host=$1 zone=$2 join=$3 data_directory=$4 log_directory=$5
+: "${EXECUTABLE:=bin/primakv}" "${NODES_PER_MACHINE:=3}" "${BASE_PORT:=7400}" "${MEMORY_LIMIT:=3GiB}"
+
+for ((port = BASE_PORT; port < BASE_PORT + NODES_PER_MACHINE; port++)); do
+  "$EXECUTABLE" server --insecure --listen "0.0.0.0:$port" --advertise "$host:$port" --zone "$zone" --join "$join" \
+    --data-dir "$data_directory/$port" --memory-limit "$MEMORY_LIMIT" >>"$log_directory/$port.log" 2>&1 &
+  echo $!
+done >"$log_directory/pids"
