@@ -1,0 +1,27 @@
+# Gateway
+
+**Problem.** Other languages need transactions without the commit protocol, and a caller must survive
+the loss of any node or reply. No node may therefore hold a transaction's state.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| read set | plain keys and ranges; a transaction token that grows with each read; one opaque token per read | One token per read. Plain ranges make the caller compute how far a limited scan read, and a growing token forbids parallel reads. A token names its start timestamp, so one from an earlier attempt is refused. |
+| text keys | `bytes` only; an encoding flag per request; a text and a bytes field | Two fields. With `bytes` only, curl needs base64 for every key, and a flag makes gRPC callers encode too. |
+| JSON codec | Connect's default; strict | Strict. The default discards unknown fields, so `readToken` for `readTokens` would commit without validation. |
+| caller disconnects during `Commit` | cancel; continue | Continue. Cancelling a resumed commit aborts the transaction, and with it the caller's retry on another node. |
+| error codes | one per internal error; one per action | One per action. `unavailable` covers an unknown outcome as well, because the action is the same: repeat the request. |
+| memory | a size limit per request; a budget per node | Both. gRPC declares no length, so bytes are charged as they arrive. Elements are counted before decoding, since a 2-byte element decodes to a whole struct. Compression is off, as it would escape the budget. |
+
+The budget does not cover responses. Each is bounded, but a scan of a range without a tag holds up to
+one 1 MiB page per shard while it runs.
+
+## Measurements
+
+Three nodes and eight shards on 16 CPUs that other work kept saturated (load average above 50), one
+run each, so these only show that the paths work. The client was grpc-go 1.83 over plaintext HTTP/2.
+
+| run | result |
+| --- | --- |
+| read and write one key, 64 callers, 3 s | 2,117 txn/s, no error |
+| the same, one caller | 61 txn/s |
+| one JSON commit of 100,000 keys (16.8 MB) | 2.1 s |
