@@ -8,8 +8,8 @@ package engine
 // SpaceID identifies a Space within one engine.
 type SpaceID uint32
 
-// NodeSpace holds the node's identity and its copy of the cluster map. Each other space holds one
-// replica.
+// NodeSpace holds the node's identity, its copy of the cluster map and the tombstones of removed
+// replicas. Each other space holds one replica.
 const NodeSpace SpaceID = 0
 
 // Engine is a set of independent key spaces. It and its spaces are safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/primakv/primakv/api/wire"
 )
@@ -24,9 +25,12 @@ type tally struct {
 	abstentionCount int
 }
 
-func countBallots(ballots []*wire.RaftMessage, voterCount int) tally {
-	result := tally{voterCount: voterCount}
+func countBallots(ballots []*wire.RaftMessage, voters []uint64) tally {
+	result := tally{voterCount: len(voters)}
 	for _, ballot := range ballots {
+		if !slices.Contains(voters, ballot.From) {
+			continue
+		}
 		if ballot.Abstains {
 			result.abstentionCount++
 			continue
@@ -46,9 +50,48 @@ func (t tally) isWon(isVouched bool) bool {
 	if t.trustedCount >= majority || isVouched && t.trustedCount+t.abstentionCount >= majority {
 		return true
 	}
+	return t.grantCount >= majority && t.meetsEveryMajority()
+}
+
+// meetsEveryMajority reports whether each majority has a granting member that has not lost state.
+func (t tally) meetsEveryMajority() bool {
+	minority := (t.voterCount - 1) / 2
 	// This many voters share two with every majority, so one of the two may have lost state.
-	required := min(t.voterCount, t.voterCount-majority+2)
-	return t.grantCount >= majority && t.grantCount+min(t.abstentionCount, 1) >= required
+	required := min(t.voterCount, minority+2)
+	return t.trustedCount > minority || t.grantCount+min(t.abstentionCount, 1) >= required
+}
+
+// listNextVoters returns the voters after the configuration change that the log holds and the
+// replica has not applied, if any. Another leader may already have committed entries with them.
+func (r *replica) listNextVoters() []uint64 {
+	voters := r.applied.Voters
+	if r.store.lastChange.GetIndex() <= r.applied.AppliedIndex || len(voters) == 1 {
+		return voters
+	}
+	change := r.decodeChange(r.store.lastChange)
+	voters = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == change.GetNodeId() })
+	if change.GetType() == raftpb.ConfChangeAddNode {
+		voters = append(voters, change.GetNodeId())
+	}
+	return voters
+}
+
+// requestVote sends a request of Raft, and once per round also to a learner that may be a voter.
+func (r *replica) requestVote(request *raftpb.Message) {
+	r.send(encodeMessage(request))
+	firstPeerIndex := slices.IndexFunc(r.applied.Voters, func(id uint64) bool { return id != r.id })
+	for _, id := range r.listNextVoters() {
+		if !r.isVoter(id) && request.GetTo() == r.applied.Voters[firstPeerIndex] {
+			duplicate := encodeMessage(request)
+			duplicate.To = id
+			r.send(duplicate)
+		}
+	}
+}
+
+func (r *replica) hasWon(ballots []*wire.RaftMessage) bool {
+	isVouched := r.recovery.isVouched
+	return countBallots(ballots, r.applied.Voters).isWon(isVouched) && (isVouched || countBallots(ballots, r.listNextVoters()).meetsEveryMajority())
 }
 
 // containsBallot reports whether ballots has one from the replica id during the recovery nonce.
@@ -64,13 +107,13 @@ func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 		return
 	}
 	round := r.findRound(ballot)
-	if round == nil || !r.isVoter(ballot.From) {
+	if round == nil || !r.isVoter(ballot.From) && !r.isLearner(ballot.From) {
 		return
 	}
 	*round = append(slices.DeleteFunc(*round, func(other *wire.RaftMessage) bool { return other.From == ballot.From }), ballot)
 	// The replica's own vote proves that its term is durable.
 	hasOwnVote := slices.ContainsFunc(*round, func(other *wire.RaftMessage) bool { return other.From == r.id })
-	if !hasOwnVote || !countBallots(*round, len(r.applied.Voters)).isWon(r.recovery.isVouched) {
+	if !hasOwnVote || !r.hasWon(*round) {
 		return
 	}
 	r.timer.isStarting = false

@@ -117,7 +117,7 @@ func (r *replica) startCheckpoint() {
 		r.isCheckpointing = false
 		w.checkpointCount--
 		if r.isClosed {
-			w.dropSpace(r.store.space)
+			w.dropReplicaSpace(r)
 		} else {
 			r.store.checkpoint = state
 			r.drawCheckpointAge()

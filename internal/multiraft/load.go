@@ -145,9 +145,10 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	if len(record.Entries) > 0 {
 		s.truncateSuffix(max(record.FirstIndex, s.baseIndex+1))
 	}
-	for offset, entry := range record.Entries {
-		if record.FirstIndex+uint64(offset) > s.baseIndex {
-			s.locations = append(s.locations, entryLocation{term: entry.Term, position: position})
+	for _, entry := range decodeEntries(record.FirstIndex, record.Entries) {
+		if entry.GetIndex() > s.baseIndex {
+			s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
+			s.trackChange(entry)
 		}
 	}
 	s.commit = min(max(s.commit, record.Commit), s.lastIndex())

@@ -102,6 +102,8 @@ func (r *replica) dispatch(message *raftpb.Message) {
 		if len(message.Entries) > 0 || r.needsEmptyAppends() {
 			r.send(encodeMessage(message))
 		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.requestVote(message)
 	default:
 		r.send(encodeMessage(message))
 	}
@@ -177,11 +179,16 @@ func (r *replica) resumeApplying() {
 	}
 }
 
-func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
+func (r *replica) decodeChange(entry *raftpb.Entry) *raftpb.ConfChange {
 	change := &raftpb.ConfChange{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		panic(fmt.Sprintf("decode configuration change at index %d of group %d: %v", entry.GetIndex(), r.group, err))
 	}
+	return change
+}
+
+func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
+	change := r.decodeChange(entry)
 	configuration := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.Learners = configuration.Voters, configuration.Learners
 	r.applied.MapVersion = max(r.applied.MapVersion, change.GetId())

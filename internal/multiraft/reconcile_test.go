@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/engine"
 )
 
 func TestGroupFollowsTheClusterMap(t *testing.T) {
@@ -16,7 +18,7 @@ func TestGroupFollowsTheClusterMap(t *testing.T) {
 	}
 	c.Advance(time.Second)
 	for _, id := range []uint32{3, 4, 5} {
-		require.Empty(t, c.getNode(id).engine.ListSpaces())
+		require.Equal(t, []engine.SpaceID{engine.NodeSpace}, c.getNode(id).engine.ListSpaces()) // It holds the tombstones.
 	}
 }
 

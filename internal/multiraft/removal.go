@@ -44,12 +44,15 @@ func (r *replica) receiveRemovalProof(proof *wire.RaftMessage) {
 // destroyIfUnneeded reports whether it destroyed the replica.
 func (r *replica) destroyIfUnneeded() bool {
 	lacksProof := func(nodeID uint32) bool { return !slices.Contains(r.removalWitnesses, nodeID) }
-	if r.isDesired(r.id) || !r.store.isEmpty() && slices.ContainsFunc(r.getDesiredNodes(), lacksProof) {
-		return false
+	switch {
+	case r.isDesired(r.id):
+	case r.store.isEmpty():
+		r.worker.destroyReplica(r)
+	case !slices.ContainsFunc(r.getDesiredNodes(), lacksProof):
+		r.logger.Info("destroying removed replica")
+		r.worker.destroyRemovedReplica(r)
 	}
-	r.logger.Info("destroying removed replica")
-	r.worker.destroyReplica(r)
-	return true
+	return r.isClosed
 }
 
 // rejectAsRemoved refuses a pre-vote and names the last committed entry. A removed replica cannot

@@ -47,3 +47,55 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 misses two moves, which remove it and node 3. Node 1 then returns to the same old state.
+func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+	for name, finalNodes := range map[string][]uint32{"node has no replica": {1, 4, 5}, "node has a later incarnation": {1, 4, 3}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 5, threeNodes)
+			c.crash(2)
+			restore := c.copyDisk(1)
+			for _, nodeIDs := range [][]uint32{{1, 3, 4}, {1, 4, 5}, finalNodes} {
+				c.place(0, nodeIDs...)
+				c.waitUntilConverged()
+			}
+			c.write(0, 10)
+			c.crash(3, 4, 5)
+			restore()
+			c.start(1, 2, 3)
+			c.requireNoLeader()
+			c.start(4, 5)
+			c.waitUntilConverged()
+		})
+	}
+}
+
+// Nodes 1 and 4 commit entries under a configuration that node 2 holds but has not applied. Node 1
+// then forgets them, so an election must wait for node 4.
+func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstNodes []uint32
+		isDue      func(leader *replica) bool // The next entry makes the voters 1, 2 and 4.
+	}{
+		"removal":   {threeNodes, func(leader *replica) bool { return len(leader.applied.Voters) == 4 }},
+		"promotion": {[]uint32{1, 2}, func(leader *replica) bool { return len(leader.applied.Learners) == 1 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 4, test.firstNodes)
+			c.place(0, 1, 2, 4)
+			leader := c.getReplica(1, 0)
+			c.waitUntil(time.Minute, func() bool { return test.isDue(leader) })
+			restore, index := c.copyDisk(1), leader.store.lastIndex()+1
+			c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || nodeOf(message.To) == 4 }
+			c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+			c.write(0, 10)
+			c.crash(4)
+			restore()
+			c.filter = nil
+			c.start(1)
+			c.requireNoLeader()
+			c.start(4)
+			c.waitUntilConverged()
+		})
+	}
+}

@@ -51,10 +51,12 @@ func (r *replica) explainWait() string {
 
 func (r *replica) explainElection() string {
 	ballots := r.ballots.preVotes
-	missing := slices.DeleteFunc(slices.Clone(r.applied.Voters), func(id uint64) bool {
+	voters := slices.Concat(r.applied.Voters, r.listNextVoters())
+	slices.Sort(voters)
+	missing := slices.DeleteFunc(slices.Compact(voters), func(id uint64) bool {
 		return slices.ContainsFunc(ballots, func(ballot *wire.RaftMessage) bool { return ballot.From == id })
 	})
-	result := countBallots(ballots, len(r.applied.Voters))
+	result := countBallots(ballots, r.applied.Voters)
 	if len(ballots) <= result.voterCount/2 {
 		return fmt.Sprintf("no leader: nodes %v have not granted their vote; start them if they are down", listNodes(missing))
 	}

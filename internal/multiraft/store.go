@@ -38,6 +38,8 @@ type store struct {
 	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
 	baseIndex, baseTerm uint64
 	locations           []entryLocation // Invariant: positions never fall as the index rises.
+	// lastChange is the last configuration change in the log, or nil. Earlier ones are committed.
+	lastChange *raftpb.Entry
 
 	cache                 []*raftpb.Entry // A suffix of the log.
 	cacheSize, cacheLimit int
@@ -102,9 +104,16 @@ func (s *store) append(entries []*raftpb.Entry, position wal.Position) {
 	for _, entry := range entries {
 		s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
 		s.cacheSize += measureEntry(entry)
+		s.trackChange(entry)
 	}
 	s.cache = append(s.cache, entries...)
 	s.evict(s.lastIndex()-1, s.cacheLimit)
+}
+
+func (s *store) trackChange(entry *raftpb.Entry) {
+	if entry.GetType() == raftpb.EntryConfChange {
+		s.lastChange = &raftpb.Entry{Index: new(entry.GetIndex()), Data: slices.Clone(entry.Data)}
+	}
 }
 
 // truncateSuffix removes the entries from index onward.
@@ -112,6 +121,9 @@ func (s *store) truncateSuffix(index uint64) {
 	if index <= s.lastIndex() {
 		s.locations = s.locations[:index-s.baseIndex-1]
 		s.cache, s.cacheSize = nil, 0
+	}
+	if index <= s.lastChange.GetIndex() {
+		s.lastChange = nil
 	}
 }
 

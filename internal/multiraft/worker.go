@@ -23,6 +23,7 @@ type worker struct {
 	replicasByGroup map[keyspace.GroupID]*replica
 	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
 	writer          logWriter
+	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
 
 	checkpointCount int // The checkpoints in progress.
 	isShuttingDown  bool
@@ -33,6 +34,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 		host: host, config: &host.config, index: index, loop: loop, topology: topology,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop},
+		removedIDs:      loadTombstones(host.config.Engine),
 	}
 }
 
@@ -75,7 +77,7 @@ func (w *worker) destroyReplica(r *replica) {
 	w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
 	delete(w.replicasByGroup, r.group)
 	if !r.isCheckpointing {
-		w.dropSpace(r.store.space)
+		w.dropReplicaSpace(r)
 	}
 }
 
@@ -159,16 +161,13 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	switch {
 	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
 		r.receive(message)
-	case r != nil && r.id > message.To:
-		// The sender has not yet applied the removal of an earlier incarnation, whose state is gone.
-		if isVoteRequest(message) {
-			w.send(makeAbstention(message))
-		}
+	case r != nil && r.id > message.To, message.To <= w.removedIDs[message.Group]:
+		// The sender has not applied the removal of that incarnation. A replica that can win has.
 	case isVoteRequest(message) || isFromLeader(message):
 		// A node is added only after its earlier incarnation was removed.
 		if r != nil {
 			r.logger.Info("replacing replica with a later incarnation", "new_replica", message.To)
-			w.destroyReplica(r)
+			w.destroyRemovedReplica(r)
 		}
 		state := &wire.ReplicaState{Group: message.Group, ReplicaId: message.To}
 		w.addReplica(newStore(w.config, w.host.allocateSpace(), state), newRecovery(w.loop)).receive(message)
