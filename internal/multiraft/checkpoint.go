@@ -14,14 +14,22 @@ import (
 const (
 	maxCheckpointsPerLoop = 2
 
-	// A leader keeps entries for these multiples of Timing.LogRetentionBytes if a follower lacks
+	// A leader keeps entries for these multiples of the log retention if a follower lacks
 	// them, or is receiving a snapshot that precedes them.
 	laggingRetentionFactor  = 4
 	snapshotRetentionFactor = 16
 
-	// releasesPerRetention is the most engine flushes per Timing.LogRetentionBytes of log.
+	// releasesPerRetention is the most engine flushes per log retention.
 	releasesPerRetention = 8
+
+	// maxRetentionPerReplica is enough log to amortize the fixed cost of one replica's checkpoint.
+	maxRetentionPerReplica = 128 << 20
 )
+
+// getLogRetention returns the number of log bytes after which a replica needs a checkpoint.
+func (h *Host) getLogRetention() int64 {
+	return min(h.config.Timing.LogRetentionBytes, max(h.replicaCount.Load(), 2)*maxRetentionPerReplica)
+}
 
 // subtractBytes returns the position that lies size bytes before end, or 0.
 func subtractBytes(end wal.Position, size int64) wal.Position {
@@ -45,7 +53,7 @@ func (w *worker) maintainLog() {
 
 // drawCheckpointAge randomizes the next checkpoint, so that replicas do not all write at once.
 func (r *replica) drawCheckpointAge() {
-	half := r.worker.config.Timing.LogRetentionBytes / 2
+	half := r.worker.host.getLogRetention() / 2
 	r.checkpointAge = half + r.worker.loop.Rand().Int64N(half+1)
 }
 
@@ -142,7 +150,7 @@ func (w *worker) continueCheckpoints(finished *replica) {
 
 // truncateLog removes the checkpointed entries that are older than the retention.
 func (r *replica) truncateLog(end wal.Position) {
-	retention := r.worker.config.Timing.LogRetentionBytes
+	retention := r.worker.host.getLogRetention()
 	s := r.store
 	if s.findOldestRecord(s.baseIndex, end) >= subtractBytes(end, retention) {
 		return
@@ -163,7 +171,7 @@ func (r *replica) truncateLog(end wal.Position) {
 
 // logReleaser releases the records that no loop needs. One engine flush serves all replicas.
 type logReleaser struct {
-	config *Config
+	host *Host
 
 	mutex        sync.Mutex
 	oldestByLoop []wal.Position
@@ -171,8 +179,8 @@ type logReleaser struct {
 	isReleasing  bool
 }
 
-func newLogReleaser(config *Config) *logReleaser {
-	return &logReleaser{config: config, oldestByLoop: make([]wal.Position, len(config.Loops))}
+func newLogReleaser(host *Host) *logReleaser {
+	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, len(host.config.Loops))}
 }
 
 // report states that the replicas of a loop need no record below oldest, once their committed
@@ -183,10 +191,10 @@ func (l *logReleaser) report(loopIndex int, loop eventloop.Loop, oldest wal.Posi
 		return
 	}
 	release := func() {
-		l.config.Engine.Flush()
-		l.config.Log.Release(position)
+		l.host.config.Engine.Flush()
+		l.host.config.Log.Release(position)
 	}
-	l.config.Log.Sync(func() {
+	l.host.config.Log.Sync(func() {
 		loop.Post(func() { loop.Go(release, l.endRelease) })
 	})
 }
@@ -196,7 +204,7 @@ func (l *logReleaser) beginRelease(loopIndex int, oldest wal.Position) (position
 	defer l.mutex.Unlock()
 	l.oldestByLoop[loopIndex] = oldest
 	position = slices.Min(l.oldestByLoop)
-	if l.isReleasing || subtractBytes(position, l.config.Timing.LogRetentionBytes/releasesPerRetention) <= l.released {
+	if l.isReleasing || subtractBytes(position, l.host.getLogRetention()/releasesPerRetention) <= l.released {
 		return 0, false
 	}
 	l.released, l.isReleasing = position, true

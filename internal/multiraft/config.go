@@ -19,7 +19,8 @@ type Config struct {
 	Engine           engine.Engine
 	Sender           rpc.Sender
 	OpenStateMachine OpenStateMachine
-	// MemoryLimit is the node's limit in bytes, which scales the defaults of Timing. 0 means 4 GiB.
+	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
+	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64
 	Logger      *slog.Logger
 	Timing      Timing
@@ -36,9 +37,9 @@ type Timing struct {
 	// leadership. The default is 20 heartbeat intervals.
 	LeaderTransferDelay time.Duration
 	// LogRetentionBytes bounds the part of the write-ahead log that a restart must apply. The
-	// default is a quarter of MemoryLimit, and at most 1 GiB.
+	// default is MemoryLimit, and at most 1 GiB. A node with few replicas retains less.
 	LogRetentionBytes int64
-	// EntryCacheBytes bounds each replica's cache of log entries. The default is MemoryLimit/1024.
+	// EntryCacheBytes bounds each replica's cache of log entries. The default is MemoryLimit/256.
 	EntryCacheBytes int
 	// SnapshotChunkBytes is the size at which a snapshot chunk ends. The default is 512 KiB.
 	SnapshotChunkBytes int
@@ -47,14 +48,14 @@ type Timing struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.MemoryLimit = cmp.Or(c.MemoryLimit, 4<<30)
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	t := &c.Timing
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 100*time.Millisecond)
 	t.ElectionTimeout = cmp.Or(t.ElectionTimeout, 7*t.HeartbeatInterval)
 	t.LeaderTransferDelay = cmp.Or(t.LeaderTransferDelay, 20*t.HeartbeatInterval)
-	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit/4, 1<<30))
-	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/1024))
+	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit, 1<<30))
+	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/256))
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
 	return c

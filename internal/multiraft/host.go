@@ -29,6 +29,7 @@ type Host struct {
 	electionTicks int
 	workers       []*worker
 	releaser      *logReleaser
+	replicaCount  atomic.Int64
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
 	outgoingSnapshots, incomingSnapshots snapshotSlots
@@ -46,7 +47,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 		return nil, fmt.Errorf("open replicas of node %d: %w", config.NodeID, err)
 	}
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
-	h.releaser = newLogReleaser(&h.config)
+	h.releaser = newLogReleaser(h)
 	h.lastSpace.Store(uint32(lastSpace))
 	topology := newTopology(clusterMap)
 	for index, loop := range config.Loops {

@@ -64,6 +64,7 @@ func (w *worker) tick() {
 }
 
 func (w *worker) addReplica(s *store, recovery recovery) *replica {
+	w.host.replicaCount.Add(1)
 	r := newReplica(w, s, recovery)
 	w.replicas = append(w.replicas, r)
 	w.replicasByGroup[s.group] = r
@@ -76,6 +77,7 @@ func (w *worker) destroyReplica(r *replica) {
 	r.close()
 	w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
 	delete(w.replicasByGroup, r.group)
+	w.host.replicaCount.Add(-1)
 	if !r.isCheckpointing {
 		w.dropReplicaSpace(r)
 	}
