@@ -17,6 +17,8 @@ import (
 // ErrCorrupt matches the errors that report damaged or missing stored data.
 var ErrCorrupt = errors.New("storage engine is corrupt")
 
+const maxSpareBatchCount = 2
+
 // PebbleConfig configures OpenPebble.
 type PebbleConfig struct {
 	Directory string
@@ -40,6 +42,8 @@ type PebbleConfig struct {
 type Pebble struct {
 	config PebbleConfig
 	db     *pebble.DB
+	// spareBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
+	spareBatches chan *pebble.Batch
 
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
@@ -53,7 +57,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	p := &Pebble{config: config}
+	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount)}
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}

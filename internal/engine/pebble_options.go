@@ -2,7 +2,9 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,9 +21,11 @@ const (
 	bloomBitsPerKey  = 10
 )
 
+func (p *Pebble) getMemoryLimit() int64 { return max(p.config.MemoryLimit, minMemoryLimit) }
+
+func (p *Pebble) getMemTableSize() int64 { return min(p.getMemoryLimit()/8, maxMemTableSize) }
+
 func (p *Pebble) buildOptions() *pebble.Options {
-	memoryLimit := max(p.config.MemoryLimit, minMemoryLimit)
-	memTableSize := min(memoryLimit/8, maxMemTableSize)
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
 	options := &pebble.Options{
 		// An explicit FS also leaves out the disk health checks and their timers.
@@ -29,8 +33,8 @@ func (p *Pebble) buildOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 
-		CacheSize:                   memoryLimit, // Pebble charges the memtables to the cache.
-		MemTableSize:                uint64(memTableSize),
+		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
+		MemTableSize:                uint64(p.getMemTableSize()),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		MaxOpenFiles:                4096,
 
@@ -62,7 +66,22 @@ func (p *Pebble) buildOptions() *pebble.Options {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	options.Experimental.SpanPolicyFunc = findSpanEnd
 	return options
+}
+
+// findSpanEnd ends each table where the space or the first byte of the key changes. Keys that are
+// appended in order then overlap no older table, and a deleted range covers whole tables, so neither
+// makes a compaction rewrite other data.
+func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	if len(storedKey) <= prefixSize {
+		return policy, slices.Concat(storedKey, []byte{1}), nil
+	}
+	id, firstByte := decodeSpaceID(storedKey), storedKey[prefixSize]
+	if firstByte == math.MaxUint8 {
+		return policy, encodeEnd(id, nil), nil
+	}
+	return policy, encodeKey(id, []byte{firstByte + 1}), nil
 }
 
 // checkedFS reports a failed directory sync to the failure handler, where Pebble would panic.

@@ -64,7 +64,16 @@ func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
 	return &pebbleIterator{space: s, iterator: iterator}
 }
 
-func (s *pebbleSpace) NewBatch() Batch { return &pebbleBatch{space: s, batch: s.engine.db.NewBatch()} }
+func (s *pebbleSpace) NewBatch() Batch {
+	select {
+	case spare := <-s.engine.spareBatches:
+		return &pebbleBatch{space: s, batch: spare}
+	default:
+		// Pebble takes over the buffer of a batch that exceeds half a memtable.
+		retainBuffer := pebble.WithMaxRetainedSizeBytes(int(s.engine.getMemTableSize() / 2))
+		return &pebbleBatch{space: s, batch: s.engine.db.NewBatch(retainBuffer)}
+	}
+}
 
 type pebbleIterator struct {
 	space    *pebbleSpace
@@ -130,6 +139,10 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 
 func (b *pebbleBatch) Commit() {
 	b.space.engine.check(b.batch.Commit(pebble.NoSync))
-	b.space.engine.check(b.batch.Close())
-	b.batch = nil // Pebble reuses it.
+	b.batch.Reset()
+	select {
+	case b.space.engine.spareBatches <- b.batch:
+	default:
+	}
+	b.batch = nil
 }
