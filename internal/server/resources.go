@@ -23,6 +23,9 @@ const (
 	targetGCInterval = time.Second
 	minGCPercent     = 100
 	maxGCPercent     = 3200
+
+	// maxHugePageHeapSize bounds the runtime's metadata for a heap that may never be used.
+	maxHugePageHeapSize = 16 << 30
 )
 
 // countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
@@ -60,7 +63,9 @@ func (s *Server) getResources() monitoring.Resources {
 // busy node collects rarely and an idle one stays small. GOMEMLIMIT and GOGC take precedence.
 func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
+		heapLimit := splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime
+		preferHugePages(min(heapLimit, maxHugePageHeapSize))
+		debug.SetMemoryLimit(heapLimit)
 	}
 	if os.Getenv("GOGC") == "" {
 		retuneAfterNextGC(minGCPercent)
