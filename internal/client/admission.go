@@ -11,9 +11,9 @@ import (
 
 // See journal/fault-scenarios.md for the measurements behind admission.
 const (
-	initialAdmissionLimit = 1024
-	minAdmissionLimit     = 256
-	admissionInterval     = 50 * time.Millisecond
+	// minAdmissionLimit fills the batches of one client. A lower limit costs throughput.
+	minAdmissionLimit = 1024
+	admissionInterval = 50 * time.Millisecond
 	// A latency is high if it exceeds maxQueueingDelay plus lowestLatencyFactor times the lowest one.
 	maxQueueingDelay    = 50 * time.Millisecond
 	lowestLatencyFactor = 4
@@ -58,9 +58,18 @@ func (a *admission) acquire(ctx context.Context) error {
 	case <-waiter.admitted:
 		return nil
 	default: // admitWaiters skips the waiter, since its context has ended.
-		return fmt.Errorf("%w: %w: the transaction did not start, because %d others were running", ctx.Err(), coordinator.ErrOverloaded, a.activeCount)
+		return notAdmittedError{ctx.Err()}
 	}
 }
+
+// notAdmittedError formats its message on demand, since an overload causes very many.
+type notAdmittedError struct{ interruption error }
+
+func (e notAdmittedError) Error() string {
+	return fmt.Sprintf("%v: %v: the transaction did not start, because too many others were running", e.interruption, coordinator.ErrOverloaded)
+}
+
+func (e notAdmittedError) Unwrap() []error { return []error{e.interruption, coordinator.ErrOverloaded} }
 
 func (a *admission) admitOrEnqueue(ctx context.Context) *admissionWaiter {
 	a.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 
 // newFullAdmission returns an admission without a free slot, whose limit changes only on adjustLimit.
 func newFullAdmission() *admission {
-	return &admission{limit: initialAdmissionLimit, activeCount: initialAdmissionLimit, isTicking: true}
+	return &admission{limit: minAdmissionLimit, activeCount: minAdmissionLimit, isTicking: true}
 }
 
 func TestAdmissionLimitFollowsLatency(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAdmissionLimitFollowsLatency(t *testing.T) {
 		a.adjustLimit()
 	}
 	runInterval(time.Millisecond, time.Millisecond, time.Second)
-	require.Greater(t, a.limit, initialAdmissionLimit)
+	require.Greater(t, a.limit, minAdmissionLimit)
 	for range 100 {
 		runInterval(time.Millisecond, time.Second, time.Second)
 	}
@@ -49,14 +49,14 @@ func TestAdmissionSkipsWaitersThatCannotFinish(t *testing.T) {
 		err := <-early
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.ErrorIs(t, err, coordinator.ErrOverloaded)
-		require.Equal(t, initialAdmissionLimit, a.activeCount)
+		require.Equal(t, minAdmissionLimit, a.activeCount)
 	})
 }
 
 func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const blockedCount = 10 * initialAdmissionLimit
-		a := &admission{limit: initialAdmissionLimit}
+		const blockedCount = 10 * minAdmissionLimit
+		a := &admission{limit: minAdmissionLimit}
 		for range blockedCount {
 			require.NoError(t, a.acquire(t.Context()))
 		}
