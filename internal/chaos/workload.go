@@ -13,7 +13,7 @@ const (
 	// txnTimeout is shorter than many faults, so that some outcomes stay unknown.
 	txnTimeout = 2 * time.Second
 	// maxTxnsInFlight bounds an open loop. A transaction beyond it counts as failed.
-	maxTxnsInFlight = 100_000
+	maxTxnsInFlight = 500_000
 )
 
 // workloadConfig is sent to child processes.
