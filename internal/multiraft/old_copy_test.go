@@ -19,7 +19,8 @@ func TestVoteFromAnotherRestartThanThePreVoteDoesNotCount(t *testing.T) {
 		return true
 	}
 	c.start(1, 2, 3)
-	c.requireNoLeader()
+	c.Advance(0)
+	require.False(t, c.advanceUntil(10*time.Second, func() bool { return c.getReplica(1, 0).leadership != nil }))
 	c.filter = nil
 	c.waitUntilConverged()
 }

@@ -60,6 +60,8 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 				c.waitUntilConverged()
 			}
 			c.write(0, 10)
+			c.Advance(time.Second)
+			c.getNode(3).engine.Flush()
 			c.crash(3, 4, 5)
 			restore()
 			c.start(1, 2, 3)

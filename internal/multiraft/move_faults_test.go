@@ -1,0 +1,99 @@
+package multiraft
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+var moveSeedCount = flag.Uint64("move-seeds", 40, "the number of seeds of TestMovesUnderRandomFaults")
+
+// TestMovesUnderRandomFaults keeps one group moving while links fail, nodes restart and node 1
+// returns to any of its earlier states. Its faults are much denser than those of the simulator.
+func TestMovesUnderRandomFaults(t *testing.T) {
+	for seed := range *moveSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, smallTiming, 5, threeNodes)
+			faults := &moveFaults{testCluster: c, restores: []func(){func() { c.wipe(1) }}}
+			c.filter = func(message *wire.RaftMessage) bool {
+				return faults.cutLinks>>(nodeOf(message.From)*8+nodeOf(message.To))&1 == 0
+			}
+			for range 150 {
+				faults.injectFault()
+				faults.sendWrites()
+				c.Advance(c.drawDelay(time.Second >> c.Rand().IntN(8)))
+			}
+			c.filter = nil
+			faults.startStoppedNodes()
+			c.write(0, 1)
+			c.waitUntilConverged()
+		})
+	}
+}
+
+type moveFaults struct {
+	*testCluster
+	cutLinks uint64   // Has the bit 8*from + to for each.
+	restores []func() // Each returns node 1 to another state, once.
+}
+
+func (f *moveFaults) injectFault() {
+	random := f.Rand()
+	node := f.nodes[random.IntN(len(f.nodes))]
+	switch random.IntN(12) {
+	case 0, 1, 2:
+		f.moveReplica(node.id)
+	case 3:
+		f.cutLinks = random.Uint64() & random.Uint64()
+	case 4:
+		f.cutLinks = 0
+	case 5:
+		f.forEachHost(func(host *Host) { host.HandleDisconnect(fmt.Sprint(node.id)) })
+	case 6:
+		if node.process != nil {
+			f.crash(node.id)
+		}
+	case 7, 8:
+		f.startStoppedNodes()
+	case 9, 10:
+		f.restores = append(f.restores, f.copyDisk(1))
+	default:
+		index := random.IntN(len(f.restores))
+		f.restores[index]()
+		if index > 0 {
+			f.restores = slices.Delete(f.restores, index, index+1)
+		}
+		f.start(1)
+	}
+}
+
+// moveReplica moves a random replica to nodeID once the last move has ended, as the metadata group does.
+func (f *moveFaults) moveReplica(nodeID uint32) {
+	nodeIDs, leaderID := slices.Clone(f.clusterMap.Groups[0].NodeIds), f.findLeader(0)
+	if leaderID != 0 && !slices.Contains(nodeIDs, nodeID) &&
+		slices.Equal(listNodes(f.getReplica(leaderID, 0).applied.Voters), slices.Sorted(slices.Values(nodeIDs))) {
+		nodeIDs[f.Rand().IntN(len(nodeIDs))] = nodeID
+		f.place(0, nodeIDs...)
+	}
+}
+
+func (f *moveFaults) sendWrites() {
+	for _, node := range f.nodes {
+		if node.process != nil {
+			f.call(node.id, f.makeWrite(0, 0))
+		}
+	}
+}
+
+func (f *moveFaults) startStoppedNodes() {
+	for _, node := range f.nodes {
+		if node.process == nil {
+			f.start(node.id)
+		}
+	}
+}
