@@ -25,6 +25,12 @@ var (
 	ErrNotFound = errors.New("key not found")
 	// ErrTooLarge means that a key, a value or a transaction exceeds its limit.
 	ErrTooLarge = coordinator.ErrTooLarge
+	// ErrInvalidArgument means that a call was malformed, or is not allowed in the transaction's state.
+	ErrInvalidArgument = coordinator.ErrInvalidArgument
+	// ErrNotInteger means that Add met a value that is not 8 bytes long.
+	ErrNotInteger = coordinator.ErrNotInteger
+	// ErrClosed means that the Client was closed.
+	ErrClosed = coordinator.ErrClosed
 	// ErrOutcomeUnknown means that the transaction may have committed. See OutcomeUnknownError.
 	ErrOutcomeUnknown = coordinator.ErrOutcomeUnknown
 	// ErrTxnCommitted refuses an abort, or any further use, of a committed transaction.
