@@ -195,6 +195,7 @@ func runComparison() error {
 }
 
 func main() {
+	bench.RaiseHeapTarget()
 	if err := runComparison(); err != nil {
 		log.Fatal(err)
 	}

@@ -74,6 +74,7 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 			}
 			defer pprof.StopCPUProfile()
 		}
+		bench.RaiseHeapTarget()
 		options.Progress = command.ErrOrStderr()
 		result, err := run(command.Context(), client, options)
 		if err != nil {

@@ -11,7 +11,9 @@ import (
 	"github.com/primakv/primakv/internal/bench/claim"
 )
 
-const claimTenantsPerBatch = claim.MaxBatchSize / claim.KeysPerTenant
+// claimBatchSize is the number of keys per transaction with which PrimaKV is loaded and verified. A
+// batch spans all shards, so claim.MaxBatchSize would leave only a few keys per request.
+const claimBatchSize = 1024
 
 var claimKindNames = [claim.ReadKeyCount]string{"job records", "queue heads", "counters"}
 
@@ -22,7 +24,9 @@ type claimRun struct {
 	store   claim.BatchStore
 	execute func(w *worker, keys claim.Keys) (txnResult, error)
 	tenants tenantSampler
-	lanes   [laneCount]struct {
+	// batchSize is the most keys in a call of store.
+	batchSize int
+	lanes     [laneCount]struct {
 		mutex  sync.Mutex
 		ledger claimLedger
 	}
@@ -40,7 +44,7 @@ type claimSequences [claim.ReadKeyCount]digest
 
 // RunClaim runs the claim workload. It first loads the keys that are absent.
 func RunClaim(ctx context.Context, client *primakv.Client, options Options) (Result, error) {
-	run := &claimRun{options: &options, client: client, store: claimStore{client}}
+	run := &claimRun{options: &options, client: client, store: claimStore{client}, batchSize: claimBatchSize}
 	run.execute = func(w *worker, keys claim.Keys) (txnResult, error) {
 		return w.runTxn(client, func(txn *primakv.Txn) error { return applyClaim(w.ctx, txn, keys) })
 	}
@@ -52,7 +56,7 @@ func RunClaimOn(ctx context.Context, store claim.Store, options Options) (Result
 	if options.GeneratorCount > 1 || options.Abandon > 0 {
 		return Result{}, errors.New("several generators and abandoned commits need a PrimaKV cluster")
 	}
-	run := &claimRun{options: &options, store: store}
+	run := &claimRun{options: &options, store: store, batchSize: claim.MaxBatchSize}
 	run.execute = func(w *worker, keys claim.Keys) (txnResult, error) {
 		attemptCount, err := store.RunClaim(w.ctx, keys)
 		return txnResult{err: err, isCommitted: err == nil, attemptCount: attemptCount}, nil
@@ -103,9 +107,10 @@ func (r *claimRun) step(w *worker, _ time.Time) (sample, error) {
 
 // processBatches calls process for this generator's share of the tenants, a range at a time.
 func (r *claimRun) processBatches(ctx context.Context, process func(ctx context.Context, firstTenant, tenantCount int) error) error {
-	return processShare(ctx, r.options, countBatches(r.options.Tenants, claimTenantsPerBatch), func(ctx context.Context, index int) error {
-		firstTenant := index * claimTenantsPerBatch
-		return process(ctx, firstTenant, min(claimTenantsPerBatch, r.options.Tenants-firstTenant))
+	tenantsPerBatch := r.batchSize / claim.KeysPerTenant
+	return processShare(ctx, r.options, countBatches(r.options.Tenants, tenantsPerBatch), func(ctx context.Context, index int) error {
+		firstTenant := index * tenantsPerBatch
+		return process(ctx, firstTenant, min(tenantsPerBatch, r.options.Tenants-firstTenant))
 	})
 }
 

@@ -1,0 +1,16 @@
+package bench
+
+// heapBallastSize lets a generator allocate this much between two garbage collections. Its live heap
+// is a few MiB, so by default it would scan the stacks of all workers dozens of times per second.
+const heapBallastSize = 128 << 20
+
+// heapBallast is never accessed, so it occupies no physical memory.
+var heapBallast []byte
+
+// RaiseHeapTarget makes the garbage collector of this process run less often, whichever store it
+// measures. Call it from the main goroutine before a run.
+func RaiseHeapTarget() {
+	if heapBallast == nil {
+		heapBallast = make([]byte, heapBallastSize)
+	}
+}
