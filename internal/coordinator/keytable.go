@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"unsafe"
 
-	"github.com/tidwall/btree"
-
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -30,18 +28,44 @@ func (u keyUse) isOverwritten() bool {
 
 // keyTable is the write buffer and the set of keys read, in key order. The zero value is empty.
 type keyTable struct {
-	uses       btree.Map[string, keyUse]
+	keyMap
 	writeCount int
 	writeSize  int // The sum of the written keys and values.
+
+	// The unused ends of the latest chunks.
+	freeBytes     []byte
+	freeMutations []wire.Mutation
 }
 
-func (k *keyTable) get(key []byte) keyUse {
-	use, _ := k.uses.Get(aliasString(key))
-	return use
+// Mutations and their bytes are allocated in chunks that suffice for a typical transaction.
+const (
+	mutationsPerChunk = 5
+	bytesPerChunk     = 512
+)
+
+// newMutation copies key and value.
+func (k *keyTable) newMutation(operation wire.Operation, key, value []byte) *wire.Mutation {
+	if len(k.freeMutations) == 0 {
+		k.freeMutations = make([]wire.Mutation, mutationsPerChunk)
+	}
+	mutation := &k.freeMutations[0]
+	k.freeMutations = k.freeMutations[1:]
+	mutation.Operation, mutation.Key, mutation.Value = operation, k.copyBytes(key), k.copyBytes(value)
+	return mutation
 }
 
-// set retains key, which must never change.
-func (k *keyTable) set(key []byte, use keyUse) { k.uses.Set(aliasString(key), use) }
+func (k *keyTable) copyBytes(source []byte) []byte {
+	size := len(source)
+	if size > len(k.freeBytes) {
+		if size > bytesPerChunk/2 {
+			return bytes.Clone(source)
+		}
+		k.freeBytes = make([]byte, bytesPerChunk)
+	}
+	copied := k.freeBytes[:size:size]
+	k.freeBytes = k.freeBytes[copy(copied, source):]
+	return copied
+}
 
 func aliasString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
@@ -63,8 +87,7 @@ func (t *Txn) write(operation wire.Operation, key, value []byte) error {
 	if err := t.checkWrite(key, value); err != nil {
 		return err
 	}
-	buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	mutation := &wire.Mutation{Operation: operation, Key: buffer[:len(key):len(key)], Value: buffer[len(key):]}
+	mutation := t.keys.newMutation(operation, key, value)
 	if err := t.keys.addMutation(mutation); err != nil {
 		return err
 	}
@@ -135,6 +158,10 @@ type KeyRange struct{ Start, End []byte }
 
 func (r KeyRange) isEmpty() bool { return len(r.End) > 0 && bytes.Compare(r.Start, r.End) >= 0 }
 
+func (r KeyRange) contains(key string) bool {
+	return key >= aliasString(r.Start) && (len(r.End) == 0 || key < aliasString(r.End))
+}
+
 func (r KeyRange) clone() KeyRange { return KeyRange{bytes.Clone(r.Start), bytes.Clone(r.End)} }
 
 // check allows one byte more than a key has, for the successor of the longest key.
@@ -154,7 +181,7 @@ type ReadSet struct {
 // ExportReadSet returns a copy of what the transaction has read, for Resume.
 func (t *Txn) ExportReadSet() ReadSet {
 	var reads ReadSet
-	for key, use := range t.keys.uses.Scan {
+	for key, use := range t.keys.iterate {
 		if use.isRead {
 			reads.Keys = append(reads.Keys, []byte(key))
 		}

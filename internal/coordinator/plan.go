@@ -22,6 +22,17 @@ type participant struct {
 	isSent   bool // The shard may hold locks.
 }
 
+// shardSlot holds a key's shard above its index, so sorted slots keep a shard's keys in order.
+type shardSlot uint64
+
+func newShardSlot(shard keyspace.GroupID, index int) shardSlot {
+	return shardSlot(shard)<<32 | shardSlot(index)
+}
+
+func (s shardSlot) getShard() keyspace.GroupID { return keyspace.GroupID(s >> 32) }
+
+func (s shardSlot) getIndex() uint32 { return uint32(s) }
+
 type validation struct {
 	shard keyspace.GroupID
 	body  *wire.ValidateRequest
@@ -29,15 +40,14 @@ type validation struct {
 
 // planPrewrites returns the participants and their shards, in ascending order.
 func (t *Txn) planPrewrites() ([]participant, []keyspace.GroupID) {
-	// A slot holds a mutation's shard above its index, so sorted slots keep a shard's keys in order.
-	slots := make([]uint64, 0, t.keys.writeCount)
-	byKey := make([]*wire.Mutation, 0, t.keys.writeCount)
+	slots := slices.Grow(make([]shardSlot, 0, 2*typicalKeyCount), t.keys.writeCount)
+	byKey := slices.Grow(make([]*wire.Mutation, 0, 2*typicalKeyCount), t.keys.writeCount)
 	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), t.coordinator.locateKey(t.id.Primary))
 	var digest uint64
-	t.keys.uses.Scan(func(_ string, use keyUse) bool {
+	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {
 			shard := t.coordinator.locateKey(use.mutation.Key)
-			slots, shards = append(slots, uint64(shard)<<32|uint64(len(byKey))), append(shards, shard)
+			slots, shards = append(slots, newShardSlot(shard, len(byKey))), append(shards, shard)
 			byKey, digest = append(byKey, use.mutation), extendDigest(digest, use.mutation)
 		}
 		return true
@@ -50,8 +60,8 @@ func (t *Txn) planPrewrites() ([]participant, []keyspace.GroupID) {
 	byShard := make([]*wire.Mutation, 0, len(slots))
 	for index, shard := range shards {
 		start := len(byShard)
-		for ; len(slots) > 0 && keyspace.GroupID(slots[0]>>32) == shard; slots = slots[1:] {
-			byShard = append(byShard, byKey[uint32(slots[0])])
+		for ; len(slots) > 0 && slots[0].getShard() == shard; slots = slots[1:] {
+			byShard = append(byShard, byKey[slots[0].getIndex()])
 		}
 		p := &participants[index]
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
@@ -84,7 +94,7 @@ func (t *Txn) planValidations() []validation {
 		return nil
 	}
 	plan := validationPlan{startTS: t.id.StartTS}
-	t.keys.uses.Scan(func(key string, use keyUse) bool {
+	t.keys.iterate(func(key string, use keyUse) bool {
 		if use.isRead && !use.isOverwritten() {
 			body := plan.getRequest(t.coordinator.locateKey(aliasBytes(key)))
 			body.Keys = append(body.Keys, aliasBytes(key))

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // A request names at most this many keys or ranges, which bounds its size and the time for which it
@@ -32,7 +31,6 @@ type Read struct {
 
 type readItem struct {
 	key   []byte
-	shard keyspace.GroupID
 	value *wire.Value // Nil if the write buffer answers.
 }
 
@@ -42,8 +40,8 @@ type shardRead struct {
 	body    wire.Request_Read
 	read    wire.ReadRequest
 	node    listNode[wire.Request]
-	items   []*readItem // Those without a value yet.
-	keys    [][]byte    // Of items.
+	slots   []shardSlot // The items without a value yet.
+	keys    [1][]byte   // The storage of read.Keys if there is one key.
 }
 
 // NewRead prepares a lookup of keys, which it copies.
@@ -52,31 +50,38 @@ func (t *Txn) NewRead(keys [][]byte) (*Read, error) {
 		return nil, err
 	}
 	r := &Read{txn: t, items: make([]readItem, len(keys))}
-	buffer, remote := slices.Concat(keys...), make([]*readItem, 0, len(keys))
+	buffer, slots := slices.Concat(keys...), make([]shardSlot, 0, len(keys))
 	for index, key := range keys {
-		item := &r.items[index]
-		item.key, buffer = buffer[:len(key):len(key)], buffer[len(key):]
+		r.items[index].key, buffer = buffer[:len(key):len(key)], buffer[len(key):]
 		if !t.keys.get(key).isOverwritten() {
-			item.shard = t.coordinator.locateKey(key)
-			remote = append(remote, item)
+			slots = append(slots, newShardSlot(t.coordinator.locateKey(key), index))
 		}
 	}
-	r.splitByShard(remote)
+	r.splitByShard(slots)
 	return r, nil
 }
 
-func (r *Read) splitByShard(items []*readItem) {
-	slices.SortFunc(items, func(a, b *readItem) int { return cmp.Compare(a.shard, b.shard) })
-	r.shards = make([]shardRead, 0, min(len(items), r.txn.coordinator.shardCount))
-	keys, start := make([][]byte, len(items)), 0
-	for index, item := range items {
-		keys[index] = item.key
-		if end := index + 1; end == len(items) || items[end].shard != item.shard {
+func (r *Read) splitByShard(slots []shardSlot) {
+	slices.Sort(slots)
+	r.shards = make([]shardRead, 0, min(len(slots), r.txn.coordinator.shardCount))
+	start := 0
+	for index, slot := range slots {
+		if end := index + 1; end == len(slots) || slots[end].getShard() != slot.getShard() {
 			r.shards = r.shards[:len(r.shards)+1]
 			s := &r.shards[len(r.shards)-1]
-			s.request.Group, s.request.Body, s.body.Read, s.read.Ts = item.shard, &s.body, &s.read, r.txn.id.StartTS
-			s.items, s.keys, start = items[start:end], keys[start:end], end
+			s.request.Group, s.request.Body, s.body.Read, s.read.Ts = slot.getShard(), &s.body, &s.read, r.txn.id.StartTS
+			s.slots, s.read.Keys, start = slots[start:end], s.keys[:0], end
+			r.fillRequest(s)
 		}
+	}
+}
+
+// fillRequest names the next keys of s that have no value yet.
+func (r *Read) fillRequest(s *shardRead) {
+	slots := s.slots[:min(len(s.slots), maxRequestKeyCount)]
+	s.read.Keys = slices.Grow(s.read.Keys[:0], len(slots))
+	for _, slot := range slots {
+		s.read.Keys = append(s.read.Keys, r.items[slot.getIndex()].key)
 	}
 }
 
@@ -96,19 +101,19 @@ func (r *Read) Fetch(done func(error)) {
 
 // fetchShard sends as many requests as the shard needs to return all values.
 func (r *Read) fetchShard(s *shardRead) {
-	s.read.Keys = s.keys[:min(len(s.keys), maxRequestKeyCount)]
 	r.txn.pendingReads.pushBack(&s.node, &s.request)
 	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
 		r.txn.pendingReads.remove(&s.node)
-		if err := s.storeValues(response); err != nil || len(s.keys) == 0 {
+		if err := r.storeValues(s, response); err != nil || len(s.slots) == 0 {
 			r.join.complete(err)
 		} else {
+			r.fillRequest(s)
 			r.fetchShard(s)
 		}
 	})
 }
 
-func (s *shardRead) storeValues(response *wire.Response) error {
+func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 	values := response.GetRead().GetValues()
 	switch {
 	case response.Error != nil:
@@ -117,9 +122,9 @@ func (s *shardRead) storeValues(response *wire.Response) error {
 		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
 	}
 	for index, value := range values {
-		s.items[index].value = value
+		r.items[s.slots[index].getIndex()].value = value
 	}
-	s.items, s.keys = s.items[len(values):], s.keys[len(values):]
+	s.slots = s.slots[len(values):]
 	return nil
 }
 

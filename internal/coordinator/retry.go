@@ -78,7 +78,7 @@ func (t *Txn) predictConflict() error {
 	}
 	needsTurn := t.options.UsesRetry && !t.turn.isAdmitted
 	var conflict error
-	t.keys.uses.Scan(func(key string, use keyUse) bool {
+	t.keys.iterate(func(key string, use keyUse) bool {
 		isChanged := use.isChanged && use.isOverwritten()
 		if use.isQueued && (isChanged || (needsTurn && use.mutation != nil)) {
 			conflict = &conflictError{key: aliasBytes(key), detail: "other transactions are queued to write it"}

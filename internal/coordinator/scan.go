@@ -160,7 +160,7 @@ func (s *Scan) recordRead(key []byte, mutation *wire.Mutation) {
 	if s.options.SkipLocked && !s.txn.options.ReadOnly && !(keyUse{mutation: mutation}).isOverwritten() {
 		use := s.txn.keys.get(key)
 		use.isRead = true
-		s.txn.keys.set(bytes.Clone(key), use)
+		s.txn.keys.set(s.txn.keys.copyBytes(key), use)
 	}
 }
 
@@ -192,10 +192,10 @@ type bufferCursor struct {
 }
 
 func (b *bufferCursor) open(table *keyTable, keyRange KeyRange, isReverse bool) {
-	if table.writeCount == 0 {
+	if table.writeCount == 0 || !table.mayHaveMutation(keyRange) {
 		return
 	}
-	b.iterator, b.keyRange, b.isReverse = table.uses.Copy().Iter(), keyRange, isReverse
+	b.iterator, b.keyRange, b.isReverse = table.convertToTree().Copy().Iter(), keyRange, isReverse
 	switch {
 	case !isReverse:
 		b.findMutation(b.iterator.Seek(aliasString(keyRange.Start)))
@@ -218,8 +218,7 @@ func (b *bufferCursor) step() bool {
 // findMutation skips the keys that were only read, starting at the iterator's position.
 func (b *bufferCursor) findMutation(isPositioned bool) {
 	for b.current = nil; isPositioned; isPositioned = b.step() {
-		key := b.iterator.Key()
-		if key < aliasString(b.keyRange.Start) || (len(b.keyRange.End) > 0 && key >= aliasString(b.keyRange.End)) {
+		if !b.keyRange.contains(b.iterator.Key()) {
 			return
 		}
 		if b.current = b.iterator.Value().mutation; b.current != nil {
