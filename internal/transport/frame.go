@@ -76,7 +76,7 @@ func readFrame(reader io.Reader) (*wire.Frame, error) {
 		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
 	}
 	frame := &wire.Frame{}
-	if err := frame.UnmarshalVTUnsafe(buffer); err != nil {
+	if err := decodeFrame(frame, buffer); err != nil {
 		return nil, fmt.Errorf("%w: malformed frame of %d bytes: %w", errProtocol, size, err)
 	}
 	return frame, nil
