@@ -85,7 +85,7 @@ func explainUnreadiness(status node.Status) string {
 			return fmt.Sprintf("group %d: %s", replica.Status.Group, reason)
 		}
 	}
-	return "the node lacks an assigned replica, is shutting down or has been removed"
+	return "an assigned replica does not vote yet, or the node is shutting down or has been removed"
 }
 
 func requireAdministrator(next http.HandlerFunc) http.HandlerFunc {

@@ -49,7 +49,7 @@ type Node struct {
 type Status struct {
 	Report *wire.NodeReport
 	// IsReady is true if the node is initialized and not shutting down, and each replica that the map
-	// assigns to it is trusted and knows a leader.
+	// assigns to it is a trusted voter and knows a leader.
 	IsReady bool
 }
 

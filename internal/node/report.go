@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
@@ -80,12 +81,12 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 }
 
 func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {
-	isTrusted := make(map[keyspace.GroupID]bool, len(report.Replicas))
+	isConfirmed := make(map[keyspace.GroupID]bool, len(report.Replicas))
 	for _, replica := range report.Replicas {
-		isTrusted[replica.Status.Group] = !replica.Status.Recovering && replica.Status.LeaderNodeId != 0
+		isConfirmed[replica.Status.Group] = clusterstatus.IsConfirmedVoter(replica.Status)
 	}
 	for group, assigned := range clusterMap.Groups {
-		if slices.Contains(assigned.NodeIds, report.NodeId) && !isTrusted[keyspace.GroupID(group)] {
+		if slices.Contains(assigned.NodeIds, report.NodeId) && !isConfirmed[keyspace.GroupID(group)] {
 			return false
 		}
 	}
