@@ -25,6 +25,7 @@ func (s *Shard) Apply(data []byte, isLocal bool) {
 		var origin *request
 		if isLocal {
 			origin = &entry.proposals[index].request
+			s.recordWriteLatency(command, origin)
 		}
 		s.applyCommand(command, origin)
 	}

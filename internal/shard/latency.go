@@ -41,8 +41,8 @@ func (h *latencyHistogram) encode() *wire.LatencyHistogram {
 
 // recordWriteLatency counts the time since the arrival of a prewrite or a commit that is being
 // applied. It skips the other commands, which no successful transaction waits for.
-func (s *Shard) recordWriteLatency(proposed *proposal) {
-	if deadline := proposed.request.deadline; deadline != 0 && (proposed.command.Prewrite != nil || proposed.command.Commit != nil) {
-		s.writeLatency.record(s.config.Loop.Now() - (deadline - rpc.MaxWait))
+func (s *Shard) recordWriteLatency(command *wire.ShardCommand, origin *request) {
+	if origin.deadline != 0 && (command.Prewrite != nil || command.Commit != nil) {
+		s.writeLatency.record(s.config.Loop.Now() - (origin.deadline - rpc.MaxWait))
 	}
 }
