@@ -44,7 +44,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{loop: eventloop.StartRunner(), admission: admission{limit: minAdmissionLimit}, closed: make(chan struct{})}
+	c := &Client{loop: eventloop.StartRunner(transport.ProcessFlusher), admission: admission{limit: minAdmissionLimit}, closed: make(chan struct{})}
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
 	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: slices.Clone(endpoints)})
@@ -94,7 +94,7 @@ func (c *Client) getClusterID() string {
 type receiver struct{ client *Client }
 
 func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
-	r.client.loop.Post(func() { r.client.router.HandleResponses(address, responses) })
+	r.client.loop.Dispatch(func() { r.client.router.HandleResponses(address, responses) })
 }
 
 func (r receiver) ReceiveDisconnect(address string, cause error) {

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Loop runs callbacks one at a time. Post may be called from any goroutine, and the other methods
-// only from a callback of the same loop.
+// Loop runs callbacks one at a time. Post and Dispatch may be called from any goroutine, and the
+// other methods only from a callback of the same loop.
 type Loop interface {
 	// Now returns the monotonic time since an arbitrary origin.
 	Now() time.Duration
@@ -17,6 +17,9 @@ type Loop interface {
 	Rand() *rand.Rand
 	// Post runs callback after the callbacks that were posted earlier.
 	Post(callback func())
+	// Dispatch is like Post, but an idle loop may run a batch on the calling goroutine, which saves
+	// a thread wake-up. The caller must hold no lock that a callback takes.
+	Dispatch(callback func())
 	// Defer runs callback after the current batch of callbacks, so that it can combine their work.
 	Defer(callback func())
 	// After runs callback once delay has elapsed. A timer cannot be cancelled.

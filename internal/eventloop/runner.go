@@ -6,29 +6,51 @@ import (
 	"time"
 )
 
-// Runner is a Loop on one goroutine, in real time.
+// maxInlineDuration is the mean batch duration up to which Dispatch runs a batch on its caller's
+// goroutine. A longer batch amortizes a wake-up, and would delay the caller's work for other loops.
+// See journal/thread-wakeups.md.
+const maxInlineDuration = 200 * time.Microsecond
+
+// BatchObserver is notified around each batch, on the goroutine that runs it.
+type BatchObserver interface {
+	BeginBatch()
+	EndBatch()
+}
+
+// Runner is a Loop in real time. Its batches run on its own goroutine or within Dispatch.
 type Runner struct {
-	mutex   sync.Mutex
-	posted  []func() // Guarded by mutex.
-	stopped bool     // Guarded by mutex.
+	mutex  sync.Mutex // Guards this group.
+	posted []func()
+	// isActive means that one goroutine has the exclusive right to run batches. Invariant: true if
+	// posted is not empty, and permanently true once the runner's goroutine has returned.
+	isActive  bool
+	isStopped bool
 
-	wakeup     chan struct{}
+	wakeup     chan struct{} // Passes the right to run batches to the runner's goroutine.
 	goroutines sync.WaitGroup
+	observers  []BatchObserver
+	origin     time.Time
 
-	origin   time.Time
-	now      time.Duration // Sampled once per batch.
-	random   *rand.Rand
-	timers   timerQueue
-	deferred []func()
+	// The remaining fields belong to the goroutine that has the right to run batches.
+	batch             []func()
+	deferred          []func()
+	now               time.Duration // Sampled once per batch.
+	meanBatchDuration time.Duration // An exponential moving average.
+	random            *rand.Rand
+	timers            timerQueue
+	alarm             *time.Timer
+	alarmDeadline     time.Duration
 }
 
 // StartRunner starts a loop that runs until Stop.
-func StartRunner() *Runner {
+func StartRunner(observers ...BatchObserver) *Runner {
 	r := &Runner{
-		wakeup: make(chan struct{}, 1),
-		origin: time.Now(),
-		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		wakeup:    make(chan struct{}, 1),
+		observers: observers,
+		origin:    time.Now(),
+		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
+	r.alarm = time.AfterFunc(time.Hour, func() { r.Dispatch(func() {}) })
 	r.goroutines.Go(r.run)
 	return r
 }
@@ -36,9 +58,12 @@ func StartRunner() *Runner {
 // Stop discards the pending callbacks and waits for the running batch and for work started by Go.
 func (r *Runner) Stop() {
 	r.mutex.Lock()
-	r.stopped = true
+	wasIdle := !r.isActive
+	r.isActive, r.isStopped = true, true
 	r.mutex.Unlock()
-	r.wake()
+	if wasIdle {
+		r.wake()
+	}
 	r.goroutines.Wait()
 }
 
@@ -50,15 +75,23 @@ func (r *Runner) Rand() *rand.Rand { return r.random }
 
 // Post implements Loop.
 func (r *Runner) Post(callback func()) {
-	r.mutex.Lock()
-	wasIdle := len(r.posted) == 0
-	if !r.stopped {
-		r.posted = append(r.posted, callback)
-	}
-	r.mutex.Unlock()
-	if wasIdle {
+	if r.enqueue(callback) {
 		r.wake()
 	}
+}
+
+// Dispatch implements Loop.
+func (r *Runner) Dispatch(callback func()) {
+	if !r.enqueue(callback) {
+		return
+	}
+	if r.meanBatchDuration <= maxInlineDuration && r.takeBatch() {
+		r.runBatch()
+		if r.tryDeactivate() {
+			return
+		}
+	}
+	r.wake()
 }
 
 // Defer implements Loop.
@@ -75,42 +108,72 @@ func (r *Runner) Go(work, done func()) {
 	})
 }
 
-func (r *Runner) wake() {
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
+// enqueue reports whether the caller has acquired the right to run batches.
+func (r *Runner) enqueue(callback func()) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return false
 	}
+	wasIdle := !r.isActive
+	r.posted, r.isActive = append(r.posted, callback), true
+	return wasIdle
 }
+
+// takeBatch moves the posted callbacks to r.batch. It returns false after Stop.
+func (r *Runner) takeBatch() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.batch, r.posted = r.posted, r.batch[:0]
+	return !r.isStopped
+}
+
+// tryDeactivate releases the right to run batches, unless a callback or Stop is pending.
+func (r *Runner) tryDeactivate() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isActive = len(r.posted) > 0 || r.isStopped
+	return !r.isActive
+}
+
+func (r *Runner) wake() { r.wakeup <- struct{}{} }
 
 func (r *Runner) run() {
-	alarm := time.AfterFunc(time.Hour, r.wake)
-	defer alarm.Stop()
-	var batch []func()
-	var alarmDeadline time.Duration
+	defer r.alarm.Stop()
 	for range r.wakeup {
-		r.mutex.Lock()
-		batch, r.posted = r.posted, batch[:0]
-		stopped := r.stopped
-		r.mutex.Unlock()
-		if stopped {
-			return
-		}
-		r.runBatch(batch)
-		clear(batch)
-		if timers := r.timers.timers; len(timers) > 0 && (timers[0].deadline != alarmDeadline || alarmDeadline <= r.now) {
-			alarmDeadline = timers[0].deadline
-			alarm.Reset(alarmDeadline - time.Since(r.origin))
+		for isIdle := false; !isIdle; isIdle = r.tryDeactivate() {
+			if !r.takeBatch() {
+				return
+			}
+			r.runBatch()
 		}
 	}
 }
 
-// runBatch runs messages before timers, so that a stalled loop does not time out on a message
-// that has already arrived.
-func (r *Runner) runBatch(batch []func()) {
+func (r *Runner) runBatch() {
+	for _, observer := range r.observers {
+		observer.BeginBatch()
+	}
 	r.now = time.Since(r.origin)
-	for _, callback := range batch {
+	r.runCallbacks()
+	end := time.Since(r.origin)
+	r.meanBatchDuration += (end - r.now - r.meanBatchDuration) / 8
+	if timers := r.timers.timers; len(timers) > 0 && (timers[0].deadline != r.alarmDeadline || r.alarmDeadline <= r.now) {
+		r.alarmDeadline = timers[0].deadline
+		r.alarm.Reset(r.alarmDeadline - end)
+	}
+	for _, observer := range r.observers {
+		observer.EndBatch()
+	}
+}
+
+// runCallbacks runs messages before timers, so that a stalled loop does not time out on a message
+// that has already arrived.
+func (r *Runner) runCallbacks() {
+	for _, callback := range r.batch {
 		callback()
 	}
+	clear(r.batch)
 	for due, ok := r.timers.popDue(r.now); ok; due, ok = r.timers.popDue(r.now) {
 		due.callback()
 	}

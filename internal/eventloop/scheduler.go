@@ -37,6 +37,9 @@ func (s *Scheduler) Rand() *rand.Rand { return s.random }
 // Post implements Loop.
 func (s *Scheduler) Post(callback func()) { s.After(0, callback) }
 
+// Dispatch implements Loop.
+func (s *Scheduler) Dispatch(callback func()) { s.Post(callback) }
+
 // Defer implements Loop.
 func (s *Scheduler) Defer(callback func()) { s.After(0, callback) }
 

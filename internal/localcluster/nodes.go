@@ -136,9 +136,11 @@ func (c *Cluster) startNode(index int) (*process, error) {
 // command line alone configures the node.
 func buildEnvironment(nodeCount int) []string {
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PRIMAKV_") })
-	// A node's threads, event loops and allocator caches grow with GOMAXPROCS.
-	if nodeCount > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
-		environment = append(environment, "GOMAXPROCS=2")
+	// A node's threads, event loops and allocator caches grow with GOMAXPROCS, so each gets its share
+	// of the CPUs. With only one processor, each sync of the log would stall the event loop.
+	if os.Getenv("GOMAXPROCS") == "" {
+		share := (runtime.GOMAXPROCS(0) + nodeCount - 1) / nodeCount
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(share, 2)))
 	}
 	return environment
 }

@@ -58,6 +58,8 @@ type testProcess struct {
 }
 
 func (p *testProcess) Post(callback func())  { p.After(0, callback) }
+func (p *testProcess) Dispatch(callback func()) { p.Post(callback) }
+
 func (p *testProcess) Defer(callback func()) { p.After(0, callback) }
 
 func (p *testProcess) After(delay time.Duration, callback func()) {

@@ -79,7 +79,7 @@ func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
 func (h *Host) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	for _, w := range h.workers {
 		if w.hasWorkIn(frame) {
-			w.loop.Post(func() { w.handleFrame(frame, responder) })
+			w.loop.Dispatch(func() { w.handleFrame(frame, responder) })
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
 func (l *logWriter) startSync() {
 	if batch := l.open; batch != nil {
 		l.open = nil
-		l.log.Sync(func() { l.loop.Post(batch.complete) })
+		l.log.Sync(func() { l.loop.Dispatch(batch.complete) })
 	}
 }
 

@@ -88,7 +88,7 @@ func (n *Node) ReceiveResponses(address string, responses []*wire.Response) {
 		}
 		if int(prefix) < len(n.workers) {
 			w, run := n.workers[prefix], responses[:length]
-			w.loop.Post(func() { w.router.HandleResponses(address, run) })
+			w.loop.Dispatch(func() { w.router.HandleResponses(address, run) })
 		}
 		responses = responses[length:]
 	}

@@ -51,6 +51,8 @@ func (p *process) After(delay time.Duration, callback func()) {
 }
 
 func (p *process) Post(callback func())  { p.After(0, callback) }
+func (p *process) Dispatch(callback func()) { p.Post(callback) }
+
 func (p *process) Defer(callback func()) { p.After(0, callback) }
 
 func (p *process) Go(work, done func()) {

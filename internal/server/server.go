@@ -17,6 +17,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/transport"
 )
 
 // leadershipTransferTimeout bounds the wait in Close for other nodes to take over.
@@ -112,7 +113,7 @@ func (s *Server) startNode() error {
 	s.loops = make([]*eventloop.Runner, countEventLoops(runtime.GOMAXPROCS(0)))
 	loops := make([]eventloop.Loop, len(s.loops))
 	for index := range s.loops {
-		s.loops[index] = eventloop.StartRunner()
+		s.loops[index] = eventloop.StartRunner(transport.ProcessFlusher)
 		loops[index] = s.loops[index]
 	}
 	s.node, err = node.Start(node.Config{

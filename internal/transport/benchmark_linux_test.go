@@ -72,9 +72,9 @@ const (
 
 func configureLinger(b *testing.B) {
 	if os.Getenv(lingerVariable) == "off" {
-		original := processPacer
-		b.Cleanup(func() { processPacer = original })
-		processPacer = newPacer(math.MaxInt)
+		original := ProcessFlusher.pacer
+		b.Cleanup(func() { ProcessFlusher.pacer = original })
+		ProcessFlusher.pacer = newPacer(math.MaxInt)
 	}
 }
 
@@ -118,13 +118,13 @@ func runOpenLoop(b *testing.B, addresses []string, rate int) (requestCount int) 
 	pool := NewPool(PoolConfig{Receiver: recorder})
 	defer pool.Close()
 
-	var sleeper preciseSleeper
+	sleepPrecisely := newPreciseSleep()
 	request, random := newRead(0, make([]byte, 100)), rand.New(rand.NewPCG(1, 1))
 	startCPU := getCPUTime(b)
 	for index := range requestCount {
 		now := time.Since(recorder.origin)
 		if early := time.Duration(index)*time.Second/time.Duration(rate) - now; early > 0 {
-			sleeper.sleep(max(early, 30*time.Microsecond))
+			sleepPrecisely(max(early, 30*time.Microsecond))
 			now = time.Since(recorder.origin)
 		}
 		request.Id = uint64(index + 1)
@@ -147,12 +147,21 @@ func runOpenLoop(b *testing.B, addresses []string, rate int) (requestCount int) 
 
 // BenchmarkShortSleep compares the actual durations of a sleep of 100 µs.
 func BenchmarkShortSleep(b *testing.B) {
-	var sleeper preciseSleeper
-	for name, sleep := range map[string]func(time.Duration){"runtime": time.Sleep, "timerfd": sleeper.sleep} {
+	sleepPrecisely := newPreciseSleep()
+	for name, sleep := range map[string]func(time.Duration){"runtime": time.Sleep, "timerfd": sleepPrecisely} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				sleep(100 * time.Microsecond)
 			}
 		})
+	}
+}
+
+func newPreciseSleep() func(time.Duration) {
+	expired := make(chan struct{})
+	timer := &preciseTimer{callback: func() { expired <- struct{}{} }}
+	return func(duration time.Duration) {
+		timer.start(duration)
+		<-expired
 	}
 }

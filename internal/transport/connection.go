@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,26 +35,47 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interv
 // connection is the part of a connection that a Pool and a Server have in common. It accepts
 // messages before it has a socket.
 type connection struct {
-	queue *sendQueue
+	queue   sendQueue
+	flusher *Flusher
 	// ctx ends, with the first failure as its cause, when the socket must be closed at once.
 	ctx   context.Context
 	abort context.CancelCauseFunc
+	// writerWakeup passes the write token to the writer goroutine, which has it at the start.
+	writerWakeup chan struct{}
+
+	// The remaining fields belong to the holder of the write token.
+	direct       *directSocket  // Nil if only the writer goroutine can write, as with TLS.
+	unsent       []*frameBuffer // Taken from queue, and not completely written.
+	unsentOffset int            // The written bytes of unsent[0].
+	pacing       writerPacing
 }
 
 func newConnection(parent context.Context) *connection {
 	ctx, abort := context.WithCancelCause(parent)
-	return &connection{queue: newSendQueue(), ctx: ctx, abort: abort}
+	return &connection{flusher: ProcessFlusher, ctx: ctx, abort: abort, writerWakeup: make(chan struct{}, 1)}
 }
 
 // send queues body, and aborts the connection if the queue is full. It fails only with errTooLarge.
 func (c *connection) send(field protowire.Number, body message) error {
-	err := c.queue.add(field, body)
+	hasToken, err := c.queue.add(field, body)
+	if hasToken {
+		c.flusher.schedule(c)
+	}
 	if errors.Is(err, errQueueFull) {
 		c.abort(err)
 		return nil
 	}
 	return err
 }
+
+// close drops later messages. The writer goroutine sends the earlier ones.
+func (c *connection) close() {
+	if c.queue.close() {
+		c.wakeWriter()
+	}
+}
+
+func (c *connection) wakeWriter() { c.writerWakeup <- struct{}{} }
 
 // attach configures socket and closes it when the connection is aborted.
 func (c *connection) attach(socket net.Conn) error {
@@ -73,21 +95,22 @@ func (c *connection) attach(socket net.Conn) error {
 
 // run exchanges frames on socket until the connection ends, and returns the cause.
 func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func(*wire.Frame) error) error {
+	c.direct, _ = socket.(*directSocket)
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		if err := c.writeFrames(socket); err != nil {
+		if err := c.runWriter(socket); err != nil {
 			c.abort(err)
 		}
 	})
-	c.abort(readFrames(reader, handleFrame))
-	c.queue.close()
+	c.abort(c.readFrames(reader, handleFrame))
+	c.close()
 	writer.Wait()
 	c.queue.take(nil) // A retained rpc.Responder must not retain the unsent frames.
 	return context.Cause(c.ctx)
 }
 
-func readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
-	for {
+func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
+	for c.ctx.Err() == nil {
 		frame, err := readFrame(reader)
 		if errors.Is(err, io.EOF) {
 			return errors.New("the peer closed the connection")
@@ -99,28 +122,69 @@ func readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
 			return err
 		}
 	}
+	return context.Cause(c.ctx)
 }
 
-// writeFrames writes until the queue is closed and empty.
-func (c *connection) writeFrames(socket net.Conn) error {
-	var frames []*frameBuffer
-	var pacing writerPacing
-	for isClosed := false; !isClosed; {
-		<-c.queue.wakeup
-		frames, isClosed = c.queue.take(frames)
-		byteCount := 0
-		for index, frame := range frames {
-			if _, err := socket.Write(frame.bytes); err != nil {
-				return err
-			}
-			byteCount += len(frame.bytes)
-			frame.release()
-			frames[index] = nil
-		}
-		if byteCount > 0 && byteCount < fullWriteSize {
-			processPacer.linger(&pacing)
+// flush writes what the socket accepts without blocking, and leaves the rest, and any failure, to
+// the writer goroutine. It consumes the caller's write token.
+func (c *connection) flush() {
+	if c.direct != nil {
+		if isClosed, err := c.writeQueued(c.direct.tryWrite); err == nil && !isClosed {
+			c.releaseToken()
+			return
 		}
 	}
+	c.wakeWriter()
+}
+
+func (c *connection) releaseToken() {
+	if !c.queue.tryReturnToken() {
+		c.flusher.schedule(c)
+	}
+}
+
+// writeQueued passes the unsent and the queued frames to write. A later call resumes after an error.
+func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool, err error) {
+	c.unsent, isClosed = c.queue.take(c.unsent)
+	byteCount := 0
+	for index, frame := range c.unsent {
+		count, err := write(frame.bytes[c.unsentOffset:])
+		if err != nil {
+			c.unsent, c.unsentOffset = slices.Delete(c.unsent, 0, index), c.unsentOffset+count
+			return isClosed, err
+		}
+		byteCount, c.unsentOffset = byteCount+count, 0
+		frame.release()
+	}
+	clear(c.unsent)
+	c.unsent = c.unsent[:0]
+	if byteCount > 0 && byteCount < fullWriteSize {
+		c.flusher.pacer.recordWrite(&c.pacing, time.Now())
+	}
+	return isClosed, nil
+}
+
+// runWriter does the writes that may block, until the queue is closed and empty.
+func (c *connection) runWriter(socket net.Conn) error {
+	for {
+		isClosed, err := c.writeQueued(socket.Write)
+		if err != nil {
+			c.unsent = nil
+			return err
+		}
+		if isClosed {
+			return closeWrite(socket)
+		}
+		c.releaseToken()
+		select {
+		case <-c.writerWakeup:
+		case <-c.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func closeWrite(socket net.Conn) error {
 	// The peer closes in turn. Closing first, with unread data, would reset the connection and
 	// could discard what was just written.
 	if halfCloser, ok := socket.(interface{ CloseWrite() error }); ok {
@@ -129,10 +193,19 @@ func (c *connection) writeFrames(socket net.Conn) error {
 	return errClosed
 }
 
-// waitForShutdown waits for connections whose queues are closed, and aborts them after closeTimeout.
+// waitForShutdown waits for closed connections, and aborts them after closeTimeout. The wait after
+// that is bounded too, because a storage failure blocks a reader that runs an event loop's batch.
 func waitForShutdown(connections *sync.WaitGroup, abortAll context.CancelCauseFunc) {
-	timer := time.AfterFunc(closeTimeout, func() { abortAll(errClosed) })
-	defer timer.Stop()
-	connections.Wait()
-	abortAll(errClosed)
+	ended := make(chan struct{})
+	go func() {
+		connections.Wait()
+		close(ended)
+	}()
+	for range 2 {
+		select {
+		case <-ended:
+		case <-time.After(closeTimeout):
+		}
+		abortAll(errClosed)
+	}
 }

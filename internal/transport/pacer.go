@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"runtime"
 	"sync"
 	"time"
 )
@@ -23,54 +22,32 @@ const (
 	fullWriteSize = 32 << 10
 )
 
-// processPacer is shared by all pools and servers, because they share the CPUs.
-var processPacer = newPacer(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTargetWrites))
-
 // pacer keeps the write rate of a process near a target. Above the target, writers linger after
 // each write while their next frame accumulates. A message on an idle connection never waits.
 type pacer struct {
 	targetRate int // Writes per second.
-	sleeper    preciseSleeper
 
 	mutex       sync.Mutex
 	duration    time.Duration // The current linger: 0, or in [minLinger, maxLinger].
 	windowStart time.Time
-	writeCount  int           // In the current window.
-	writerCount int           // In the current window.
-	lingerEnd   chan struct{} // Closed by the writer that uses sleeper. Nil if there is none.
+	writeCount  int // In the current window.
+	writerCount int // In the current window.
 }
 
 // writerPacing is the pacer's state for one writer.
 type writerPacing struct {
 	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
+	lingerEnd     time.Time
 }
 
 func newPacer(targetRate int) *pacer { return &pacer{targetRate: targetRate} }
 
-// linger counts a write and then waits for the current linger at most. All lingering writers share
-// one timer and resume together.
-func (p *pacer) linger(writer *writerPacing) {
-	now := time.Now()
+// recordWrite counts a write and starts the writer's linger.
+func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.countWrite(writer, now)
-	duration, lingerEnd := p.duration, p.lingerEnd
-	if duration == 0 || lingerEnd != nil {
-		p.mutex.Unlock()
-		if duration > 0 {
-			<-lingerEnd
-		}
-		return
-	}
-	lingerEnd = make(chan struct{})
-	p.lingerEnd = lingerEnd
-	p.mutex.Unlock()
-
-	p.sleeper.sleep(duration)
-
-	p.mutex.Lock()
-	p.lingerEnd = nil
-	p.mutex.Unlock()
-	close(lingerEnd)
+	writer.lingerEnd = now.Add(p.duration)
 }
 
 // countWrite adjusts p.duration at the end of each window. While writers linger, the write rate is

@@ -27,7 +27,7 @@ type PoolConfig struct {
 	Name string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Receiver must not block, and may be called from within SendRequest.
+	// Receiver delays its connection's reads while it runs, and may be called from within SendRequest.
 	Receiver rpc.Receiver
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
@@ -91,7 +91,7 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	for _, connection := range p.connections {
-		connection.queue.close()
+		connection.close()
 	}
 	clear(p.connections)
 	p.mutex.Unlock()
@@ -143,6 +143,7 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 	if err := connection.attach(socket); err != nil {
 		return err
 	}
+	socket = wrapSocket(socket)
 	if p.config.TLS != nil {
 		socket = tls.Client(socket, p.newTLSConfig(address))
 	}

@@ -31,25 +31,23 @@ func (b *frameBuffer) release() {
 	}
 }
 
-// sendQueue passes encoded frames from any number of senders to one writer.
+// sendQueue passes encoded frames from any number of senders to the one goroutine that holds the
+// write token: the exclusive right to take frames and write them.
 type sendQueue struct {
-	wakeup chan struct{} // Has capacity 1. Signalled when frames becomes non-empty, and by close.
-
 	mutex       sync.Mutex
 	frames      []*frameBuffer // Only the last one is appended to.
 	queuedBytes int
+	hasToken    bool // The queue holds the write token. Invariant: false if frames is not empty or isClosed.
 	isClosed    bool
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
-
-// add encodes body as field of a frame. It fails with errTooLarge or errQueueFull. A closed queue
-// drops the message.
-func (q *sendQueue) add(field protowire.Number, body message) error {
+// add encodes body as field of a frame, and reports whether the caller has acquired the write token.
+// It fails with errTooLarge or errQueueFull. A closed queue drops the message.
+func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	size := body.SizeVT()
 	fieldSize := protowire.SizeTag(field) + protowire.SizeBytes(size)
 	if fieldSize > MaxFrameSize {
-		return fmt.Errorf("%w: it has %d bytes, the limit is %d", errTooLarge, fieldSize, MaxFrameSize)
+		return false, fmt.Errorf("%w: it has %d bytes, the limit is %d", errTooLarge, fieldSize, MaxFrameSize)
 	}
 	// A large message is encoded outside the mutex, so that it does not delay other senders.
 	var ownFrame *frameBuffer
@@ -61,45 +59,51 @@ func (q *sendQueue) add(field protowire.Number, body message) error {
 	defer q.mutex.Unlock()
 	switch {
 	case q.isClosed:
-		return nil
+		return false, nil
 	case q.queuedBytes+fieldSize > maxQueuedBytes:
-		return fmt.Errorf("%w: %d bytes are queued, the limit is %d", errQueueFull, q.queuedBytes, maxQueuedBytes)
-	case len(q.frames) == 0:
-		q.wake()
+		return false, fmt.Errorf("%w: %d bytes are queued, the limit is %d", errQueueFull, q.queuedBytes, maxQueuedBytes)
 	}
 	q.queuedBytes += fieldSize
 	if ownFrame != nil {
 		q.frames = append(q.frames, ownFrame)
-		return nil
+		return q.takeToken(), nil
 	}
 	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].bytes)+fieldSize > frameHeaderSize+targetFrameSize {
 		q.frames = append(q.frames, frameBuffers.Get().(*frameBuffer))
 	}
 	last := q.frames[len(q.frames)-1]
 	last.bytes = appendMessage(last.bytes, field, body, size)
-	return nil
+	return q.takeToken(), nil
 }
 
-// take returns the queued frames, and reuses the storage of spare for later ones.
-func (q *sendQueue) take(spare []*frameBuffer) (frames []*frameBuffer, isClosed bool) {
-	clear(spare)
+// take appends the queued frames to frames.
+func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, isClosed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	frames, q.frames, q.queuedBytes = q.frames, spare[:0], 0
+	frames = append(frames, q.frames...)
+	clear(q.frames)
+	q.frames, q.queuedBytes = q.frames[:0], 0
 	return frames, q.isClosed
 }
 
-// close drops later messages. The earlier ones remain for the writer.
-func (q *sendQueue) close() {
+// tryReturnToken takes the caller's write token, unless the queue has frames or is closed.
+func (q *sendQueue) tryReturnToken() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasToken = len(q.frames) == 0 && !q.isClosed
+	return q.hasToken
+}
+
+// close drops later messages, and reports whether the caller has acquired the write token.
+func (q *sendQueue) close() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed = true
-	q.wake()
+	return q.takeToken()
 }
 
-func (q *sendQueue) wake() {
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
-	}
+func (q *sendQueue) takeToken() bool {
+	hadToken := q.hasToken
+	q.hasToken = false
+	return hadToken
 }

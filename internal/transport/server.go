@@ -73,7 +73,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.logDisconnect(socket, err)
 		return
 	}
-	s.startConnection(accepted, socket)
+	s.startConnection(accepted, wrapSocket(socket))
 }
 
 // Close sends the queued responses, for closeTimeout at most, and closes the connections. Afterward
@@ -82,7 +82,7 @@ func (s *Server) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
 	for connection := range s.connections {
-		connection.queue.close()
+		connection.close()
 	}
 	s.mutex.Unlock()
 	waitForShutdown(&s.goroutines, s.abortAll)

@@ -2,12 +2,16 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const supportsDirectSockets = true
 
 func setAcknowledgmentTimeout(socket *net.TCPConn, timeout time.Duration) error {
 	raw, err := socket.SyscallConn()
@@ -21,32 +25,61 @@ func setAcknowledgmentTimeout(socket *net.TCPConn, timeout time.Duration) error 
 	return errors.Join(err, optionErr)
 }
 
-// preciseSleeper sleeps on a timerfd, because an idle Go runtime rounds shorter sleeps up to 1 ms.
-// It serves one goroutine at a time, and holds its descriptor until it is garbage collected.
-type preciseSleeper struct {
-	descriptor int
-	timer      *os.File // Nil until the first sleep.
-}
-
-func (s *preciseSleeper) sleep(duration time.Duration) {
-	if err := s.waitForTimer(duration); err != nil {
-		time.Sleep(duration) // For example, the process has no free descriptor.
+// transferBytes makes a read or write system call on a non-blocking descriptor. It bypasses the Go
+// scheduler, which wakes its monitor thread for each ordinary system call of an idle process.
+func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
+	for {
+		count, _, errno := unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		if errno == 0 {
+			return int(count), nil
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
 	}
 }
 
-func (s *preciseSleeper) waitForTimer(duration time.Duration) error {
-	if s.timer == nil {
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, buffer)
+}
+
+// preciseTimer calls callback after each start. It uses a timerfd, because an idle Go runtime rounds
+// shorter delays up to 1 ms. Its descriptor and its goroutine last as long as the process.
+type preciseTimer struct {
+	callback   func()
+	descriptor int
+	file       *os.File // Nil until the first start.
+}
+
+// start must not be called again before callback is. delay must be positive.
+func (t *preciseTimer) start(delay time.Duration) {
+	if err := t.setExpiry(delay); err != nil {
+		time.AfterFunc(delay, t.callback) // For example, the process has no free descriptor.
+	}
+}
+
+func (t *preciseTimer) setExpiry(delay time.Duration) error {
+	if t.file == nil {
 		descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 		if err != nil {
 			return err
 		}
-		s.descriptor, s.timer = descriptor, os.NewFile(uintptr(descriptor), "timerfd")
+		t.descriptor, t.file = descriptor, os.NewFile(uintptr(descriptor), "timerfd")
+		go t.run()
 	}
-	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
-	if err := unix.TimerfdSettime(s.descriptor, 0, &expiry, nil); err != nil {
-		return err
-	}
+	return unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
+}
+
+func (t *preciseTimer) run() {
 	var expirationCount [8]byte
-	_, err := s.timer.Read(expirationCount[:])
-	return err
+	for {
+		if _, err := t.file.Read(expirationCount[:]); err != nil {
+			panic(fmt.Sprintf("read timerfd %d: %v", t.descriptor, err))
+		}
+		t.callback()
+	}
 }

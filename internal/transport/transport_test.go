@@ -153,13 +153,16 @@ func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
-	queue, request := newSendQueue(), newRead(1, make([]byte, 1000))
-	queue.queuedBytes = maxQueuedBytes - 1500
-	require.NoError(t, queue.add(requestField, request))
-	require.ErrorIs(t, queue.add(requestField, request), errQueueFull)
+	queue, request := &sendQueue{queuedBytes: maxQueuedBytes - 1500}, newRead(1, make([]byte, 1000))
+	add := func() error {
+		_, err := queue.add(requestField, request)
+		return err
+	}
+	require.NoError(t, add())
+	require.ErrorIs(t, add(), errQueueFull)
 	frames, _ := queue.take(nil)
 	require.Len(t, frames, 1)
-	require.NoError(t, queue.add(requestField, request))
+	require.NoError(t, add())
 }
 
 func TestCloseSendsQueuedMessages(t *testing.T) {

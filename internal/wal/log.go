@@ -20,7 +20,7 @@ type Log interface {
 	// Append queues a copy of the concatenation of parts as one record, without blocking.
 	Append(parts ...[]byte) Position
 	// Sync calls done once all records appended so far are durable. The callbacks run in the order
-	// of the calls, on any goroutine, and must not block.
+	// of the calls, on any goroutine, and delay the next sync while they run.
 	Sync(done func())
 	// Read returns a record that is durable and not released. It may block on the disk.
 	Read(position Position) []byte
