@@ -1,9 +1,11 @@
 package eventloop
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -41,4 +43,44 @@ func TestSchedulerOrder(t *testing.T) {
 	require.Nil(t, result)
 	scheduler.Advance(time.Millisecond)
 	require.Equal(t, expectedEvents, result)
+}
+
+type batchCounter struct{ beginCount, endCount int }
+
+func (c *batchCounter) BeginBatch() { c.beginCount++ }
+func (c *batchCounter) EndBatch()   { c.endCount++ }
+
+func TestDispatchRunsAnIdleLoopInline(t *testing.T) {
+	counter, hasRun := &batchCounter{}, false
+	runner := StartRunner(counter)
+	runner.Dispatch(func() { hasRun = true })
+	require.True(t, hasRun)
+	require.Equal(t, batchCounter{beginCount: 1, endCount: 1}, *counter)
+	runner.Stop()
+	runner.Dispatch(func() { t.Error("a callback ran after Stop") })
+}
+
+func TestConcurrentCallbacksRunExclusivelyAndInOrder(t *testing.T) {
+	const senderCount, callbackCount = 4, 5000
+	runner := StartRunner()
+	var nextIndex [senderCount]int
+	var completed sync.WaitGroup
+	completed.Add(senderCount * callbackCount)
+	totalCount := 0
+	for sender := range senderCount {
+		go func() {
+			for index := range callbackCount {
+				submit := []func(func()){runner.Dispatch, runner.Dispatch, runner.Post}[index%3]
+				submit(func() {
+					assert.Equal(t, nextIndex[sender], index)
+					nextIndex[sender]++
+					totalCount++
+					runner.Dispatch(completed.Done)
+				})
+			}
+		}()
+	}
+	completed.Wait()
+	runner.Stop()
+	require.Equal(t, senderCount*callbackCount, totalCount)
 }
