@@ -44,6 +44,9 @@ func (c *Client) Close() error {
 // Update reruns fn, until ctx ends, after ErrConflict, ErrTxnAborted, ErrOverloaded or
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
+//
+// While the cluster is overloaded, Update waits before it starts. It fails at once with ErrOverloaded,
+// and without calling fn, if that wait would take more than half of the time until the deadline of ctx.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {
 	return c.run(ctx, applyOptions(options), fn)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ const (
 	// minAdmissionLimit fills the batches of one client. A lower limit costs throughput.
 	minAdmissionLimit = 1024
 	admissionInterval = 50 * time.Millisecond
+	burstDuration     = 4 * admissionInterval
 	// A latency is high if it exceeds maxQueueingDelay plus lowestLatencyFactor times the lowest one.
 	maxQueueingDelay    = 50 * time.Millisecond
 	lowestLatencyFactor = 4
@@ -33,6 +35,8 @@ type admission struct {
 
 	lowestLatency        time.Duration
 	fastCount, slowCount int // Since the last tick.
+	dequeueCount         int // The waiters admitted since the last tick.
+	averageDequeueCount  int
 }
 
 type admissionWaiter struct {
@@ -41,11 +45,13 @@ type admissionWaiter struct {
 	admitted  chan struct{}
 }
 
+var errNotAdmitted = fmt.Errorf("%w: too many transactions are running for this one to start in time", coordinator.ErrOverloaded)
+
 // acquire waits for a slot, which the caller must release.
 func (a *admission) acquire(ctx context.Context) error {
-	waiter := a.admitOrEnqueue(ctx)
+	waiter, err := a.admitOrEnqueue(ctx)
 	if waiter == nil {
-		return nil
+		return err
 	}
 	select {
 	case <-waiter.admitted:
@@ -58,20 +64,11 @@ func (a *admission) acquire(ctx context.Context) error {
 	case <-waiter.admitted:
 		return nil
 	default: // admitWaiters skips the waiter, since its context has ended.
-		return notAdmittedError{ctx.Err()}
+		return errors.Join(ctx.Err(), errNotAdmitted)
 	}
 }
 
-// notAdmittedError formats its message on demand, since an overload causes very many.
-type notAdmittedError struct{ interruption error }
-
-func (e notAdmittedError) Error() string {
-	return fmt.Sprintf("%v: %v: the transaction did not start, because too many others were running", e.interruption, coordinator.ErrOverloaded)
-}
-
-func (e notAdmittedError) Unwrap() []error { return []error{e.interruption, coordinator.ErrOverloaded} }
-
-func (a *admission) admitOrEnqueue(ctx context.Context) *admissionWaiter {
+func (a *admission) admitOrEnqueue(ctx context.Context) (*admissionWaiter, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !a.isTicking && a.activeCount >= minAdmissionLimit/2 {
@@ -80,11 +77,24 @@ func (a *admission) admitOrEnqueue(ctx context.Context) *admissionWaiter {
 	}
 	if a.activeCount < a.limit {
 		a.activeCount++
-		return nil
+		return nil, nil
 	}
-	waiter := &admissionWaiter{ctx: ctx, arrivedAt: time.Now(), admitted: make(chan struct{})}
+	now := time.Now()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && a.predictWait(now) > deadline.Sub(now)/2 {
+		// A waiting goroutine is not free: a few hundred thousand slow the whole process.
+		return nil, errNotAdmitted
+	}
+	waiter := &admissionWaiter{ctx: ctx, arrivedAt: now, admitted: make(chan struct{})}
 	a.queue = append(a.queue, waiter)
-	return waiter
+	return waiter, nil
+}
+
+// predictWait returns 0 for a burst, whose rate of admission is not yet known.
+func (a *admission) predictWait(now time.Time) time.Duration {
+	if len(a.queue) == 0 || now.Sub(a.queue[0].arrivedAt) < burstDuration {
+		return 0
+	}
+	return admissionInterval * time.Duration(len(a.queue)) / time.Duration(max(a.averageDequeueCount, 1))
 }
 
 // release frees a slot. latency is the time that a successful first attempt waited for its start
@@ -114,6 +124,7 @@ func (a *admission) admitWaiters() {
 		deadline, hasDeadline := waiter.ctx.Deadline()
 		if waiter.ctx.Err() == nil && (!hasDeadline || time.Until(deadline) >= time.Since(waiter.arrivedAt)) {
 			a.activeCount++
+			a.dequeueCount++
 			close(waiter.admitted)
 		}
 	}
@@ -135,6 +146,7 @@ func (a *admission) adjustLimit() {
 	case a.activeCount > a.limit/2:
 		a.limit += a.limit / 4
 	}
-	a.fastCount, a.slowCount = 0, 0
+	a.averageDequeueCount += (a.dequeueCount - a.averageDequeueCount) / 4
+	a.fastCount, a.slowCount, a.dequeueCount = 0, 0, 0
 	a.admitWaiters()
 }

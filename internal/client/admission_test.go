@@ -69,3 +69,21 @@ func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
 		require.False(t, a.isTicking)
 	})
 }
+
+func TestAdmissionRefusesAtOnceIfTheQueueOutlastsTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newFullAdmission()
+		a.averageDequeueCount = 10
+		for range 1000 { // They take 100 intervals.
+			_, err := a.admitOrEnqueue(t.Context())
+			require.NoError(t, err)
+		}
+		time.Sleep(burstDuration)
+		for timeout, expected := range map[time.Duration]error{100 * admissionInterval: errNotAdmitted, 300 * admissionInterval: nil} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err := a.admitOrEnqueue(ctx)
+			cancel()
+			require.Equal(t, expected, err)
+		}
+	})
+}
