@@ -45,7 +45,7 @@ type moveFaults struct {
 func (f *moveFaults) injectFault() {
 	random := f.Rand()
 	node := f.nodes[random.IntN(len(f.nodes))]
-	switch random.IntN(12) {
+	switch random.IntN(15) {
 	case 0, 1, 2:
 		f.moveReplica(node.id)
 	case 3:
@@ -62,6 +62,11 @@ func (f *moveFaults) injectFault() {
 		f.startStoppedNodes()
 	case 9, 10:
 		f.restores = append(f.restores, f.copyDisk(1))
+	case 11, 12:
+		f.cutLinks = 0xff<<(node.id*8) | 0x0101010101010101<<node.id // Isolates node.
+	case 13:
+		f.cutLinks = 0
+		f.cutAtChange()
 	default:
 		index := random.IntN(len(f.restores))
 		f.restores[index]()
@@ -79,6 +84,18 @@ func (f *moveFaults) moveReplica(nodeID uint32) {
 		slices.Equal(listNodes(f.getReplica(leaderID, 0).applied.Voters), slices.Sorted(slices.Values(nodeIDs))) {
 		nodeIDs[f.Rand().IntN(len(nodeIDs))] = nodeID
 		f.place(0, nodeIDs...)
+	}
+}
+
+// cutAtChange cuts the links to a node as soon as it holds an uncommitted configuration change.
+func (f *moveFaults) cutAtChange() {
+	id := f.nodes[f.Rand().IntN(len(f.nodes))].id
+	for range 3000 {
+		if r := f.getReplica(id, 0); r != nil && r.store.lastChange.GetIndex() > r.store.commit {
+			f.cutLinks = 0x0101010101010101 << id
+			return
+		}
+		f.Advance(100 * time.Microsecond)
 	}
 }
 
