@@ -8,9 +8,10 @@ import (
 
 // Apply implements multiraft.StateMachine.
 func (s *Shard) Apply(data []byte, isLocal bool) {
-	var entry inFlightEntry
+	var entry proposal
 	if isLocal {
-		entry = s.leader.proposals.popInFlight()
+		entry = *s.leader.proposals.entries[0]
+		defer s.leader.proposals.removeOldest()
 	} else {
 		var decoded wire.ShardEntry
 		if err := decoded.UnmarshalVTUnsafe(data); err != nil {
@@ -24,7 +25,7 @@ func (s *Shard) Apply(data []byte, isLocal bool) {
 		}
 		var origin *request
 		if isLocal {
-			origin = &entry.proposals[index].request
+			origin = &entry.origins[index]
 			s.recordWriteLatency(command, origin)
 		}
 		s.applyCommand(command, origin)

@@ -40,10 +40,10 @@ func TestContentionSummarySeparatesLongKeysWithOnePrefix(t *testing.T) {
 }
 
 func TestListOldestLocks(t *testing.T) {
-	table := newLockTable()
+	table := new(lockTable)
 	for _, second := range []uint64{5, 2, 6, 1, 4, 3} {
 		key := fmt.Appendf(nil, "key/%d", second)
-		table.add(&wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}}, time.Duration(second)*time.Second)
+		table.add(&preparedTxn{prewrite: &wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}}, createdAt: time.Duration(second) * time.Second})
 	}
 	require.Empty(t, table.listOldestLocks(time.Second))
 	var actual []string

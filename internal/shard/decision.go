@@ -31,38 +31,48 @@ func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Rec
 }
 
 // handleDecision answers from a decided record, which no later leader can contradict, and
-// otherwise through the log, with at most one command per transaction in flight.
+// otherwise through the log. A request that finds another in flight waits for that one's result, so
+// any number of resolvers cost one command.
 func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 	startTS := getDecisionID(command).StartTS
-	before := l.getRecord(startTS)
-	if before.IsDecided() {
+	if txn := l.locks.getTxn(startTS); txn != nil {
+		l.decidePrepared(r, command, txn)
+	} else if before := l.getRecord(startTS); before.IsDecided() {
 		record, err := l.evaluateDecision(command, before)
 		l.replyToDecision(r, record, err)
-		return
-	}
-	if followers, isDeciding := l.deciding[startTS]; isDeciding {
+	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
+	} else {
+		l.deciding[startTS] = nil
+		l.propose(command, r)
+	}
+}
+
+func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *preparedTxn) {
+	switch _, err := l.evaluateDecision(command, txn.record); {
+	case err != nil:
+		// The request names another primary, or finalizes the primary record.
+		l.propose(command, r)
+	case txn.isDeciding:
+		l.waiterCount++ // Unlike other waiters, it is never refused.
+		txn.waiters = append(txn.waiters, r)
 		l.config.Replica.RequestProposal()
-		return
+	case command.Finalize != nil:
+		txn.isDeciding = true
+		l.releaseEarly(r, command, txn)
+	default:
+		txn.isDeciding = true
+		l.propose(command, r)
 	}
-	l.deciding[startTS] = nil
-	if command.Finalize != nil && before.State == wire.TxnState_PREPARED {
-		if _, err := l.evaluateDecision(command, before); err == nil {
-			l.releaseEarly(r, command)
-			return
-		}
-	}
-	l.propose(command, r)
 }
 
 // releaseEarly exposes the outcome in a Finalize before it is replicated: it is already a fact.
 // Unless somebody waits for the command, it shares the next entry instead of causing one.
-func (l *leader) releaseEarly(r request, command *wire.ShardCommand) {
+func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
 	l.proposals.push(command, r)
 	if r.Request.Id != 0 {
 		l.config.Replica.RequestProposal()
 	}
-	txn := l.locks.byStartTS[command.Finalize.StartTs]
 	txn.release = command.Finalize
 	l.wakeWaiters(txn)
 }
@@ -79,6 +89,9 @@ func (s *Shard) applyDecision(command *wire.ShardCommand) (txnstate.Record, *wir
 
 func (l *leader) completeDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
 	l.replyToDecision(r, record, err)
+	if len(l.deciding) == 0 {
+		return
+	}
 	startTS := getDecisionID(command).StartTS
 	followers := l.deciding[startTS]
 	delete(l.deciding, startTS)
@@ -97,11 +110,10 @@ func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Er
 	}
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
-		status := newStatus(record)
 		if err == nil && r.Request.GetCommit() != nil {
-			status.Participants = nil
+			record.Participants = nil
 		}
-		r.Reply(&wire.Response{Error: err, Body: &wire.Response_Status{Status: status}})
+		r.Reply(l.responses.buildStatus(record, err))
 	default:
 		r.Fail(err)
 	}

@@ -20,13 +20,14 @@ type request struct {
 type leader struct {
 	*Shard
 	proposals    proposalQueue
+	responses    responseBuffer
 	lease        lease
 	intents      intentTable
 	turns        turnTable
 	reservations reservationTable
 	contention   contentionSummary
-	// deciding has a key for each transaction with an unapplied Commit, Abort or Finalize. The
-	// value holds the later ones, which the first one's result answers without another command.
+	// deciding has a key for each transaction that has no record but an unapplied Commit, Abort or
+	// Finalize. The value holds the later ones, which the first one's result answers.
 	deciding map[keyspace.Timestamp][]request
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
 	unconfirmed      []request
@@ -50,10 +51,8 @@ func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys = nil, nil
 	unanswered := slices.Concat(l.lease.waiters, l.intents.waiters, l.unconfirmed)
-	for _, entry := range append(l.proposals.inFlight, inFlightEntry{proposals: l.proposals.queued}) {
-		for _, proposed := range entry.proposals {
-			unanswered = append(unanswered, proposed.request)
-		}
+	for _, entry := range l.proposals.entries {
+		unanswered = append(unanswered, entry.origins...)
 	}
 	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
 		unanswered = append(unanswered, l.deciding[startTS]...)

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"hash/maphash"
 	"iter"
+	"math/bits"
 	"time"
 	"unsafe"
 
@@ -15,6 +17,8 @@ import (
 
 // preparedTxn is a record in state PREPARED.
 type preparedTxn struct {
+	node       hashNode[preparedTxn]
+	record     txnstate.Record
 	prewrite   *wire.PrewriteRequest
 	locks      []lock
 	inlineLock [1]lock // Backs locks in the usual case of one key per shard.
@@ -32,6 +36,7 @@ type leaderTxnState struct {
 	expiresAt   time.Duration
 	nextCheckAt time.Duration // When the sweeper next consults the primary.
 	isResolving bool
+	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
 	// release is the outcome, once known. Invariant: its Finalize is queued or proposed, so it
 	// precedes in the log every command that is admitted later.
 	release *wire.FinalizeRequest
@@ -57,6 +62,7 @@ func (t *preparedTxn) mayCommitBy(ts keyspace.Timestamp) bool {
 // lock is one mutation of a prepared transaction. The locks of a key form a list. Invariant: a list
 // with several locks holds only ADD mutations.
 type lock struct {
+	node           hashNode[lock] // In lockTable.byKey if the lock is the first of its list.
 	txn            *preparedTxn
 	mutation       *wire.Mutation
 	previous, next *lock
@@ -69,97 +75,115 @@ func (l *lock) excludes(mutation *wire.Mutation) bool {
 
 // lockTable holds the prepared transactions and indexes their locks by key.
 type lockTable struct {
-	txns      []*preparedTxn // In a deterministic order, unlike byStartTS.
-	byStartTS map[keyspace.Timestamp]*preparedTxn
-	byKey     map[string]*lock
+	txns      []*preparedTxn
+	byStartTS hashTable[preparedTxn]
+	byKey     hashTable[lock]
 	// orderedKeys is nil until the first range query, so point workloads and followers skip it.
 	orderedKeys *btree.Set[string]
 	lockCount   int
 	byteCount   int
 }
 
-func newLockTable() *lockTable {
-	return &lockTable{byStartTS: map[keyspace.Timestamp]*preparedTxn{}, byKey: map[string]*lock{}}
+// keySeed makes the hashes of keys unpredictable. It affects no result.
+var keySeed = maphash.MakeSeed()
+
+// hashStartTS gives consecutive transactions adjacent buckets, and distinct ones distinct hashes.
+func hashStartTS(startTS keyspace.Timestamp) uint64 {
+	return bits.RotateLeft64(startTS, -bits.TrailingZeros64(keyspace.TimestampStep))
 }
 
 // aliasKey returns an immutable key as a string without copying it.
 func aliasKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
-// add locks the keys of prewrite. No existing lock may exclude them.
-func (t *lockTable) add(prewrite *wire.PrewriteRequest, now time.Duration) *preparedTxn {
-	txn := &preparedTxn{prewrite: prewrite, index: len(t.txns), createdAt: now}
-	if count := len(prewrite.Mutations); count <= len(txn.inlineLock) {
-		txn.locks = txn.inlineLock[:count]
+// getTxn returns the transaction that started at startTS, or nil.
+func (t *lockTable) getTxn(startTS keyspace.Timestamp) *preparedTxn {
+	return t.byStartTS.find(hashStartTS(startTS), func(*preparedTxn) bool { return true })
+}
+
+// getLocks returns the first lock of key's list, or nil.
+func (t *lockTable) getLocks(key []byte) *lock { return t.findLocks(key, maphash.Bytes(keySeed, key)) }
+
+func (t *lockTable) findLocks(key []byte, hash uint64) *lock {
+	return t.byKey.find(hash, func(first *lock) bool { return bytes.Equal(first.mutation.Key, key) })
+}
+
+// add locks the keys of txn.prewrite. No existing lock may exclude them.
+func (t *lockTable) add(txn *preparedTxn) {
+	mutations := txn.prewrite.Mutations
+	if len(mutations) <= len(txn.inlineLock) {
+		txn.locks = txn.inlineLock[:len(mutations)]
 	} else {
-		txn.locks = make([]lock, count)
+		txn.locks = make([]lock, len(mutations))
 	}
-	for index, mutation := range prewrite.Mutations {
-		key, added := aliasKey(mutation.Key), &txn.locks[index]
-		*added = lock{txn: txn, mutation: mutation, next: t.byKey[key]}
-		t.byKey[key] = added
-		if added.next != nil {
-			added.next.previous = added
-		} else if t.orderedKeys != nil {
-			t.orderedKeys.Insert(key)
-		}
-		t.byteCount += len(mutation.Key) + len(mutation.Value)
+	for index, mutation := range mutations {
+		added := &txn.locks[index]
+		added.txn, added.mutation = txn, mutation
+		t.link(added)
 	}
-	t.lockCount += len(txn.locks)
+	txn.index, txn.node.hash, txn.node.element = len(t.txns), hashStartTS(txn.prewrite.StartTs), txn
 	t.txns = append(t.txns, txn)
-	t.byStartTS[prewrite.StartTs] = txn
-	return txn
+	t.byStartTS.insert(&txn.node)
+}
+
+func (t *lockTable) link(added *lock) {
+	key := added.mutation.Key
+	t.lockCount, t.byteCount = t.lockCount+1, t.byteCount+len(key)+len(added.mutation.Value)
+	added.node.hash, added.node.element = maphash.Bytes(keySeed, key), added
+	if added.next = t.findLocks(key, added.node.hash); added.next != nil {
+		added.next.previous = added
+		t.byKey.remove(&added.next.node)
+	} else if t.orderedKeys != nil {
+		t.orderedKeys.Insert(aliasKey(key))
+	}
+	t.byKey.insert(&added.node)
 }
 
 func (t *lockTable) remove(txn *preparedTxn) {
 	for index := range txn.locks {
 		t.unlink(&txn.locks[index])
 	}
-	t.lockCount -= len(txn.locks)
 	lastIndex := len(t.txns) - 1
 	last := t.txns[lastIndex]
 	t.txns[txn.index], last.index = last, txn.index
 	t.txns[lastIndex] = nil
 	t.txns = t.txns[:lastIndex]
-	delete(t.byStartTS, txn.prewrite.StartTs)
+	t.byStartTS.remove(&txn.node)
 }
 
 func (t *lockTable) unlink(removed *lock) {
-	key := aliasKey(removed.mutation.Key)
-	t.byteCount -= len(key) + len(removed.mutation.Value)
+	key := removed.mutation.Key
+	t.lockCount, t.byteCount = t.lockCount-1, t.byteCount-len(key)-len(removed.mutation.Value)
 	if removed.next != nil {
 		removed.next.previous = removed.previous
 	}
-	switch {
-	case removed.previous != nil:
+	if removed.previous != nil {
 		removed.previous.next = removed.next
-	case removed.next != nil:
-		t.byKey[aliasKey(removed.next.mutation.Key)] = removed.next
-	default:
-		delete(t.byKey, key)
-		if t.orderedKeys != nil {
-			t.orderedKeys.Delete(key)
-		}
+		return
+	}
+	t.byKey.remove(&removed.node)
+	if removed.next != nil {
+		t.byKey.insert(&removed.next.node)
+	} else if t.orderedKeys != nil {
+		t.orderedKeys.Delete(aliasKey(key))
 	}
 }
-
-// getLocks returns the head of key's list, or nil.
-func (t *lockTable) getLocks(key []byte) *lock { return t.byKey[string(key)] }
 
 // iterateRange yields the locks on [start, end). An empty end means no upper bound.
 func (t *lockTable) iterateRange(start, end []byte) iter.Seq[*lock] {
 	if t.orderedKeys == nil {
 		t.orderedKeys = new(btree.Set[string])
-		for key := range t.byKey {
-			t.orderedKeys.Insert(key)
+		for _, txn := range t.txns {
+			for _, mutation := range txn.prewrite.Mutations {
+				t.orderedKeys.Insert(aliasKey(mutation.Key))
+			}
 		}
 	}
 	return func(yield func(*lock) bool) {
 		t.orderedKeys.Ascend(aliasKey(start), func(key string) bool {
-			held := t.byKey[key]
-			if len(end) > 0 && bytes.Compare(held.mutation.Key, end) >= 0 {
+			if len(end) > 0 && key >= aliasKey(end) {
 				return false
 			}
-			for ; held != nil; held = held.next {
+			for held := t.getLocks([]byte(key)); held != nil; held = held.next {
 				if !yield(held) {
 					return false
 				}

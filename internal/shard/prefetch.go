@@ -19,16 +19,15 @@ func (s *Shard) prefetch(commands []*wire.ShardCommand) {
 	p := &s.prefetcher
 	for _, command := range commands {
 		if command.Commit != nil || command.Finalize != nil {
-			if txn := s.locks.byStartTS[getDecisionID(command).StartTS]; txn != nil {
+			if txn := s.locks.getTxn(getDecisionID(command).StartTS); txn != nil {
 				p.txns = append(p.txns, txn)
 			}
 		}
 	}
 	for _, txn := range p.txns {
-		p.sum += byte(txn.prewrite.StartTs + txn.prewrite.Digest)
+		p.sum += byte(len(txn.prewrite.Mutations)+len(txn.waiters)+txn.index) + byte(txn.record.Participants[0]) + byte(txn.inlineLock[0].node.hash)
 	}
 	for _, txn := range p.txns {
-		p.sum += txn.prewrite.Primary[0] + byte(txn.prewrite.Participants[0])
 		p.addKeys(txn.prewrite)
 	}
 	for _, command := range commands {

@@ -67,7 +67,7 @@ func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timesta
 
 func (l *leader) findExhaustedResource() string {
 	switch {
-	case len(l.proposals.queued) >= maxQueuedCommandCount || l.proposals.queuedBytes >= maxQueuedBytes:
+	case l.proposals.queuedCount >= maxQueuedCommandCount || l.proposals.queuedBytes >= maxQueuedBytes:
 		return "queued commands"
 	case len(l.locks.txns) >= maxPreparedTxnCount || l.locks.byteCount >= maxLockedBytes:
 		return "locks"
@@ -89,7 +89,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 			return prewriteResult{err: err}
 		}
 	}
-	return prewriteResult{record: record, created: s.locks.add(prewrite, s.config.Loop.Now())}
+	return prewriteResult{record: record, created: s.storePrepared(prewrite, record)}
 }
 
 // checkVersions returns an error if the committed versions of its key rule out mutation.
@@ -127,6 +127,8 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 	for _, mutation := range prewrite.Mutations {
 		l.reservations.release(aliasKey(mutation.Key), prewrite.StartTs)
 	}
-	status := &wire.TxnStatus{State: result.record.State, CommitTs: result.record.CommitTS, MinCommitTs: minCommitTS}
-	r.Reply(&wire.Response{Body: &wire.Response_Status{Status: status}})
+	result.record.Participants = nil
+	response := l.responses.buildStatus(result.record, nil)
+	response.GetStatus().MinCommitTs = minCommitTS
+	r.Reply(response)
 }

@@ -1,68 +1,81 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
-// maxEntrySize bounds a Raft entry, unless it holds a single larger command.
-const maxEntrySize = 1 << 20
+const (
+	// maxEntrySize bounds a Raft entry, unless it holds a single larger command.
+	maxEntrySize = 1 << 20
+	// maxSpareSize bounds the buffer that an idle leader keeps.
+	maxSpareSize = 64 << 10
+	// commandsField is the number of wire.ShardEntry.commands.
+	commandsField protowire.Number = 1
+)
 
+// proposal is one Raft entry of this leader.
 type proposal struct {
-	command *wire.ShardCommand
-	request request
-	size    int
+	data     []byte // An encoded wire.ShardEntry, which is the concatenation of its commands.
+	commands []*wire.ShardCommand
+	origins  []request // Parallel to commands.
 }
 
 // proposalQueue holds the leader's commands from admission until they are applied, in log order.
 type proposalQueue struct {
-	queued      []proposal
-	queuedBytes int
-	inFlight    []inFlightEntry
+	entries       []*proposal
+	inFlightCount int // The first entries, which Raft has taken.
+	// queuedCount and queuedBytes measure the commands of the other entries.
+	queuedCount, queuedBytes int
+	spare                    *proposal // The last applied entry, for reuse.
 }
 
-type inFlightEntry struct {
-	commands  []*wire.ShardCommand
-	proposals []proposal // Parallel to commands.
-}
-
+// push encodes command at once, while its request is in the processor's cache.
 func (q *proposalQueue) push(command *wire.ShardCommand, origin request) {
 	size := command.SizeVT()
-	q.queued = append(q.queued, proposal{command, origin, size})
-	q.queuedBytes += size
+	if last := len(q.entries) - 1; last < q.inFlightCount || len(q.entries[last].data)+size > maxEntrySize {
+		if q.spare == nil {
+			q.spare = new(proposal)
+		}
+		q.entries, q.spare = append(q.entries, q.spare), nil
+	}
+	entry := q.entries[len(q.entries)-1]
+	previousSize := len(entry.data)
+	data := protowire.AppendVarint(protowire.AppendTag(entry.data, commandsField, protowire.BytesType), uint64(size))
+	entry.data = slices.Grow(data, size)[:len(data)+size]
+	if _, err := command.MarshalToSizedBufferVT(entry.data[len(data):]); err != nil {
+		panic(fmt.Errorf("encode command of %d bytes: %w", size, err))
+	}
+	entry.commands, entry.origins = append(entry.commands, command), append(entry.origins, origin)
+	q.queuedCount, q.queuedBytes = q.queuedCount+1, q.queuedBytes+len(entry.data)-previousSize
 }
 
-// takeEntry moves a prefix of the queued commands into an entry. It returns nil if there are none.
+// takeEntry returns the oldest queued entry, or nil.
 func (q *proposalQueue) takeEntry() []byte {
-	if len(q.queued) == 0 {
+	if q.queuedCount == 0 {
 		return nil
 	}
-	entry := wire.ShardEntry{Commands: make([]*wire.ShardCommand, 0, len(q.queued))}
-	size := 0
-	for _, queued := range q.queued {
-		if size > 0 && size+queued.size > maxEntrySize {
-			break
-		}
-		entry.Commands = append(entry.Commands, queued.command)
-		size += queued.size
-	}
-	count := len(entry.Commands)
-	q.inFlight = append(q.inFlight, inFlightEntry{entry.Commands, q.queued[:count]})
-	q.queued = append(make([]proposal, 0, len(q.queued)), q.queued[count:]...)
-	q.queuedBytes -= size
-	data, err := entry.MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("encode entry of %d commands: %w", count, err))
-	}
-	return data
+	entry := q.entries[q.inFlightCount]
+	q.inFlightCount++
+	q.queuedCount, q.queuedBytes = q.queuedCount-len(entry.commands), q.queuedBytes-len(entry.data)
+	return bytes.Clone(entry.data)
 }
 
-func (q *proposalQueue) popInFlight() inFlightEntry {
-	oldest := q.inFlight[0]
-	q.inFlight = slices.Delete(q.inFlight, 0, 1)
-	return oldest
+// removeOldest discards the first entry once it is applied.
+func (q *proposalQueue) removeOldest() {
+	applied := q.entries[0]
+	q.entries, q.inFlightCount = slices.Delete(q.entries, 0, 1), q.inFlightCount-1
+	if cap(applied.data) <= maxSpareSize {
+		clear(applied.commands)
+		clear(applied.origins)
+		*applied = proposal{applied.data[:0], applied.commands[:0], applied.origins[:0]}
+		q.spare = applied
+	}
 }
 
 // TakeProposal implements multiraft.StateMachine.

@@ -59,9 +59,9 @@ func (l *leader) answerQuery(r request) {
 		r.Fail(err)
 		return
 	}
-	status := newStatus(record)
-	status.LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.byStartTS[id.StartTS])
-	r.Reply(&wire.Response{Body: &wire.Response_Status{Status: status}})
+	response := l.responses.buildStatus(record, nil)
+	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
+	r.Reply(response)
 }
 
 // listLocks returns one page of the locks. Released locks block nobody and are left out.

@@ -11,13 +11,8 @@ import (
 
 // getRecord returns the applied record of the transaction that started at startTS.
 func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
-	if txn := s.locks.byStartTS[startTS]; txn != nil {
-		return txnstate.Record{
-			State:        wire.TxnState_PREPARED,
-			PrimaryHash:  txn.getID().HashPrimary(),
-			Digest:       txn.prewrite.Digest,
-			Participants: txn.prewrite.Participants,
-		}
+	if txn := s.locks.getTxn(startTS); txn != nil {
+		return txn.record
 	}
 	outcome, found := s.store.GetOutcome(startTS)
 	if !found {
@@ -36,6 +31,12 @@ func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
 	}
 }
 
+func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
+	txn := &preparedTxn{record: record, prewrite: prewrite, createdAt: s.config.Loop.Now()}
+	s.locks.add(txn)
+	return txn
+}
+
 // storeDecision records the outcome of id, which had none, and replaces its locks by versions if
 // it committed.
 func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
@@ -52,7 +53,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	if s.leader != nil && isPrimary {
 		s.counters.countOutcome(isCommitted)
 	}
-	txn := s.locks.byStartTS[id.StartTS]
+	txn := s.locks.getTxn(id.StartTS)
 	if txn == nil {
 		return
 	}
@@ -79,8 +80,4 @@ func (s *Shard) storeVersions(mutations []*wire.Mutation, commitTS keyspace.Time
 	if s.leader != nil {
 		s.leader.observeTimestamp(commitTS)
 	}
-}
-
-func newStatus(record txnstate.Record) *wire.TxnStatus {
-	return &wire.TxnStatus{State: record.State, CommitTs: record.CommitTS, Participants: record.Participants}
 }

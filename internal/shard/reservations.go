@@ -61,7 +61,7 @@ func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReser
 }
 
 func (t *reservationTable) release(key string, owner keyspace.Timestamp) {
-	if t.owners[key] == owner {
+	if len(t.owners) > 0 && t.owners[key] == owner {
 		delete(t.owners, key)
 	}
 }

@@ -34,7 +34,7 @@ func (l *leader) restartTTL(txn *preparedTxn) {
 func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
 
 func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
-	if txn := l.locks.byStartTS[heartbeat.StartTs]; txn != nil {
+	if txn := l.locks.getTxn(heartbeat.StartTs); txn != nil {
 		l.restartTTL(txn)
 	}
 	r.Reply(new(wire.Response))
@@ -62,7 +62,7 @@ func (l *leader) sweep() {
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
 	l.reservations.expire(l.config.Loop.Now())
-	if len(l.proposals.queued) > 0 {
+	if l.proposals.queuedCount > 0 {
 		l.config.Replica.RequestProposal()
 	}
 	l.isSweepScheduled = false
@@ -75,13 +75,10 @@ func (l *leader) sweep() {
 // otherwise with a GetStatus. One request serves all waiters. Each leader finalizes only its own
 // shard, so a resolution costs one command per participant.
 func (l *leader) resolve(txn *preparedTxn) {
-	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving {
+	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving || txn.isDeciding {
 		return
 	}
 	id := txn.getID()
-	if _, isDeciding := l.deciding[id.StartTS]; isDeciding {
-		return
-	}
 	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
 	if l.isExpired(txn) {
 		l.counters.ExpiredTxns++
@@ -93,7 +90,7 @@ func (l *leader) resolve(txn *preparedTxn) {
 	case query.Group != l.config.Group:
 		txn.isResolving = true
 		l.config.Caller.Call(query, resolveTimeout, func(response *wire.Response) {
-			if l.isCurrent() && l.locks.byStartTS[id.StartTS] == txn {
+			if l.isCurrent() && l.locks.getTxn(id.StartTS) == txn {
 				l.completeResolution(txn, response)
 			}
 		})

@@ -18,6 +18,7 @@ import (
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/txnstate"
 )
 
 // Config holds the dependencies of a Shard.
@@ -38,7 +39,7 @@ type Shard struct {
 
 	// Replicated state.
 	store      *mvcc.Store
-	locks      *lockTable
+	locks      lockTable
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
 
@@ -55,9 +56,9 @@ func Open(config Config) *Shard {
 	if err := state.UnmarshalVT(encodedState); err != nil {
 		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
 	}
-	s := &Shard{config: config, store: store, locks: newLockTable(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
+	s := &Shard{config: config, store: store, leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
 	for _, prewrite := range state.Prepared {
-		s.locks.add(prewrite, config.Loop.Now())
+		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
 	s.applyWatermarks(state.Watermarks)
 	return s

@@ -57,12 +57,17 @@ func DecidePrewrite(request *wire.PrewriteRequest, record Record, safePoint keys
 		// Below safePoint, a conflicting version or a rollback marker may have been collected.
 		return record, rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %v is below safe point %d", id, safePoint)
 	}
+	return NewPreparedRecord(request), nil
+}
+
+// NewPreparedRecord returns the record that a successful first prewrite creates.
+func NewPreparedRecord(request *wire.PrewriteRequest) Record {
 	return Record{
 		State:        wire.TxnState_PREPARED,
-		PrimaryHash:  id.HashPrimary(),
+		PrimaryHash:  ID{request.StartTs, request.Primary}.HashPrimary(),
 		Digest:       request.Digest,
 		Participants: request.Participants,
-	}, nil
+	}
 }
 
 // DecideCommit returns the primary record after a commit. A repeat keeps the original CommitTS.
