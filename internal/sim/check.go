@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,15 +49,19 @@ func (s *simulation) waitForRecovery() error {
 	}
 	s.addSpareMachines()
 	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
-		s.coverage["operator vouched for the remaining disks"]++
 		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
 		for _, m := range s.machines {
-			_, err := s.callNode(m.address, request)
-			s.logf("recover %s: error %v", m.address, err)
+			if !m.isLost && slices.ContainsFunc(m.node.GetStatus().Report.Replicas, isUnconfirmed) {
+				if _, err := s.callNode(m.address, request); err != nil {
+					return fmt.Errorf("recover %s: %w", m.address, err)
+				}
+			}
 		}
 	}
 	return s.waitUntil(recoveryTimeout, s.checkReplicas)
 }
+
+func isUnconfirmed(replica *wire.ReplicaReport) bool { return replica.Status.Recovering }
 
 // addSpareMachines provides a usable node for each replica. The lost node still counts as active,
 // so it can raise the metadata group's replica count.

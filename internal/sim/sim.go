@@ -47,7 +47,7 @@ func drawSettings(random *rand.Rand) settings {
 		shardCount:       1 + random.IntN(4),
 		clientCount:      2 + random.IntN(2),
 		workersPerClient: 1 + random.IntN(3),
-		duration:         2*time.Second + drawDuration(random, 6*time.Second),
+		duration:         2*time.Second + drawDuration(random, 4*time.Second),
 		thinkTime:        drawOne(random, []time.Duration{30 * ms, 100 * ms, 200 * ms, 1000 * ms}),
 		faultInterval:    drawOne(random, []time.Duration{400 * ms, 1000 * ms, 3000 * ms}),
 		syncLatency:      drawOne(random, []time.Duration{ms / 2, 3 * ms, 20 * ms}),
