@@ -36,21 +36,12 @@ func (m *commit) fail(cause error) {
 		m.stop(stateInDoubt, cause)
 	case !m.isShared:
 		m.abortAlone(cause)
-	case !m.ownsRecord && (errors.Is(cause, ErrUnavailable) || !m.hasSentPrewrite()):
+	case !m.ownsRecord && (errors.Is(cause, ErrUnavailable) || m.sentCount == 0):
 		// The primary has not said whose record it holds.
 		m.stopInDoubt(cause)
 	default:
 		m.abortShared(cause)
 	}
-}
-
-func (m *commit) hasSentPrewrite() bool {
-	for index := range m.participants {
-		if m.participants[index].isSent {
-			return true
-		}
-	}
-	return false
 }
 
 // cancelPrewrites keeps the router from repeating prewrites that can no longer help.
@@ -64,7 +55,7 @@ func (m *commit) cancelPrewrites() {
 // unreachable primary delays neither the caller nor the other shards. It addresses all participants,
 // because a duplicate of a refused prewrite can still succeed.
 func (m *commit) abortAlone(cause error) {
-	if m.hasSentPrewrite() {
+	if m.sentCount > 0 {
 		m.cancelPrewrites()
 		// After the TTL, the primary's leader aborts the transaction by itself.
 		deadline := m.loop.Now() + m.ttl

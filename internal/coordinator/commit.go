@@ -15,6 +15,7 @@ type commit struct {
 	txn          *Txn
 	lastPhase    Phase
 	prepared     PreparedTxn // CommitTS is set once it is validated.
+	primaryShard keyspace.GroupID
 	participants []participant
 	validations  []validation
 	done         func(error) // Nil once called. The caller's fields of txn are off limits from then on.
@@ -25,6 +26,7 @@ type commit struct {
 	ownsRecord   bool
 	isStopped    bool // No further step may start. Late responses are ignored.
 	isCommitSent bool
+	sentCount    int                // The participants with isSent.
 	pendingCount int                // The unanswered requests of the current step.
 	minCommitTS  keyspace.Timestamp // The highest bound in the prewrite responses.
 
@@ -96,13 +98,15 @@ func (m *commit) prewrite() {
 }
 
 func (m *commit) findPrimary() int {
-	index, _ := slices.BinarySearch(m.prepared.Participants, m.locateKey(m.prepared.ID.Primary))
+	index, _ := slices.BinarySearch(m.prepared.Participants, m.primaryShard)
 	return index
 }
 
 func (m *commit) sendPrewrite(p *participant) {
 	p.isSent, p.prewrite.TtlMs = true, uint32((m.ttl+time.Millisecond-1)/time.Millisecond)
+	m.sentCount++
 	m.pendingCount++
+	shard := p.shard // p has left the cache when the response arrives.
 	m.call(&p.request, func(response *wire.Response) {
 		if m.isStopped {
 			return
@@ -111,24 +115,21 @@ func (m *commit) sendPrewrite(p *participant) {
 		if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
 			m.isShared = true
 		}
-		if response.Error == nil && p.shard == m.locateKey(m.prepared.ID.Primary) {
+		if response.Error == nil && shard == m.primaryShard {
 			m.ownsRecord = true
 			if decided, ok := readDecision(m.prepared.ID, response); ok {
 				m.conclude(decided, decided.checkState(Committed))
 				return
 			}
 		}
-		if m.countResponse(p.shard, response) {
+		if m.countResponse(shard, response) {
 			m.completePrewrites()
 		}
 	})
 }
 
 func (m *commit) completePrewrites() {
-	isComplete := true
-	for index := range m.participants {
-		isComplete = isComplete && m.participants[index].isSent
-	}
+	isComplete := m.sentCount == len(m.participants)
 	switch {
 	case m.lastPhase == AfterPartialPrewrite, isComplete && m.lastPhase == AfterFullPrewrite:
 		m.untrackCommit(m)
@@ -212,12 +213,11 @@ func (m *commit) conclude(decided decision, abortCause error) {
 
 // finalizeSecondaries asks for no response: a leader that misses the request asks the primary.
 func (m *commit) finalizeSecondaries(decided decision) {
-	body, primaryShard := decided.newFinalizeBody(), m.locateKey(decided.id.Primary)
-	requests := make([]wire.Request, len(m.prepared.Participants))
-	for index, shard := range m.prepared.Participants {
-		if shard != primaryShard {
-			requests[index].Group, requests[index].Body = shard, body
-			m.router.Send(&requests[index])
+	request := m.finalize.set(decided)
+	for _, shard := range m.prepared.Participants {
+		if shard != m.primaryShard {
+			request.Group = shard
+			m.router.Send(request)
 		}
 	}
 }

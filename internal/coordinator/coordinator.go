@@ -25,7 +25,7 @@ const RequestTimeout = 5 * time.Second
 // Router delivers requests to the leaders of their groups.
 type Router interface {
 	rpc.Caller
-	// Send delivers request on a best-effort basis and asks for no response.
+	// Send delivers request on a best-effort basis and asks for no response. It does not retain request.
 	Send(request *wire.Request)
 	// Cancel ends the Call of request with UNAVAILABLE, unless it has ended.
 	Cancel(request *wire.Request)
@@ -67,6 +67,7 @@ type Coordinator struct {
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
 
+	finalize  finalizeMessage // Reused for each Finalize that expects no response.
 	pin       pin
 	onDrained func() // Set by Drain until it is called.
 	isClosed  bool

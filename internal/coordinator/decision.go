@@ -49,12 +49,21 @@ func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, o
 // Commit for id and nobody ever will.
 func presumeAborted(id TxnID) decision { return decision{id, Outcome{State: Aborted}} }
 
-func (d decision) newFinalizeBody() *wire.Request_Finalize {
-	finalize := &wire.FinalizeRequest{StartTs: d.id.StartTS, Primary: d.id.Primary, State: wire.TxnState_ABORTED}
-	if d.outcome.State == Committed {
-		finalize.State, finalize.CommitTs = wire.TxnState_COMMITTED, d.outcome.CommitTS
+// finalizeMessage embeds the parts of a request to save allocations.
+type finalizeMessage struct {
+	request  wire.Request
+	body     wire.Request_Finalize
+	finalize wire.FinalizeRequest
+}
+
+// set makes the message carry decided, and returns its request, which still needs a Group.
+func (f *finalizeMessage) set(decided decision) *wire.Request {
+	f.finalize = wire.FinalizeRequest{StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED}
+	if decided.outcome.State == Committed {
+		f.finalize.State, f.finalize.CommitTs = wire.TxnState_COMMITTED, decided.outcome.CommitTS
 	}
-	return &wire.Request_Finalize{Finalize: finalize}
+	f.request.Body, f.body.Finalize = &f.body, &f.finalize
+	return &f.request
 }
 
 // checkState returns the error for a caller that requested the other outcome, or nil.
@@ -71,8 +80,13 @@ func (d decision) checkState(requested State) error {
 
 // sendCommit repeats the Commit of prepared until the primary answers or isCancelled reports true.
 func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool, done func(*wire.Response)) {
-	body := &wire.CommitRequest{StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS}
-	c.callUntilAnswered(&wire.Request{Group: c.locateKey(body.Primary), Body: &wire.Request_Commit{Commit: body}}, isCancelled, done)
+	message := &struct {
+		request wire.Request
+		body    wire.Request_Commit
+		commit  wire.CommitRequest
+	}{commit: wire.CommitRequest{StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS}}
+	message.request.Group, message.request.Body, message.body.Commit = c.locateKey(prepared.ID.Primary), &message.body, &message.commit
+	c.callUntilAnswered(&message.request, isCancelled, done)
 }
 
 func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID) *wire.Request {

@@ -74,7 +74,8 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	}
 	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, done: done}
 	m.prepared.ID, m.validations = t.id, t.planValidations()
-	m.participants, m.prepared.Participants = t.planPrewrites()
+	m.primaryShard = t.coordinator.locateKey(t.id.Primary)
+	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)
 	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown
 	t.coordinator.loop.Post(m.start)
 	return m

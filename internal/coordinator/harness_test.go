@@ -63,7 +63,7 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	h.exchanges = append(h.exchanges, &exchange{fmt.Sprintf("%s@%d", name, request.Group), request, done})
 }
 
-func (h *harness) Send(request *wire.Request) { h.Call(request, 0, nil) }
+func (h *harness) Send(request *wire.Request) { h.Call(request.CloneVT(), 0, nil) }
 
 func (h *harness) Cancel(request *wire.Request) {
 	for _, e := range h.exchanges {

@@ -39,10 +39,10 @@ type validation struct {
 }
 
 // planPrewrites returns the participants and their shards, in ascending order.
-func (t *Txn) planPrewrites() ([]participant, []keyspace.GroupID) {
+func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []keyspace.GroupID) {
 	slots := slices.Grow(make([]shardSlot, 0, 2*typicalKeyCount), t.keys.writeCount)
 	byKey := slices.Grow(make([]*wire.Mutation, 0, 2*typicalKeyCount), t.keys.writeCount)
-	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), t.coordinator.locateKey(t.id.Primary))
+	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), primaryShard)
 	var digest uint64
 	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {

@@ -178,7 +178,7 @@ func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
 		r.shards = nil
 	}
 	r.addShards(participants)
-	body := decided.newFinalizeBody()
+	body := new(finalizeMessage).set(decided).Body
 	r.visitSecondaries(visit{
 		newRequest: func(shard keyspace.GroupID) *wire.Request { return &wire.Request{Group: shard, Body: body} },
 		observe:    func(*wire.TxnStatus) bool { return true },
