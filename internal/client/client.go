@@ -1,4 +1,4 @@
-// Package client runs a coordinator on real connections and makes its callbacks blocking calls.
+// Package client runs coordinators on real connections and makes their callbacks blocking calls.
 //
 // The public types primakv.Client and primakv.Txn are defined as Client and Txn, so a pointer to one
 // converts to a pointer to the other. That gives the packages of this module the operations that
@@ -10,15 +10,12 @@ import (
 	"fmt"
 	"iter"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/eventloop"
-	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -27,15 +24,17 @@ const drainTimeout = 2 * time.Second
 
 // Client is safe for concurrent use.
 type Client struct {
-	loop        *eventloop.Runner
-	pool        *transport.Pool
-	router      *router.Router
-	coordinator *coordinator.Coordinator
-	admission   admission
+	pool      *transport.Pool
+	lanes     []lane
+	load      *loadController
+	admission admission
+	waiters   sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
 
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
-	closed    chan struct{} // Closed once the loop has stopped, so no callback can follow.
+	// lifetime ends once the loops have stopped, so no callback can follow.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // Open returns once one of endpoints has sent the cluster map. It sets the Receiver and the
@@ -44,31 +43,42 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{loop: eventloop.StartRunner(transport.ProcessFlusher), admission: admission{limit: minAdmissionLimit}, closed: make(chan struct{})}
+	c := &Client{admission: admission{limit: minAdmissionLimit}}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
-	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: slices.Clone(endpoints)})
+	c.startLanes(endpoints)
+	clusterMap, err := c.fetchClusterMap(ctx, endpoints)
+	if err != nil {
+		c.stop()
+		return nil, fmt.Errorf("connect to cluster: %w", err)
+	}
+	c.clusterID.Store(&clusterMap.ClusterId)
+	for index := range c.lanes {
+		l := &c.lanes[index]
+		l.coordinator = coordinator.New(coordinator.Config{Loop: l.loop, Router: l.router, ShardCount: len(clusterMap.Groups) - 1})
+	}
+	return c, nil
+}
 
-	w := newWaiter()
-	c.loop.Post(func() {
-		c.router.WaitForClusterMap(coordinator.RequestTimeout, func(clusterMap *wire.ClusterMap, failure *wire.Error) {
+func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire.ClusterMap, error) {
+	var result *wire.ClusterMap
+	w, first := c.newWaiter(), &c.lanes[0]
+	first.loop.Post(func() {
+		first.router.WaitForClusterMap(coordinator.RequestTimeout, func(clusterMap *wire.ClusterMap, failure *wire.Error) {
 			if failure != nil {
 				w.done(fmt.Errorf("%w: %s", coordinator.ErrUnavailable, failure.Message))
 				return
 			}
-			c.clusterID.Store(&clusterMap.ClusterId)
-			c.coordinator = coordinator.New(coordinator.Config{Loop: c.loop, Router: c.router, ShardCount: len(clusterMap.Groups) - 1})
+			result = clusterMap
 			w.done(nil)
 		})
 	})
-	if isDone, err := c.wait(ctx, w); err != nil {
-		c.stop()
-		if !isDone {
-			err = fmt.Errorf("%w: no cluster map from %v: %w", coordinator.ErrUnavailable, endpoints, err)
-		}
-		return nil, fmt.Errorf("connect to cluster: %w", err)
+	isDone, err := c.wait(ctx, w)
+	if !isDone {
+		return nil, fmt.Errorf("%w: no cluster map from %v: %w", coordinator.ErrUnavailable, endpoints, err)
 	}
-	return c, nil
+	return result, err
 }
 
 func checkEndpoints(endpoints []string) error {
@@ -90,57 +100,53 @@ func (c *Client) getClusterID() string {
 	return ""
 }
 
-// receiver passes the pool's events to the router.
-type receiver struct{ client *Client }
-
-func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
-	r.client.loop.Dispatch(func() { r.client.router.HandleResponses(address, responses) })
-}
-
-func (r receiver) ReceiveDisconnect(address string, cause error) {
-	r.client.loop.Post(func() { r.client.router.HandleDisconnect(address, cause) })
-}
-
 // ShardCount returns the number of shards of the cluster.
-func (c *Client) ShardCount() int { return c.coordinator.ShardCount() }
+func (c *Client) ShardCount() int { return c.lanes[0].coordinator.ShardCount() }
 
-// Close drains the coordinator and closes the connections. It may be repeated.
+// Close drains the coordinators and closes the connections. It may be repeated.
 func (c *Client) Close() {
 	c.closeOnce.Do(func() {
-		drained := make(chan struct{})
-		c.coordinator.Drain(func() { close(drained) })
-		select {
-		case <-drained:
-		case <-time.After(drainTimeout):
+		defer c.stop()
+		drained, timeout := make(chan struct{}, len(c.lanes)), time.After(drainTimeout)
+		for _, l := range c.lanes {
+			l.coordinator.Drain(func() { drained <- struct{}{} })
 		}
-		c.stop()
+		for range c.lanes {
+			select {
+			case <-drained:
+			case <-timeout:
+				return
+			}
+		}
 	})
 }
 
 func (c *Client) stop() {
-	c.loop.Stop()
-	close(c.closed)
+	for _, l := range c.lanes {
+		l.loop.Stop()
+	}
+	c.endLifetime()
 	c.pool.Close()
 }
 
 // CommitPrepared implements primakv.Client.CommitPrepared.
 func (c *Client) CommitPrepared(ctx context.Context, prepared coordinator.PreparedTxn) (coordinator.Outcome, error) {
-	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.coordinator.CommitPrepared(prepared, done) })
+	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().CommitPrepared(prepared, done) })
 }
 
 // Abort implements primakv.Client.Abort.
 func (c *Client) Abort(ctx context.Context, id coordinator.TxnID, keys [][]byte) (coordinator.Outcome, error) {
-	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.coordinator.Abort(id, keys, done) })
+	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Abort(id, keys, done) })
 }
 
 // Resolve implements primakv.Client.Resolve.
 func (c *Client) Resolve(ctx context.Context, id coordinator.TxnID, keys [][]byte) (coordinator.Outcome, error) {
-	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.coordinator.Resolve(id, keys, done) })
+	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Resolve(id, keys, done) })
 }
 
 // GetStatus implements primakv.Client.GetStatus.
 func (c *Client) GetStatus(ctx context.Context, id coordinator.TxnID) (coordinator.Outcome, error) {
-	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.coordinator.GetStatus(id, done) })
+	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().GetStatus(id, done) })
 }
 
 type outcomeFunc = func(coordinator.Outcome, error)
@@ -150,7 +156,7 @@ func (c *Client) runRecovery(ctx context.Context, start func(outcomeFunc) coordi
 		return coordinator.Outcome{}, err
 	}
 	var result coordinator.Outcome
-	w := newWaiter()
+	w := c.newWaiter()
 	err := c.waitForTask(ctx, w, start(func(outcome coordinator.Outcome, err error) {
 		result = outcome
 		w.done(err)
@@ -161,7 +167,7 @@ func (c *Client) runRecovery(ctx context.Context, start func(outcomeFunc) coordi
 // ListLocks implements primakv.Client.ListLocks.
 func (c *Client) ListLocks(ctx context.Context) iter.Seq2[coordinator.Lock, error] {
 	return func(yield func(coordinator.Lock, error) bool) {
-		scan := c.coordinator.NewLockScan()
+		scan := c.chooseCoordinator().NewLockScan()
 		for {
 			switch lock, progress := scan.Next(); progress {
 			case coordinator.Exhausted:

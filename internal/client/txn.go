@@ -24,8 +24,8 @@ func (c *Client) Begin(ctx context.Context, options coordinator.Options) (*Txn, 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	w := newWaiter()
-	txn := c.coordinator.Begin(options, w.done)
+	w := c.newWaiter()
+	txn := c.chooseCoordinator().Begin(options, w.done)
 	if _, err := c.waitForBegin(ctx, w, txn); err != nil {
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func (c *Client) waitForBegin(ctx context.Context, w *waiter, txn *coordinator.T
 
 // Resume continues the transaction id. See coordinator.Coordinator.Resume.
 func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordinator.ReadSet, options coordinator.Options) (*Txn, error) {
-	w := newWaiter()
-	txn := c.coordinator.Resume(id, reads, options, w.done)
+	w := c.newWaiter()
+	txn := c.chooseCoordinator().Resume(id, reads, options, w.done)
 	if _, err := c.wait(ctx, w); err != nil {
 		return nil, err
 	}
@@ -60,8 +60,8 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 	var latency time.Duration
 	defer func() { c.admission.release(latency) }()
 	options.UsesRetry = true
-	w, startedAt := newWaiter(), time.Now()
-	txn := c.coordinator.Begin(options, w.done)
+	w, startedAt := c.newWaiter(), time.Now()
+	txn := c.chooseCoordinator().Begin(options, w.done)
 	var previousErr error
 	for {
 		isDone, err := c.waitForBegin(ctx, w, txn)
@@ -86,7 +86,7 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 		if ctx.Err() != nil {
 			return addPreviousError(ctx.Err(), err)
 		}
-		w, previousErr = newWaiter(), err
+		w, previousErr = c.newWaiter(), err
 		txn = txn.Retry(w.done)
 	}
 }
@@ -249,7 +249,7 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 	if err := t.client.checkActive(ctx); err != nil {
 		t.txn.Discard(err)
 	}
-	w := newWaiter()
+	w := t.client.newWaiter()
 	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
 	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		// The loop stopped before the task ended.

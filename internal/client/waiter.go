@@ -2,42 +2,54 @@ package client
 
 import (
 	"context"
-	"sync"
+	"errors"
+	"runtime"
 
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
+// errStopped is what a waiter receives when the lifetime of its Client ends.
+var errStopped = errors.New("the event loops have stopped")
+
 // waiter passes the result of one callback to a blocked goroutine.
 type waiter struct {
-	result chan error
-	done   func(error) // Never blocks.
+	results   chan error  // Has room for one result and errStopped, which may come in either order.
+	done      func(error) // Never blocks.
+	isStopped bool        // errStopped was received.
 }
 
-// waiterPool holds only waiters whose result was received, so no callback still refers to them.
-var waiterPool = sync.Pool{New: func() any {
-	w := &waiter{result: make(chan error, 1)}
-	w.done = func(err error) { w.result <- err }
+// newWaiter subscribes each waiter to the end of the Client once, and not for every wait, which
+// would make all goroutines contend for one channel.
+func (c *Client) newWaiter() *waiter {
+	if w, ok := c.waiters.Get().(*waiter); ok {
+		return w
+	}
+	results := make(chan error, 2)
+	w := &waiter{results: results, done: func(err error) { results <- err }}
+	unsubscribe := context.AfterFunc(c.lifetime, func() { results <- errStopped })
+	runtime.AddCleanup(w, func(unsubscribe func() bool) { unsubscribe() }, unsubscribe)
 	return w
-}}
-
-func newWaiter() *waiter { return waiterPool.Get().(*waiter) }
+}
 
 // wait returns the result of w, or with isDone false the reason why it stopped waiting.
 func (c *Client) wait(ctx context.Context, w *waiter) (isDone bool, err error) {
-	select {
-	case err = <-w.result:
-		waiterPool.Put(w)
-		return true, err
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-c.closed:
-		err = coordinator.ErrClosed
-	}
-	select {
-	case result := <-w.result:
-		return true, result
-	default:
-		return false, err
+	for {
+		if w.isStopped && len(w.results) == 0 {
+			return false, coordinator.ErrClosed
+		}
+		select {
+		case err = <-w.results:
+		case <-ctx.Done():
+			if len(w.results) == 0 {
+				return false, ctx.Err()
+			}
+			continue
+		}
+		if err != errStopped { //nolint:errorlint // It is never wrapped.
+			c.waiters.Put(w)
+			return true, err
+		}
+		w.isStopped = true
 	}
 }
 
@@ -58,7 +70,7 @@ func (c *Client) fetch(ctx context.Context, read fetcher) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	w := newWaiter()
+	w := c.newWaiter()
 	read.Fetch(w.done)
 	_, err := c.wait(ctx, w)
 	return err
@@ -66,10 +78,8 @@ func (c *Client) fetch(ctx context.Context, read fetcher) error {
 
 // checkActive returns an error if ctx has ended or the client is closed.
 func (c *Client) checkActive(ctx context.Context) error {
-	select {
-	case <-c.closed:
+	if c.lifetime.Err() != nil {
 		return coordinator.ErrClosed
-	default:
-		return ctx.Err()
 	}
+	return ctx.Err()
 }

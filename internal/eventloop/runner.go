@@ -2,7 +2,9 @@ package eventloop
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +32,7 @@ type Runner struct {
 	goroutines sync.WaitGroup
 	observers  []BatchObserver
 	origin     time.Time
+	isYielding atomic.Bool
 
 	// The remaining fields belong to the goroutine that has the right to run batches.
 	batch             []func()
@@ -66,6 +69,10 @@ func (r *Runner) Stop() {
 	}
 	r.goroutines.Wait()
 }
+
+// SetYielding makes the runner's goroutine yield before each batch, so that the goroutines that are
+// runnable can post to that batch. It may be called from any goroutine.
+func (r *Runner) SetYielding(isYielding bool) { r.isYielding.Store(isYielding) }
 
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return r.now }
@@ -142,6 +149,9 @@ func (r *Runner) run() {
 	defer r.alarm.Stop()
 	for range r.wakeup {
 		for isIdle := false; !isIdle; isIdle = r.tryDeactivate() {
+			if r.isYielding.Load() {
+				runtime.Gosched()
+			}
 			if !r.takeBatch() {
 				return
 			}

@@ -48,6 +48,9 @@ func (t *callTable) randomizeSequence(random *rand.Rand) { t.sequence = random.U
 
 // find returns the pending call with id, or nil.
 func (t *callTable) find(id uint64) *call {
+	if uint8(id>>prefixShift) != t.prefix {
+		return nil
+	}
 	if index := int(id % maxCalls); id != 0 && index < len(t.slots) && t.slots[index].id == id {
 		return t.slots[index]
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,7 @@ type pacer struct {
 type writerPacing struct {
 	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
 	lingerEnd     time.Time
+	minLinger     *atomic.Int64 // A time.Duration. May be nil.
 }
 
 func newPacer(targetRate int) *pacer { return &pacer{targetRate: targetRate} }
@@ -47,7 +49,11 @@ func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.countWrite(writer, now)
-	writer.lingerEnd = now.Add(p.duration)
+	linger := p.duration
+	if writer.minLinger != nil {
+		linger = max(linger, time.Duration(writer.minLinger.Load()))
+	}
+	writer.lingerEnd = now.Add(linger)
 }
 
 // countWrite adjusts p.duration at the end of each window. While writers linger, the write rate is

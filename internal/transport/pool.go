@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -40,6 +41,7 @@ type Pool struct {
 	ctx        context.Context
 	abortAll   context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	minLinger  atomic.Int64 // A time.Duration.
 
 	mutex       sync.RWMutex
 	connections map[string]*connection
@@ -85,6 +87,10 @@ func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
 	}
 }
 
+// SetMinLinger makes each connection wait for at least linger after a small write, even if the
+// write rate of the process is low.
+func (p *Pool) SetMinLinger(linger time.Duration) { p.minLinger.Store(int64(linger)) }
+
 // Close sends the queued messages, for closeTimeout at most, and closes the connections. Afterward
 // the pool drops all messages and does not call its Receiver.
 func (p *Pool) Close() {
@@ -111,6 +117,7 @@ func (p *Pool) getConnection(address string) *connection {
 	defer p.mutex.Unlock()
 	if p.connections[address] == nil && !p.isClosed {
 		started, delay := newConnection(p.ctx), max(time.Until(p.nextDialAt[address]), 0)
+		started.pacing.minLinger = &p.minLinger
 		p.connections[address] = started
 		delete(p.nextDialAt, address)
 		p.goroutines.Go(func() { p.runConnection(started, address, delay) })
