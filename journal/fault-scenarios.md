@@ -1,0 +1,70 @@
+# Fault scenarios on real processes
+
+The simulator replaces sockets, disks, the Go scheduler and the process boundary. `cmd/chaos` keeps
+all four. Each scenario ends with the same checks: no lock is left without any reader, every unknown
+outcome is settled, every key is read back, the history is strictly serializable, the replicas have
+equal checksums and none has counted an invariant violation.
+
+## How the faults are made
+
+| fault | method | rejected |
+| --- | --- | --- |
+| partition | a TCP proxy per node; the upgrade request names its sender | mapping source ports to processes through `/proc` |
+| client crash | a child process that writes each transaction to a pipe before its commit | a client in the runner, which SIGKILL cannot reach |
+| commits in every phase | the real coordinator over a router that withholds requests; the runner sends them after the kill | `primakvtest.Abandon`, which leaves no request to deliver late |
+| clock skew | `go build -overlay` adds per-process offsets to `time.Now`, `Since` and `Until` | time namespaces: no wall clock and no jumps. A build tag in the event loop: misses other readers of the clock |
+| full disk | `RLIMIT_FSIZE` on the running node | |
+
+Exercised: wall clocks 50 ms apart and jumps of 1 to 5 minutes in both directions, and forward jumps of
+the monotonic clock, on the nodes and one client. The runner sees a jump in a node's `Date` header
+before it starts. Not exercised: a monotonic clock that runs backward or at another rate, runtime
+timers that fire early after a jump, and a failed fsync as opposed to a failed write.
+
+## Findings
+
+**An abort was refused 10 s after the transaction began.** `shard-outage` and `clock-skew` could not
+settle their outcomes. A transaction whose prewrite never reached the primary has no record there, and
+a missing record below the horizon meant `ErrTxnTooOld`. But only secondary records are dropped at
+that horizon; primary records stay until the outcome horizon. Between the two, a missing primary record
+proves that the transaction has not committed, so the primary's shard now uses the outcome horizon.
+The test is in `internal/shard/testdata/gc`. My first guess was a slow history checker.
+
+**Goodput collapsed under overload.** At 3 times the peak, every transaction started, all queued in the
+client's event loop, and most timed out half done. The shards' own bounds did not prevent it.
+`Update` and `View` now pass an admission limit (`internal/client/admission.go`), which rises ahead of
+demand and falls while most successful transactions are slow. A fixed limit would let transactions that
+wait for an unreachable shard block the others. Three nodes and the client shared 16 CPUs:
+
+| client | generator's bound | goodput, % of peak | peak, 1,000 txn/s | p99 recovery, s | machine |
+| --- | ---: | --- | --- | --- | --- |
+| no admission | 100,000 | 11, 18, 18 | 36-47 | 2.5-3.5 | quiet |
+| limit of at least 256 | 100,000 | 65, 75, 69 | 45-47 | 1.5-1.75 | quiet |
+| limit of at least 1,024 | 100,000 | 45, 71, 84 | 39-47 | 1.75-2.25 | quiet |
+| the same | 500,000 | 13, 10, 11 | 46-49 | 2.25-5.25 | quiet |
+| and refusal on arrival | 500,000 | 70, 49, 83 | 30-34 | 1.0-2.25 | host contended |
+| the same | 500,000 | 100, 91, 91 | 18-26 | 1.25-2.25 | shared |
+
+The generator's first bound on its goroutines hid the second cause: with about 270,000 goroutines waiting
+for their deadline, the client process collapses although the cluster sees bounded load. So a
+transaction that cannot start within half of its remaining time is refused at once. The minimum of
+1,024 shows no gain over 256 beyond the noise. The target of 80% is not shown at the full peak. Callers
+without a deadline still wait, and `Begin` has no limit. A node's peak RSS was at most 688 of 1,024 MiB.
+
+## Figures
+
+Three runs each on a quiet machine, with 1,000 background transactions per second:
+
+| scenario | figure |
+| --- | --- |
+| `resolver-storm` | 1 Raft command per participant; resolver p99 7.9-8.8 ms; the late commit won 105 of 255 storms |
+| `coordinator-crash` | 5,000 transactions and about 23,000 locks; all gone 1.17-1.25 s after the kill, with a TTL of 1 s |
+| `shard-outage` | p99 of the other shards 20.5-21.6 ms before and 17.5-20.0 ms during; `ErrUnavailable` after 5.0 s; locks gone 0.15-0.42 s after the return |
+
+Seeds 101 to 120 of all seven scenarios had no violation (`overload` before the refusal on arrival). They
+ran at a load average of 50 to 150 on 32 CPUs, so their latencies say little: locks took up to 6.5 s to
+disappear. In those runs a damaged node was a voter again after a median of 0.6 to 0.9 s, or 0.7 to
+1.6 s after its peer returned, and `primakv recover` restored service in a median of 0.5 s. One run of
+`random` on 384 nodes and 128 shards passed too.
+
+The first four runs of `coordinator-crash` under that load timed out in the runner's own setup, which
+began its 5,000 transactions one after the other. It now begins them concurrently.
