@@ -63,3 +63,10 @@ func (i *item) setState(state keyState) {
 
 // isExpired reports that every read at or above safePoint finds the key absent and unchanged.
 func (i *item) isExpired(safePoint Timestamp) bool { return !i.isLive && i.commitTS <= safePoint }
+
+func (i *item) isEvictable() bool { return i.status == statusClean && !i.isReferenced }
+
+// isObsolete reports that neither a read nor a checkpoint needs the item.
+func (i *item) isObsolete(safePoint Timestamp) bool {
+	return i.isExpired(safePoint) && (i.status == statusClean || !i.mayBeStored)
+}

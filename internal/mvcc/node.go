@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
 const (
@@ -15,6 +16,7 @@ const (
 // Invariant: count is below nodeCapacity between operations. A leaf may be empty.
 type node struct {
 	interior *interiorElements // Nil in a leaf.
+	height   int               // 0 in a leaf.
 	count    int
 
 	// The keys of all elements start with the prefix, and heads holds their next 8 bytes, so a
@@ -36,6 +38,19 @@ type node struct {
 type interiorElements struct {
 	children    [nodeCapacity]*node
 	lowerBounds [nodeCapacity][]byte // Inclusive.
+}
+
+// prefetchChild returns a child and starts to load it, because an access reads several of its
+// arrays, each at an index that depends on the previous one.
+func (n *node) prefetchChild(index int) *node {
+	child := n.interior.children[index]
+	if n.height == 1 {
+		prefetchMemory(unsafe.Pointer(child), int(unsafe.Sizeof(*child)))
+	} else {
+		prefetchMemory(unsafe.Pointer(child), int(unsafe.Offsetof(child.emptySince)))
+		prefetchMemory(unsafe.Pointer(&child.interior.children), int(unsafe.Sizeof(child.interior.children)))
+	}
+	return child
 }
 
 func (o *orderedIndex) getKey(n *node, index int) []byte {

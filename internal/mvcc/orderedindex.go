@@ -20,7 +20,7 @@ func (o *orderedIndex) seekLeaf(key []byte) (position cursor) {
 	for ; n.interior != nil; position.leafLevel++ {
 		index := o.findFloor(n, key)
 		position.path[position.leafLevel] = pathElement{n, index}
-		n = n.interior.children[index]
+		n = n.prefetchChild(index)
 	}
 	*position.leaf() = pathElement{n, -1}
 	return position
@@ -75,7 +75,7 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 			o.splitChild(position.path[level-1].node, position.path[level-1].index)
 			continue
 		}
-		root := &node{interior: &interiorElements{}, count: 1}
+		root := &node{interior: &interiorElements{}, height: o.root.height + 1, count: 1}
 		root.interior.children[0], root.emptySince[0] = o.root, never
 		o.root = root
 		o.splitChild(root, 0)
@@ -83,7 +83,7 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 }
 
 func (o *orderedIndex) splitChild(parent *node, index int) {
-	left, right := parent.interior.children[index], &node{count: nodeCapacity / 2}
+	left, right := parent.interior.children[index], &node{height: parent.height - 1, count: nodeCapacity / 2}
 	if left.interior != nil {
 		right.interior = &interiorElements{}
 	}

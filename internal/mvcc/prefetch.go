@@ -1,6 +1,9 @@
 package mvcc
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 const (
 	// prefetchWidth is about the number of cache misses that a processor can have outstanding.
@@ -12,19 +15,33 @@ const (
 
 // Prefetch brings the cached items of keys into the processor's cache and changes nothing. A lookup
 // is a chain of four dependent loads. Taking each step for many keys at once overlaps their misses.
-func (s *Store) Prefetch(keys [][]byte) {
+// The first writeCount keys are about to be written, which needs the ordered index for a new key.
+func (s *Store) Prefetch(keys [][]byte, writeCount int) {
+	s.secondaryOutcomes.prefetchEnd()
+	s.primaryOutcomes.prefetchEnd()
+	if writeCount > 0 {
+		s.undo.prefetchEnd(writeCount)
+	}
 	for chunk := range slices.Chunk(keys, prefetchWidth) {
-		s.cache.hashed.prefetch(chunk)
+		addresses := s.cache.hashed.prefetch(chunk)
+		newKeys := make([][]byte, 0, prefetchWidth)
+		for index, key := range chunk[:min(len(chunk), writeCount)] {
+			if addresses[index] == 0 {
+				newKeys = append(newKeys, key)
+			}
+		}
+		s.cache.ordered.prefetch(newKeys)
+		writeCount = max(writeCount-len(chunk), 0)
 	}
 }
 
-func (h *hashIndex) prefetch(keys [][]byte) {
+// prefetch returns the probable address of each key, or 0 if it is not cached.
+func (h *hashIndex) prefetch(keys [][]byte) (addresses [prefetchWidth]itemAddress) {
 	var (
-		tables    [prefetchWidth]*hashTable
-		hashes    [prefetchWidth]uint32
-		addresses [prefetchWidth]itemAddress
-		items     [prefetchWidth]*item
-		sum       uint32
+		tables [prefetchWidth]*hashTable
+		hashes [prefetchWidth]uint32
+		items  [prefetchWidth]*item
+		sum    uint32
 	)
 	for index, key := range keys {
 		tables[index], hashes[index] = h.locate(key)
@@ -52,6 +69,7 @@ func (h *hashIndex) prefetch(keys [][]byte) {
 		}
 	}
 	h.prefetchSum = sum
+	return addresses
 }
 
 // findFirst returns the address of the first entry with hash, or 0.
@@ -65,4 +83,53 @@ func (t *hashTable) findFirst(hash uint32) itemAddress {
 		index = (index + 1) & mask
 	}
 	return t.entries[index].address
+}
+
+func (t *hashTable) prefetchEntry(hash uint32) {
+	if t.count > 0 {
+		prefetchMemory(unsafe.Pointer(&t.entries[hash&uint32(len(t.entries)-1)]), 1)
+	}
+}
+
+func (a *arena) prefetchAddress(current *item) {
+	prefetchMemory(unsafe.Pointer(&a.addresses[current.slot]), 1)
+}
+
+// prefetch loads the paths to the leaves of at most prefetchWidth keys, level by level.
+func (o *orderedIndex) prefetch(keys [][]byte) {
+	var nodes [prefetchWidth]*node
+	for index := range keys {
+		nodes[index] = o.root
+	}
+	for range o.root.height {
+		for index, key := range keys {
+			nodes[index] = nodes[index].prefetchChild(o.findFloor(nodes[index], key))
+		}
+	}
+}
+
+// prefetchEnd loads the memory that the next recordCount records will occupy.
+func (u *undoLog) prefetchEnd(recordCount int) {
+	if len(u.resident) > 0 {
+		prefetchAroundEnd(u.resident[len(u.resident)-1].data, 0, min(recordCount, prefetchWidth)*cacheLineSize)
+	}
+}
+
+// prefetchEnd loads the newest outcomes, which most searches read, and the space after them.
+func (t *outcomeTable) prefetchEnd() {
+	if len(t.blocks) > 0 {
+		last := t.blocks[len(t.blocks)-1]
+		prefetchAroundEnd(last.startTSs, 2*cacheLineSize, cacheLineSize)
+		prefetchAroundEnd(last.offsets, cacheLineSize, cacheLineSize)
+		prefetchAroundEnd(last.records, 0, 2*cacheLineSize)
+	}
+}
+
+// prefetchAroundEnd loads up to bytesBefore bytes of elements and bytesAfter bytes of spare capacity.
+func prefetchAroundEnd[T any](elements []T, bytesBefore, bytesAfter int) {
+	if len(elements) > 0 {
+		length := len(elements) * int(unsafe.Sizeof(elements[0]))
+		bytesBefore = min(max(bytesBefore, 1), length)
+		prefetchMemory(unsafe.Add(unsafe.Pointer(&elements[0]), length-bytesBefore), bytesBefore+bytesAfter)
+	}
 }

@@ -1,5 +1,10 @@
 package mvcc
 
+import (
+	"slices"
+	"unsafe"
+)
+
 const (
 	// reclaimRate is the number of cache bytes that may be examined for each allocated byte. It
 	// spreads the work evenly over the calls, and bounds it when little can be evicted.
@@ -83,17 +88,40 @@ func (s *Store) hasExcessGarbage() bool {
 // sweepSegment removes or relocates each item of victim and frees it. If shouldEvict is true, it
 // also removes the clean items that were not used since the previous pass.
 func (s *Store) sweepSegment(victim *segment, shouldEvict bool) (examinedBytes int) {
-	for current := range victim.iterateItems() {
-		isClean := current.status == statusClean
-		isEvictable := shouldEvict && isClean && !current.isReferenced
-		isObsolete := current.isExpired(s.safePoint) && (isClean || !current.mayBeStored)
-		if current.keyLength > 0 && (isEvictable || isObsolete) && s.cache.remove(current, !isEvictable) {
-			s.maxUncachedTS = max(s.maxUncachedTS, current.commitTS)
-			continue
+	prefetchMemory(unsafe.Pointer(unsafe.SliceData(victim.data)), len(victim.data))
+	s.sweptItems = slices.AppendSeq(s.sweptItems, victim.iterateItems())
+	for chunk := range slices.Chunk(s.sweptItems, prefetchWidth) {
+		s.prefetchSwept(chunk, shouldEvict)
+		for _, current := range chunk {
+			s.sweepItem(current, shouldEvict)
 		}
-		current.isReferenced = current.isReferenced && !shouldEvict
-		s.cache.relocate(current)
 	}
+	clear(s.sweptItems)
+	s.sweptItems = s.sweptItems[:0]
 	s.cache.freeSegment(victim)
 	return cap(victim.data)
+}
+
+func (s *Store) sweepItem(current *item, shouldEvict bool) {
+	isEvicted := shouldEvict && current.isEvictable()
+	if current.keyLength > 0 && (isEvicted || current.isObsolete(s.safePoint)) && s.cache.remove(current, !isEvicted) {
+		s.maxUncachedTS = max(s.maxUncachedTS, current.commitTS)
+		return
+	}
+	current.isReferenced = current.isReferenced && !shouldEvict
+	s.cache.relocate(current)
+}
+
+// prefetchSwept loads what sweepItem touches for at most prefetchWidth items.
+func (s *Store) prefetchSwept(items []*item, shouldEvict bool) {
+	removedKeys := make([][]byte, 0, prefetchWidth)
+	for _, current := range items {
+		table, hash := s.cache.hashed.locate(current.key())
+		table.prefetchEntry(hash)
+		s.cache.prefetchAddress(current)
+		if shouldEvict && current.isEvictable() || current.isObsolete(s.safePoint) {
+			removedKeys = append(removedKeys, current.key())
+		}
+	}
+	s.cache.ordered.prefetch(removedKeys)
 }

@@ -46,6 +46,7 @@ type Store struct {
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.
 
+	sweptItems              []*item
 	keyBuffer, recordBuffer []byte
 	counterBuffer           [counterSize]byte
 }

@@ -28,23 +28,34 @@ func (s *Shard) prefetch(commands []*wire.ShardCommand) {
 		p.sum += byte(len(txn.prewrite.Mutations)+len(txn.waiters)+txn.index) + byte(txn.record.Participants[0]) + byte(txn.inlineLock[0].node.hash)
 	}
 	for _, txn := range p.txns {
-		p.addKeys(txn.prewrite)
+		p.addKeys(txn.prewrite.Mutations)
 	}
+	writeCount := len(p.keys)
 	for _, command := range commands {
-		p.addKeys(command.Prewrite)
+		p.addKeys(command.Prewrite.GetMutations())
 	}
 	for _, key := range p.keys {
 		p.sum += key[0]
 	}
-	s.store.Prefetch(p.keys)
+	s.store.Prefetch(p.keys, writeCount)
 	clear(p.txns)
 	clear(p.keys)
 	p.txns, p.keys = p.txns[:0], p.keys[:0]
 }
 
+// prefetchMutations loads the next keys of a large transaction if those before index were the last
+// to be loaded.
+func (s *Shard) prefetchMutations(mutations []*wire.Mutation, index int) {
+	if p := &s.prefetcher; index > 0 && index%prefetchCommandCount == 0 {
+		p.addKeys(mutations[index:])
+		s.store.Prefetch(p.keys, 0)
+		clear(p.keys)
+		p.keys = p.keys[:0]
+	}
+}
+
 // addKeys leaves out most keys of a large transaction, which would not stay cached.
-func (p *prefetcher) addKeys(prewrite *wire.PrewriteRequest) {
-	mutations := prewrite.GetMutations()
+func (p *prefetcher) addKeys(mutations []*wire.Mutation) {
 	for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
 		p.keys = append(p.keys, mutation.Key)
 	}

@@ -81,7 +81,8 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 	if err != nil || before.State != wire.TxnState_NONE {
 		return prewriteResult{record: record, err: err}
 	}
-	for _, mutation := range prewrite.Mutations {
+	for index, mutation := range prewrite.Mutations {
+		s.prefetchMutations(prewrite.Mutations, index)
 		if held := s.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation) {
 			return prewriteResult{isLocked: true}
 		}

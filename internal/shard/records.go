@@ -67,7 +67,8 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 }
 
 func (s *Shard) storeVersions(mutations []*wire.Mutation, commitTS keyspace.Timestamp) {
-	for _, mutation := range mutations {
+	for index, mutation := range mutations {
+		s.prefetchMutations(mutations, index)
 		switch mutation.Operation {
 		case wire.Operation_PUT:
 			s.store.Put(mutation.Key, mutation.Value, commitTS)

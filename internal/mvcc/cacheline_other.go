@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package mvcc
+
+import "unsafe"
+
+func prefetchMemory(unsafe.Pointer, int) {}
