@@ -16,6 +16,18 @@ const (
 	maxFillSkippedKeys = 1024
 )
 
+// blindWritesPerFill amortizes a fill, which costs about as much as ten lookups.
+const blindWritesPerFill = 128
+
+// countBlindWrite reads the gaps after key for a sample of the blind writes. Each blind write
+// costs a checkpoint one lookup, and the later writes to a gap that is known to be empty are not blind.
+func (s *Store) countBlindWrite(key []byte) {
+	if s.blindWriteCount++; s.blindWriteCount%blindWritesPerFill == 0 {
+		t := s.newTraversal(keyRange{start: key}, s.safePoint, maxInvisibleEntries)
+		t.fillCache(1) // A range with uncached stored keys is not worth caching for writes.
+	}
+}
+
 // fillCache makes the next part of the remaining range readable from the cache alone. It caches up
 // to loadLimit stored keys, and the bounds of that part, and records that its gaps are empty.
 func (t *traversal) fillCache(loadLimit int) {

@@ -79,3 +79,18 @@ func TestActiveQueueStaysCachedDuringEviction(t *testing.T) {
 	}
 	require.Less(t, readCount, 10)
 }
+
+func TestWritesLearnThatARangeIsEmpty(t *testing.T) {
+	const keyCount = 20_000
+	store, space := openStore(ampleLimit)
+	store.Put([]byte("cold"), nil, 1)
+	store.SetSafePoint(1)
+	store = reopenStore(store)
+	for index := range keyCount {
+		key, ts := formatKey(index*7919%keyCount), Timestamp(2*index+2)
+		store.Put(key, nil, ts)
+		store.Delete(key, ts+1)
+	}
+	store.SetSafePoint(2*keyCount + 1)
+	require.Less(t, space.countReads(func() { reopenStore(store) }), keyCount/20)
+}

@@ -40,6 +40,7 @@ type Store struct {
 	// Invariant: no key that is absent from the cache has changed above maxUncachedTS.
 	maxUncachedTS Timestamp
 
+	blindWriteCount uint64
 	checkpointCount uint64
 	isCheckpointing bool
 
@@ -85,12 +86,12 @@ func (s *Store) SetSafePoint(ts Timestamp) {
 	s.reclaimMemory()
 }
 
-// Put sets key to value at commitTS. It never reads the engine.
+// Put sets key to value at commitTS. It does not need the key's stored state.
 func (s *Store) Put(key, value []byte, commitTS Timestamp) {
 	s.overwrite(key, keyState{commitTS: commitTS, isLive: true, value: value})
 }
 
-// Delete removes key at commitTS. It never reads the engine.
+// Delete removes key at commitTS. It does not need the key's stored state.
 func (s *Store) Delete(key []byte, commitTS Timestamp) {
 	s.overwrite(key, keyState{commitTS: commitTS})
 }
@@ -136,6 +137,7 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 	inserted := s.cache.insert(&position, key, next, statusDirty)
 	if record.isBlind {
 		inserted.blindWrite, inserted.mayBeStored = next.undo, true
+		s.countBlindWrite(key)
 	}
 }
 
