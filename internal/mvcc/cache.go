@@ -6,7 +6,7 @@ import (
 )
 
 // indexBytesPerItem estimates the memory that the two indexes and the slot table need for a key.
-const indexBytesPerItem = 72
+const indexBytesPerItem = 88
 
 // cache holds the latest state of recently used keys, and of all keys that are newer than the
 // engine. Updating a cached key normally touches only the hash index and the item.

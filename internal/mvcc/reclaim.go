@@ -91,7 +91,7 @@ func (s *Store) sweepSegment(victim *segment, shouldEvict bool) (examinedBytes i
 	prefetchMemory(unsafe.Pointer(unsafe.SliceData(victim.data)), len(victim.data))
 	s.sweptItems = slices.AppendSeq(s.sweptItems, victim.iterateItems())
 	for chunk := range slices.Chunk(s.sweptItems, prefetchWidth) {
-		s.prefetchSwept(chunk, shouldEvict)
+		s.prefetchSwept(chunk)
 		for _, current := range chunk {
 			s.sweepItem(current, shouldEvict)
 		}
@@ -112,14 +112,15 @@ func (s *Store) sweepItem(current *item, shouldEvict bool) {
 	s.cache.relocate(current)
 }
 
-// prefetchSwept loads what sweepItem touches for at most prefetchWidth items.
-func (s *Store) prefetchSwept(items []*item, shouldEvict bool) {
+// prefetchSwept loads what sweepItem touches for at most prefetchWidth items. It omits the tree
+// paths of evicted items, which after a bulk load are adjacent and already cached.
+func (s *Store) prefetchSwept(items []*item) {
 	removedKeys := make([][]byte, 0, prefetchWidth)
 	for _, current := range items {
 		table, hash := s.cache.hashed.locate(current.key())
 		table.prefetchEntry(hash)
 		s.cache.prefetchAddress(current)
-		if shouldEvict && current.isEvictable() || current.isObsolete(s.safePoint) {
+		if current.isObsolete(s.safePoint) {
 			removedKeys = append(removedKeys, current.key())
 		}
 	}
