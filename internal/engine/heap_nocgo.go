@@ -4,3 +4,5 @@ package engine
 
 // PebbleUsesGoHeap reports whether the block cache and memtables count toward the Go memory limit.
 const PebbleUsesGoHeap = true
+
+func configureAllocator() {}

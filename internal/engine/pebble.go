@@ -19,6 +19,8 @@ var ErrCorrupt = errors.New("storage engine is corrupt")
 
 const maxSpareBatchCount = 2
 
+var configureAllocatorOnce = sync.OnceFunc(configureAllocator)
+
 // PebbleConfig configures OpenPebble.
 type PebbleConfig struct {
 	Directory string
@@ -57,6 +59,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	configureAllocatorOnce()
 	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount)}
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
