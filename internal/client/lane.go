@@ -27,11 +27,10 @@ func (c *Client) startLanes(endpoints []string) {
 	c.lanes = make([]lane, min((runtime.GOMAXPROCS(0)+1)/2, maxLaneCount))
 	c.load = newLoadController(len(c.lanes), c)
 	for index := range c.lanes {
-		observers := []eventloop.BatchObserver{transport.ProcessFlusher}
+		loop := eventloop.StartRunner(transport.ProcessFlusher)
 		if index == 0 {
-			observers = append(observers, c.load)
+			loop.Post(func() { loop.SetBatchRecorder(c.load.recordBatch) })
 		}
-		loop := eventloop.StartRunner(observers...)
 		config := router.Config{Loop: loop, Sender: c.pool, Seeds: slices.Clone(endpoints), IDPrefix: uint8(index)}
 		c.lanes[index] = lane{loop: loop, router: router.New(config)}
 	}

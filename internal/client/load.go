@@ -27,8 +27,8 @@ type laneSet interface {
 	setBatching(isBatching bool)
 }
 
-// loadController adapts the number of lanes in use and the batching of requests to the load. It is
-// the eventloop.BatchObserver of the first lane, which is always in use.
+// loadController adapts the number of lanes in use and the batching of requests to the load. It
+// records the batches of the first lane, which is always in use.
 type loadController struct {
 	maxLaneCount uint32
 	lanes        laneSet
@@ -38,10 +38,10 @@ type loadController struct {
 
 	// The other fields belong to the first lane's loop.
 
-	batchStart, windowStart time.Time
-	windowTxnCount          uint32        // txnCount at windowStart.
-	busyTime                time.Duration // Since windowStart.
-	isBatching              bool
+	windowStart    time.Time
+	windowTxnCount uint32        // txnCount at windowStart.
+	busyTime       time.Duration // Since windowStart.
+	isBatching     bool
 }
 
 func newLoadController(maxLaneCount int, lanes laneSet) *loadController {
@@ -54,12 +54,6 @@ func newLoadController(maxLaneCount int, lanes laneSet) *loadController {
 func (l *loadController) chooseLane() uint32 {
 	return l.txnCount.Add(1) / laneRunLength % l.laneCount.Load()
 }
-
-// BeginBatch implements eventloop.BatchObserver.
-func (l *loadController) BeginBatch() { l.batchStart = time.Now() }
-
-// EndBatch implements eventloop.BatchObserver.
-func (l *loadController) EndBatch() { l.recordBatch(l.batchStart, time.Now()) }
 
 func (l *loadController) recordBatch(start, end time.Time) {
 	l.busyTime += end.Sub(start)

@@ -55,8 +55,13 @@ func TestDispatchRunsAnIdleLoopInline(t *testing.T) {
 	runner := StartRunner(counter)
 	runner.Dispatch(func() { hasRun = true })
 	require.True(t, hasRun)
-	require.Equal(t, batchCounter{beginCount: 1, endCount: 1}, *counter)
+	require.Zero(t, *counter)
+
+	posted := make(chan struct{})
+	runner.Post(func() { close(posted) })
+	<-posted
 	runner.Stop()
+	require.Equal(t, batchCounter{beginCount: 1, endCount: 1}, *counter)
 	runner.Dispatch(func() { t.Error("a callback ran after Stop") })
 }
 

@@ -8,15 +8,37 @@ import (
 	"time"
 )
 
-// maxInlineDuration is the mean batch duration up to which Dispatch runs a batch on its caller's
-// goroutine. A longer batch amortizes a wake-up, and would delay the caller's work for other loops.
-// See journal/thread-wakeups.md.
-const maxInlineDuration = 200 * time.Microsecond
+// Dispatch runs batches on its caller's goroutine only while they are short. A long batch amortizes a
+// wake-up, and would delay the caller's own work. See journal/thread-wakeups.md.
+const (
+	longBatchDuration = 300 * time.Microsecond
+	// inlinePause is the time after a long batch during which Dispatch behaves like Post.
+	inlinePause = 5 * time.Millisecond
+)
 
-// BatchObserver is notified around each batch, on the goroutine that runs it.
+// BatchObserver combines the output of the batches between BeginBatch and EndBatch. A Runner
+// notifies it around each batch, except within Dispatch: that is left to the caller, who can thereby
+// combine the batches of several loops. The calls of different goroutines overlap.
 type BatchObserver interface {
 	BeginBatch()
 	EndBatch()
+}
+
+// Observers is a BatchObserver that notifies its elements in order.
+type Observers []BatchObserver
+
+// BeginBatch implements BatchObserver.
+func (o Observers) BeginBatch() {
+	for _, observer := range o {
+		observer.BeginBatch()
+	}
+}
+
+// EndBatch implements BatchObserver.
+func (o Observers) EndBatch() {
+	for _, observer := range o {
+		observer.EndBatch()
+	}
 }
 
 // Runner is a Loop in real time. Its batches run on its own goroutine or within Dispatch.
@@ -30,19 +52,20 @@ type Runner struct {
 
 	wakeup     chan struct{} // Passes the right to run batches to the runner's goroutine.
 	goroutines sync.WaitGroup
-	observers  []BatchObserver
+	observers  Observers
 	origin     time.Time
 	isYielding atomic.Bool
 
 	// The remaining fields belong to the goroutine that has the right to run batches.
-	batch             []func()
-	deferred          []func()
-	now               time.Duration // Sampled once per batch.
-	meanBatchDuration time.Duration // An exponential moving average.
-	random            *rand.Rand
-	timers            timerQueue
-	alarm             *time.Timer
-	alarmDeadline     time.Duration
+	batch          []func()
+	deferred       []func()
+	now            time.Duration              // Sampled once per batch.
+	recordBatch    func(start, end time.Time) // May be nil.
+	inlinePauseEnd time.Duration
+	random         *rand.Rand
+	timers         timerQueue
+	alarm          *time.Timer
+	alarmDeadline  time.Duration
 }
 
 // StartRunner starts a loop that runs until Stop.
@@ -53,7 +76,7 @@ func StartRunner(observers ...BatchObserver) *Runner {
 		origin:    time.Now(),
 		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
-	r.alarm = time.AfterFunc(time.Hour, func() { r.Dispatch(func() {}) })
+	r.alarm = time.AfterFunc(time.Hour, func() { r.Post(func() {}) })
 	r.goroutines.Go(r.run)
 	return r
 }
@@ -74,6 +97,9 @@ func (r *Runner) Stop() {
 // runnable can post to that batch. It may be called from any goroutine.
 func (r *Runner) SetYielding(isYielding bool) { r.isYielding.Store(isYielding) }
 
+// SetBatchRecorder makes each batch end with a call of record. It is called on the loop.
+func (r *Runner) SetBatchRecorder(record func(start, end time.Time)) { r.recordBatch = record }
+
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return r.now }
 
@@ -92,7 +118,7 @@ func (r *Runner) Dispatch(callback func()) {
 	if !r.enqueue(callback) {
 		return
 	}
-	if r.meanBatchDuration <= maxInlineDuration && r.takeBatch() {
+	if time.Since(r.origin) >= r.inlinePauseEnd && r.takeBatch() {
 		r.runBatch()
 		if r.tryDeactivate() {
 			return
@@ -155,25 +181,26 @@ func (r *Runner) run() {
 			if !r.takeBatch() {
 				return
 			}
+			r.observers.BeginBatch()
 			r.runBatch()
+			r.observers.EndBatch()
 		}
 	}
 }
 
 func (r *Runner) runBatch() {
-	for _, observer := range r.observers {
-		observer.BeginBatch()
-	}
 	r.now = time.Since(r.origin)
 	r.runCallbacks()
 	end := time.Since(r.origin)
-	r.meanBatchDuration += (end - r.now - r.meanBatchDuration) / 8
+	if r.recordBatch != nil {
+		r.recordBatch(r.origin.Add(r.now), r.origin.Add(end))
+	}
+	if end-r.now >= longBatchDuration {
+		r.inlinePauseEnd = end + inlinePause
+	}
 	if timers := r.timers.timers; len(timers) > 0 && (timers[0].deadline != r.alarmDeadline || r.alarmDeadline <= r.now) {
 		r.alarmDeadline = timers[0].deadline
 		r.alarm.Reset(r.alarmDeadline - end)
-	}
-	for _, observer := range r.observers {
-		observer.EndBatch()
 	}
 }
 

@@ -14,7 +14,9 @@ import (
 	"github.com/primakv/primakv/internal/gateway"
 	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wal"
 )
 
 const (
@@ -37,6 +39,19 @@ type attachedNode struct {
 	node      *node.Node
 	transport *transport.Server
 	mux       *http.ServeMux
+}
+
+// frameHandler lets the loops that one frame runs share one sync of the log.
+type frameHandler struct {
+	node *node.Node
+	log  *wal.FileLog
+}
+
+// HandleFrame implements rpc.Handler.
+func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
+	h.log.BeginBatch()
+	h.node.HandleFrame(frame, responder)
+	h.log.EndBatch()
 }
 
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
@@ -63,10 +78,10 @@ func startNetwork(listener net.Listener, address string, config Config, onFailur
 }
 
 // attachNode mounts the node's endpoints.
-func (n *network) attachNode(started *node.Node, monitoringConfig monitoring.Config) {
+func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringConfig monitoring.Config) {
 	attached := &attachedNode{
 		node:      started,
-		transport: transport.NewServer(transport.ServerConfig{Handler: started, ClusterID: started.ClusterID, Logger: n.logger}),
+		transport: transport.NewServer(transport.ServerConfig{Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger}),
 		mux:       http.NewServeMux(),
 	}
 	attached.mux.Handle(transport.Path, attached.transport)

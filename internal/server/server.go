@@ -86,7 +86,7 @@ func (s *Server) start(listener net.Listener) error {
 		s.network.close()
 		return errors.Join(err, s.directory.lock.Close())
 	}
-	s.network.attachNode(s.node, monitoring.Config{Address: s.address, TLS: s.config.TLS, GetStatus: s.node.GetStatus, GetResources: s.getResources})
+	s.network.attachNode(s.node, s.store.log, monitoring.Config{Address: s.address, TLS: s.config.TLS, GetStatus: s.node.GetStatus, GetResources: s.getResources})
 	return nil
 }
 
@@ -113,7 +113,7 @@ func (s *Server) startNode() error {
 	s.loops = make([]*eventloop.Runner, countEventLoops(runtime.GOMAXPROCS(0)))
 	loops := make([]eventloop.Loop, len(s.loops))
 	for index := range s.loops {
-		s.loops[index] = eventloop.StartRunner(transport.ProcessFlusher)
+		s.loops[index] = eventloop.StartRunner(s.store.log, transport.ProcessFlusher)
 		loops[index] = s.loops[index]
 	}
 	s.node, err = node.Start(node.Config{

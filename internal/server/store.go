@@ -13,6 +13,7 @@ import (
 
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -87,7 +88,7 @@ func (s *Server) createStore(path string) error {
 }
 
 func (s *Server) openStoreAt(path string, mustExist bool) (*store, error) {
-	log, err := wal.Open(wal.Config{
+	log, err := wal.Open(wal.Config{Observer: transport.ProcessFlusher,
 		Directory: filepath.Join(path, logDirectoryName),
 		MustExist: mustExist,
 		OnFailure: s.haltOnFailure,

@@ -118,7 +118,10 @@ func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) 
 		if err != nil {
 			return err
 		}
-		if err := handleFrame(frame); err != nil {
+		c.flusher.BeginBatch()
+		err = handleFrame(frame)
+		c.flusher.EndBatch()
+		if err != nil {
 			return err
 		}
 	}

@@ -11,8 +11,10 @@ import (
 var ProcessFlusher = newFlusher(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTargetWrites))
 
 // Flusher decides when, and on which goroutine, queued messages are written. The messages of an
-// event loop's batch are written at its end by the same goroutine: one write per connection, and no
-// thread wake-up. Other messages wake their connection's writer goroutine. In both cases a
+// event loop's batch, or of the handling of a frame, are written at its end by the same goroutine:
+// one write per connection, and no thread wake-up.
+//
+// Other messages wake their connection's writer goroutine. In both cases a
 // connection that lingers waits for a shared timer. See journal/thread-wakeups.md.
 type Flusher struct {
 	pacer *pacer

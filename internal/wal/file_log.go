@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/primakv/primakv/internal/eventloop"
 )
 
 // ErrCorrupt matches the errors that report damaged or missing synced data.
@@ -28,6 +30,9 @@ type Config struct {
 	// The log cannot be closed afterward.
 	OnFailure func(error)
 
+	// Observer, unless it is nil, is notified around the callbacks that one sync completes.
+	Observer eventloop.BatchObserver
+
 	// Tests replace these.
 	fileSystem  vfs.FS
 	segmentSize Position // A segment ends with the first write that reaches this size.
@@ -41,16 +46,17 @@ type FileLog struct {
 	config Config
 	codec  frameCodec
 
-	mutex     sync.Mutex // Guards this group. Never held during I/O.
-	queue     []byte     // The frames that end at position end and that the writer has not taken.
-	waiters   []func()
-	end       Position
-	recordEnd Position // The end of the last record. Only sync markers follow it.
-	durable   Position
-	released  Position   // The segments that end at or below it can be recycled.
-	segments  []*segment // In position order, never empty. All but the last are completely durable.
-	spares    []*segment // Released segments that await reuse.
-	isClosing bool
+	mutex      sync.Mutex // Guards this group. Never held during I/O.
+	queue      []byte     // The frames that end at position end and that the writer has not taken.
+	waiters    []func()
+	end        Position
+	recordEnd  Position // The end of the last record. Only sync markers follow it.
+	durable    Position
+	released   Position   // The segments that end at or below it can be recycled.
+	segments   []*segment // In position order, never empty. All but the last are completely durable.
+	spares     []*segment // Released segments that await reuse.
+	isClosing  bool
+	batchCount int // The calls of BeginBatch without an EndBatch.
 
 	manifestMutex sync.Mutex // Guards this group.
 	manifest      manifest
@@ -66,6 +72,9 @@ type FileLog struct {
 func Open(config Config) (*FileLog, error) {
 	if config.fileSystem == nil {
 		config.fileSystem = vfs.Default
+	}
+	if config.Observer == nil {
+		config.Observer = eventloop.Observers{}
 	}
 	if config.segmentSize == 0 {
 		config.segmentSize = defaultSegmentSize
@@ -144,8 +153,29 @@ func (l *FileLog) Append(parts ...[]byte) Position {
 func (l *FileLog) Sync(done func()) {
 	l.mutex.Lock()
 	l.waiters = append(l.waiters, done)
+	isDelayed := l.batchCount > 0
 	l.mutex.Unlock()
-	wake(l.writerWakeup)
+	if !isDelayed {
+		wake(l.writerWakeup)
+	}
+}
+
+// BeginBatch delays the syncs that follow until the next EndBatch, so that they become one.
+func (l *FileLog) BeginBatch() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.batchCount++
+}
+
+// EndBatch starts the delayed syncs.
+func (l *FileLog) EndBatch() {
+	l.mutex.Lock()
+	l.batchCount--
+	hasWaiters := len(l.waiters) > 0
+	l.mutex.Unlock()
+	if hasWaiters {
+		wake(l.writerWakeup)
+	}
 }
 
 // Read implements Log. It panics if position is not durable or its segment is released.

@@ -168,3 +168,18 @@ func BenchmarkThroughput(b *testing.B) {
 	})
 	require.NoError(b, log.Close())
 }
+
+func TestSyncWithinBatchesStartsAtTheEndOfAny(t *testing.T) {
+	log, err := Open(Config{Directory: t.TempDir()})
+	require.NoError(t, err)
+	synced := make(chan struct{})
+	log.BeginBatch()
+	log.BeginBatch()
+	position := log.Append([]byte("record"))
+	log.Sync(func() { close(synced) })
+	log.EndBatch()
+	<-synced
+	require.Equal(t, []byte("record"), log.Read(position))
+	log.EndBatch()
+	require.NoError(t, log.Close())
+}

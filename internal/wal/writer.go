@@ -59,8 +59,12 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 		l.check(group.segment.file.SyncData())
 		l.markDurable(end)
 	}
-	for _, done := range group.waiters {
-		done()
+	if len(group.waiters) > 0 {
+		l.config.Observer.BeginBatch()
+		for _, done := range group.waiters {
+			done()
+		}
+		l.config.Observer.EndBatch()
 	}
 	if isSegmentFull {
 		l.startSegment(end)
