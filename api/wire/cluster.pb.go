@@ -129,9 +129,11 @@ type GetTimestampsRequest struct {
 	// The number of timestamps; at least 1.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The oracle first moves durably past this timestamp.
-	Above         uint64 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Above uint64 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
+	// The leader answers without confirming its leadership, which the sender does with GetTermRequest.
+	SenderConfirms bool `protobuf:"varint,3,opt,name=sender_confirms,json=senderConfirms,proto3" json:"sender_confirms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTimestampsRequest) Reset() {
@@ -178,10 +180,20 @@ func (x *GetTimestampsRequest) GetAbove() uint64 {
 	return 0
 }
 
+func (x *GetTimestampsRequest) GetSenderConfirms() bool {
+	if x != nil {
+		return x.SenderConfirms
+	}
+	return false
+}
+
 type GetTimestampsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The timestamps are first + i * keyspace.TimestampStep for i in [0, count).
-	First         uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// Set with sender_confirms. The timestamps are valid only if a majority of leader.voters, which
+	// may include the leader, has reported leader.term since the timestamps were requested.
+	Leader        *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +235,111 @@ func (x *GetTimestampsResponse) GetFirst() uint64 {
 	return 0
 }
 
+func (x *GetTimestampsResponse) GetLeader() *ReplicaTerm {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+// GetTermRequest asks a replica for its term. One that is not trusted answers UNAVAILABLE.
+type GetTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTermRequest) Reset() {
+	*x = GetTermRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTermRequest) ProtoMessage() {}
+
+func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
+func (*GetTermRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+type ReplicaTerm struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The replica IDs of the applied configuration's voters. Set only by a leader.
+	Voters        []uint64 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTerm) Reset() {
+	*x = ReplicaTerm{}
+	mi := &file_wire_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTerm) ProtoMessage() {}
+
+func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
+func (*ReplicaTerm) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaTerm) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // PinRequest holds the safe point at or below start_ts until the pin expires or is replaced.
 type PinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +353,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +365,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +378,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PinRequest) GetClientId() uint64 {
@@ -300,7 +417,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +429,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +442,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -357,7 +474,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +486,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +499,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 type ClusterMap struct {
@@ -399,7 +516,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +528,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +541,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -468,7 +585,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +597,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +610,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint32 {
@@ -536,7 +653,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +665,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +678,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -599,7 +716,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +728,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +741,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -808,7 +925,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +937,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +950,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -964,7 +1081,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1093,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1106,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1016,7 +1133,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1145,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1158,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1089,7 +1206,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1218,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1231,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1134,7 +1251,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1263,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1276,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1183,7 +1300,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1312,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1325,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1247,7 +1364,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1376,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1389,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 // NodeReport describes one node and its replicas.
@@ -1290,7 +1407,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1419,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1432,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1357,7 +1474,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1486,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1499,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -1427,7 +1544,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1556,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1569,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -1592,7 +1709,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1721,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1734,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -1645,7 +1762,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1774,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1787,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -1701,7 +1818,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1830,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1843,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -1775,7 +1892,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1904,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1917,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -1828,7 +1945,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1957,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1970,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -1881,7 +1998,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2010,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2023,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -1934,7 +2051,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2063,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2076,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -1987,7 +2104,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2116,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2129,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2034,7 +2151,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2163,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2176,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2087,7 +2204,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2216,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2229,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2140,7 +2257,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2269,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2282,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2190,7 +2307,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2319,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2332,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 type ClusterStatus struct {
@@ -2238,7 +2355,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2367,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2380,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2342,7 +2459,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2471,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2484,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2447,7 +2564,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2576,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2589,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2543,7 +2660,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2672,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2685,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Problem) GetDescription() string {
@@ -2600,7 +2717,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2729,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2742,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -2673,7 +2790,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2802,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2815,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -2739,7 +2856,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2868,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2881,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -2785,12 +2902,20 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"B\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"k\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"-\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
+	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\"`\n" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"^\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
+	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\"\x10\n" +
+	"\x0eGetTermRequest\"X\n" +
+	"\vReplicaTerm\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\"^\n" +
 	"\n" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
@@ -3010,106 +3135,109 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: primakv.wire.NodeState
 	(InitPhase)(0),                  // 1: primakv.wire.InitPhase
 	(*GetTimestampsRequest)(nil),    // 2: primakv.wire.GetTimestampsRequest
 	(*GetTimestampsResponse)(nil),   // 3: primakv.wire.GetTimestampsResponse
-	(*PinRequest)(nil),              // 4: primakv.wire.PinRequest
-	(*Watermarks)(nil),              // 5: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),    // 6: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),              // 7: primakv.wire.ClusterMap
-	(*Node)(nil),                    // 8: primakv.wire.Node
-	(*Placement)(nil),               // 9: primakv.wire.Placement
-	(*AdminRequest)(nil),            // 10: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),           // 11: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),            // 12: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),           // 13: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),   // 14: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),  // 15: primakv.wire.ActivateClusterRequest
-	(*NodeIdentity)(nil),            // 16: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),    // 17: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),              // 18: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),           // 19: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),             // 20: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),        // 21: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),               // 22: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                 // 23: primakv.wire.OldLock
-	(*ContendedKey)(nil),            // 24: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),          // 25: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),     // 26: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),     // 27: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),          // 28: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),         // 29: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),      // 30: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),            // 31: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil), // 32: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 33: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),              // 34: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),             // 35: primakv.wire.GroupStatus
-	(*Problem)(nil),                 // 36: primakv.wire.Problem
-	(*MetadataState)(nil),           // 37: primakv.wire.MetadataState
-	(*RetentionState)(nil),          // 38: primakv.wire.RetentionState
-	(*TimestampSample)(nil),         // 39: primakv.wire.TimestampSample
-	(*ReplicaStatus)(nil),           // 40: primakv.wire.ReplicaStatus
+	(*GetTermRequest)(nil),          // 4: primakv.wire.GetTermRequest
+	(*ReplicaTerm)(nil),             // 5: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),              // 6: primakv.wire.PinRequest
+	(*Watermarks)(nil),              // 7: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),    // 8: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),              // 9: primakv.wire.ClusterMap
+	(*Node)(nil),                    // 10: primakv.wire.Node
+	(*Placement)(nil),               // 11: primakv.wire.Placement
+	(*AdminRequest)(nil),            // 12: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),           // 13: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),            // 14: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),           // 15: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),   // 16: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),  // 17: primakv.wire.ActivateClusterRequest
+	(*NodeIdentity)(nil),            // 18: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),    // 19: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),              // 20: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),           // 21: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),             // 22: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),        // 23: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),               // 24: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                 // 25: primakv.wire.OldLock
+	(*ContendedKey)(nil),            // 26: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),          // 27: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),     // 28: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),     // 29: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),          // 30: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),         // 31: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),      // 32: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),            // 33: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil), // 34: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 35: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),              // 36: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),             // 37: primakv.wire.GroupStatus
+	(*Problem)(nil),                 // 38: primakv.wire.Problem
+	(*MetadataState)(nil),           // 39: primakv.wire.MetadataState
+	(*RetentionState)(nil),          // 40: primakv.wire.RetentionState
+	(*TimestampSample)(nil),         // 41: primakv.wire.TimestampSample
+	(*ReplicaStatus)(nil),           // 42: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	8,  // 0: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	9,  // 1: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	0,  // 2: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	12, // 3: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	14, // 4: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	15, // 5: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	17, // 6: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	28, // 7: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	30, // 8: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	18, // 9: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	26, // 10: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	27, // 11: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	32, // 12: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	13, // 13: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	18, // 14: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	29, // 15: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	31, // 16: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	25, // 17: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	7,  // 18: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	33, // 19: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	1,  // 20: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	7,  // 21: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 22: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	7,  // 23: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	19, // 24: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	40, // 25: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	20, // 26: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	21, // 27: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	23, // 28: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	24, // 29: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	22, // 30: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	22, // 31: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	22, // 32: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	5,  // 33: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	7,  // 34: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	0,  // 35: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	40, // 36: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	34, // 37: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	35, // 38: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	35, // 39: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	5,  // 40: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	36, // 41: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	0,  // 42: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	40, // 43: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	20, // 44: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	7,  // 45: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	38, // 46: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	5,  // 47: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	39, // 48: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	39, // 49: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	5,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
+	10, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	11, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	0,  // 3: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	14, // 4: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	16, // 5: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	17, // 6: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	19, // 7: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	30, // 8: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	32, // 9: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	20, // 10: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	28, // 11: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	29, // 12: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	34, // 13: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	15, // 14: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	20, // 15: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	31, // 16: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	33, // 17: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	27, // 18: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	9,  // 19: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	35, // 20: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	1,  // 21: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	9,  // 22: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 23: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	9,  // 24: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	21, // 25: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	42, // 26: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	22, // 27: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	23, // 28: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	25, // 29: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	26, // 30: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	24, // 31: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	24, // 32: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	24, // 33: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	7,  // 34: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	9,  // 35: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	0,  // 36: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	42, // 37: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	36, // 38: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	37, // 39: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	37, // 40: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	7,  // 41: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	38, // 42: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	0,  // 43: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	42, // 44: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	22, // 45: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	9,  // 46: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	40, // 47: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	7,  // 48: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	41, // 49: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	41, // 50: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3118,7 +3246,7 @@ func file_wire_cluster_proto_init() {
 		return
 	}
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[8].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[10].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -3130,7 +3258,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[9].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[11].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -3145,7 +3273,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -202,6 +202,7 @@ type Request struct {
 	//	*Request_GetTimestamps
 	//	*Request_Pin
 	//	*Request_Ping
+	//	*Request_GetTerm
 	//	*Request_GetClusterMap
 	//	*Request_Admin
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -413,6 +414,15 @@ func (x *Request) GetPing() *PingRequest {
 	return nil
 }
 
+func (x *Request) GetGetTerm() *GetTermRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetTerm); ok {
+			return x.GetTerm
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetClusterMap() *GetClusterMapRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetClusterMap); ok {
@@ -506,6 +516,11 @@ type Request_Ping struct {
 	Ping *PingRequest `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
 }
 
+type Request_GetTerm struct {
+	// Served by any replica.
+	GetTerm *GetTermRequest `protobuf:"bytes,22,opt,name=get_term,json=getTerm,proto3,oneof"`
+}
+
 type Request_GetClusterMap struct {
 	// Served by any node.
 	GetClusterMap *GetClusterMapRequest `protobuf:"bytes,19,opt,name=get_cluster_map,json=getClusterMap,proto3,oneof"`
@@ -549,6 +564,8 @@ func (*Request_GetTimestamps) isRequest_Body() {}
 func (*Request_Pin) isRequest_Body() {}
 
 func (*Request_Ping) isRequest_Body() {}
+
+func (*Request_GetTerm) isRequest_Body() {}
 
 func (*Request_GetClusterMap) isRequest_Body() {}
 
@@ -607,6 +624,7 @@ type Response struct {
 	//	*Response_Locks
 	//	*Response_ClusterMap
 	//	*Response_Admin
+	//	*Response_Term
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -726,6 +744,15 @@ func (x *Response) GetAdmin() *AdminResponse {
 	return nil
 }
 
+func (x *Response) GetTerm() *ReplicaTerm {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Term); ok {
+			return x.Term
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -758,6 +785,10 @@ type Response_Admin struct {
 	Admin *AdminResponse `protobuf:"bytes,9,opt,name=admin,proto3,oneof"`
 }
 
+type Response_Term struct {
+	Term *ReplicaTerm `protobuf:"bytes,10,opt,name=term,proto3,oneof"`
+}
+
 func (*Response_Read) isResponse_Body() {}
 
 func (*Response_Scan) isResponse_Body() {}
@@ -771,6 +802,8 @@ func (*Response_Locks) isResponse_Body() {}
 func (*Response_ClusterMap) isResponse_Body() {}
 
 func (*Response_Admin) isResponse_Body() {}
+
+func (*Response_Term) isResponse_Body() {}
 
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -850,7 +883,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
-	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\"\xdf\t\n" +
+	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\"\x9a\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12/\n" +
@@ -873,11 +907,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
 	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12/\n" +
-	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x12L\n" +
+	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x129\n" +
+	"\bget_term\x18\x16 \x01(\v2\x1c.primakv.wire.GetTermRequestH\x00R\agetTerm\x12L\n" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xd6\x03\n" +
+	"\vPingRequest\"\x87\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x120\n" +
@@ -890,7 +925,9 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05locks\x18\a \x01(\v2\x1f.primakv.wire.ListLocksResponseH\x00R\x05locks\x12;\n" +
 	"\vcluster_map\x18\b \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
 	"clusterMap\x123\n" +
-	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05adminB\x06\n" +
+	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x12/\n" +
+	"\x04term\x18\n" +
+	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04termB\x06\n" +
 	"\x04body\"\x87\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
@@ -957,15 +994,17 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ListLocksRequest)(nil),           // 20: primakv.wire.ListLocksRequest
 	(*GetTimestampsRequest)(nil),       // 21: primakv.wire.GetTimestampsRequest
 	(*PinRequest)(nil),                 // 22: primakv.wire.PinRequest
-	(*GetClusterMapRequest)(nil),       // 23: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 24: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 25: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 26: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 27: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 28: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 29: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 30: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 31: primakv.wire.AdminResponse
+	(*GetTermRequest)(nil),             // 23: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 24: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 25: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 26: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 27: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 28: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 29: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 30: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 31: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 32: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 33: primakv.wire.ReplicaTerm
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	2,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -988,22 +1027,24 @@ var file_wire_frame_proto_depIdxs = []int32{
 	21, // 17: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
 	22, // 18: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
 	3,  // 19: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	23, // 20: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	24, // 21: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	5,  // 22: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	25, // 23: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	26, // 24: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	27, // 25: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	28, // 26: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	29, // 27: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	30, // 28: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	31, // 29: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	0,  // 30: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 20: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	24, // 21: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	25, // 22: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	5,  // 23: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	26, // 24: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	27, // 25: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	28, // 26: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	29, // 27: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	30, // 28: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	31, // 29: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	32, // 30: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	33, // 31: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	0,  // 32: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1032,6 +1073,7 @@ func file_wire_frame_proto_init() {
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
 		(*Request_Ping)(nil),
+		(*Request_GetTerm)(nil),
 		(*Request_GetClusterMap)(nil),
 		(*Request_Admin)(nil),
 	}
@@ -1043,6 +1085,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Locks)(nil),
 		(*Response_ClusterMap)(nil),
 		(*Response_Admin)(nil),
+		(*Response_Term)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

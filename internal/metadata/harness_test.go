@@ -76,6 +76,8 @@ func (h *harness) RequestProposal() {
 	}
 }
 
+func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
+
 func (h *harness) ConfirmLeadership(done func()) {
 	if !h.hasNoQuorum {
 		h.scheduler.Post(done)

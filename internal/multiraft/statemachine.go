@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -46,6 +47,8 @@ type Replica interface {
 	// ConfirmLeadership calls done once a quorum has acknowledged this leader after the call. It
 	// never calls done after StopLeading.
 	ConfirmLeadership(done func())
+	// GetTerm returns what a client needs to confirm the leader itself, by asking the other voters.
+	GetTerm() *wire.ReplicaTerm
 }
 
 // OpenStateMachine opens the state machine of group on the last checkpoint in space, or in its

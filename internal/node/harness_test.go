@@ -50,7 +50,7 @@ func (p *process) After(delay time.Duration, callback func()) {
 	})
 }
 
-func (p *process) Post(callback func())  { p.After(0, callback) }
+func (p *process) Post(callback func())     { p.After(0, callback) }
 func (p *process) Dispatch(callback func()) { p.Post(callback) }
 
 func (p *process) Defer(callback func()) { p.After(0, callback) }

@@ -2,7 +2,8 @@
 //
 // Timestamps are unique across terms, because each term starts above the durable limit and issues
 // only below it. They follow real time, because a request is served only after a quorum has
-// confirmed the leader since the request arrived. The package performs no I/O and runs on one loop.
+// confirmed the leader since the request arrived, unless its sender obtains that confirmation itself.
+// The package performs no I/O and runs on one loop.
 package oracle
 
 import (
@@ -34,6 +35,8 @@ type Group interface {
 	ProposeLimit(limit keyspace.Timestamp)
 	// ConfirmLeadership calls done once a quorum has acknowledged the leader after the call.
 	ConfirmLeadership(done func())
+	// GetTerm returns the leader's term and voters.
+	GetTerm() *wire.ReplicaTerm
 }
 
 // Oracle serves GetTimestampsRequest.
@@ -49,7 +52,7 @@ type Oracle struct {
 	// lone call starts one at once and a batch grows with the load.
 	arrived    []rpc.Call
 	confirming []rpc.Call
-	unreserved []rpc.Call // Confirmed, but in need of a higher durableLimit.
+	unreserved []rpc.Call // In need of a higher durableLimit.
 
 	isStopped bool
 }
@@ -90,6 +93,8 @@ func (o *Oracle) HandleCall(call rpc.Call) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "timestamp count %d is not between 1 and %d", count, MaxCount))
 	case len(o.arrived)+len(o.confirming)+len(o.unreserved) >= maxQueueLength:
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the oracle has %d waiting requests", maxQueueLength))
+	case call.Request.GetGetTimestamps().SenderConfirms:
+		o.serveCall(call)
 	default:
 		if o.arrived = append(o.arrived, call); len(o.arrived) == 1 && len(o.confirming) == 0 {
 			o.loop.Defer(o.confirmBatch)
@@ -114,8 +119,8 @@ func (o *Oracle) serveBatch() {
 	}
 }
 
-// serveCall answers a confirmed call, or queues it until its timestamps are reserved. A queued jump
-// leaves next unchanged, so that it delays no other call.
+// serveCall answers a call that needs no further confirmation, or queues it until its timestamps
+// are reserved. A queued jump leaves next unchanged, so that it delays no other call.
 func (o *Oracle) serveCall(call rpc.Call) {
 	request := call.Request.GetGetTimestamps()
 	if request.Above > o.next+MaxJump {
@@ -130,7 +135,11 @@ func (o *Oracle) serveCall(call rpc.Call) {
 		return
 	}
 	o.next = end
-	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: first}}})
+	response := &wire.GetTimestampsResponse{First: first}
+	if request.SenderConfirms {
+		response.Leader = o.group.GetTerm()
+	}
+	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}})
 }
 
 // reserveBeyond proposes a higher limit unless the proposed one reaches well past ts.

@@ -28,6 +28,8 @@ func startHarness(durableLimit keyspace.Timestamp) *harness {
 
 func (h *harness) ProposeLimit(limit keyspace.Timestamp) { h.proposals = append(h.proposals, limit) }
 
+func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
+
 func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
 
 func (h *harness) commitLimit() { h.SetDurableLimit(h.proposals[len(h.proposals)-1]) }
@@ -142,4 +144,13 @@ func TestQueueIsBoundedAndStopFailsIt(t *testing.T) {
 	for _, r := range results {
 		require.Equal(t, wire.ErrorCode_NOT_LEADER, r.response.Error.GetCode())
 	}
+}
+
+func TestSenderThatConfirmsIsAnsweredAtOnceWithTheTerm(t *testing.T) {
+	h, r := startHarness(0), new(result)
+	h.commitLimit()
+	body := &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, SenderConfirms: true}}
+	h.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: body}, Responder: r})
+	require.Equal(t, uint64(1), r.response.GetTimestamps().GetLeader().GetTerm())
+	require.Empty(t, h.confirmations)
 }

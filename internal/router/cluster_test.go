@@ -23,8 +23,9 @@ const (
 // fakeNode has the same view of every group.
 type fakeNode struct {
 	leader   string // The node leads if this is its own address.
-	isDown   bool   // Connections are refused.
-	isSilent bool   // Messages are dropped.
+	term     uint64
+	isDown   bool // Connections are refused.
+	isSilent bool // Messages are dropped.
 }
 
 type sentRequest struct {
@@ -42,6 +43,7 @@ type fakeCluster struct {
 	// serveRead, if set, replaces the leader's immediate reply to a read.
 	serveRead     func(rpc.Call)
 	lastTimestamp keyspace.Timestamp
+	voters        []uint64
 	delay         func() time.Duration
 	copyCount     func() int // How often a message is delivered.
 }
@@ -61,6 +63,7 @@ func newClusterWithoutMap(seed uint64, seeds ...string) *fakeCluster {
 		Scheduler:  eventloop.NewScheduler(seed),
 		nodes:      map[string]*fakeNode{"a": {}, "b": {}, "c": {}, "d": {}},
 		clusterMap: newClusterMap(1, 1, 2, 3),
+		voters:     []uint64{1, 2, 3},
 		delay:      func() time.Duration { return oneWayDelay },
 		copyCount:  func() int { return 1 },
 	}
@@ -102,13 +105,19 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 		c.router.HandleDisconnect(address, errors.New("connection refused"))
 	case call.Request.GetGetClusterMap() != nil:
 		call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
+	case isTermRequest(call.Request):
+		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term}}})
 	case node.leader != address:
 		call.Fail(&wire.Error{Code: wire.ErrorCode_NOT_LEADER, LeaderAddress: node.leader})
 	case call.Request.GetGetTimestamps() != nil:
 		body := call.Request.GetGetTimestamps()
 		first := max(c.lastTimestamp, body.Above) + keyspace.TimestampStep
 		c.lastTimestamp = first + uint64(body.Count-1)*keyspace.TimestampStep
-		call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: first}}})
+		response := &wire.GetTimestampsResponse{First: first}
+		if body.SenderConfirms {
+			response.Leader = &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, Voters: c.voters}
+		}
+		call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}})
 	case isRead(call.Request) && c.serveRead != nil:
 		c.serveRead(call)
 	default:
@@ -125,9 +134,12 @@ func (r responder) Respond(response *wire.Response) {
 	r.cluster.transmit(func() { r.cluster.router.HandleResponses(r.address, []*wire.Response{response}) })
 }
 
-func isRead(request *wire.Request) bool       { return request.GetRead() != nil }
-func isPing(request *wire.Request) bool       { return request.GetPing() != nil }
-func isMapRequest(request *wire.Request) bool { return request.GetGetClusterMap() != nil }
+func getReplicaID(address string) uint64 { return uint64(address[0]-'a') + 1 }
+
+func isTermRequest(request *wire.Request) bool { return request.GetGetTerm() != nil }
+func isRead(request *wire.Request) bool        { return request.GetRead() != nil }
+func isPing(request *wire.Request) bool        { return request.GetPing() != nil }
+func isMapRequest(request *wire.Request) bool  { return request.GetGetClusterMap() != nil }
 func isTimestampRequest(request *wire.Request) bool {
 	return request.GetGetTimestamps() != nil
 }

@@ -23,6 +23,9 @@ type timestampBatcher struct {
 	// timestamps, which would then precede a commit that the waiter has seen.
 	inFlight        []*timestampBatch
 	isFlushDeferred bool
+	// confirmationPauseEnd is the time until which the oracle is left to confirm its own leadership.
+	confirmationPauseEnd time.Duration
+	isOracleNear         bool // The oracle has once answered within minRoundTrip.
 }
 
 type timestampBatch struct {
@@ -75,8 +78,7 @@ func (r *Router) requestTimestamps(batch *timestampBatch) {
 	for _, waiter := range batch.waiters {
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
 	}
-	request := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: body}}
-	r.Call(request, timeout, func(response *wire.Response) {
+	r.callOracle(body, timeout, func(response *wire.Response) {
 		index := slices.Index(r.timestamps.inFlight, batch)
 		r.timestamps.inFlight = slices.Delete(r.timestamps.inFlight, index, index+1)
 		r.deferTimestampFlush()

@@ -22,6 +22,8 @@ type benchmarkPeer struct{ rpc.Caller }
 func (benchmarkPeer) RequestProposal()         {}
 func (benchmarkPeer) ConfirmLeadership(func()) {}
 
+func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return nil }
+
 func (benchmarkPeer) Respond(response *wire.Response) {
 	if code := response.Error.GetCode(); code != wire.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		panic(response.Error.Message)

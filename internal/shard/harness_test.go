@@ -75,6 +75,8 @@ func (h *harness) openShard(space engine.Space) *Shard {
 }
 
 func (h *harness) RequestProposal()              { h.isProposalRequested = true }
+func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
+
 func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
 
 func (h *harness) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
