@@ -43,8 +43,8 @@ shards then lost their leader again: its log held the removal of the one empty v
 - Clamping a heartbeat's commit index to the last index is not enough: an old copy can hold a
   conflicting suffix below it. The index is used only if the last entry has the heartbeat's term.
 - The commit index is not synced by itself, so a restart could return to a configuration with a
-  replaced voter and wait for it forever. Applying a configuration change now writes a record, and a
-  node abstains for its earlier incarnations.
+  replaced voter and wait for it forever. Applying a configuration change now writes a record. A node
+  also abstained for its earlier incarnations, which was unsafe: see [simulator.md](simulator.md).
 
 ## Evidence
 
@@ -59,7 +59,8 @@ duplication and delay; at most one wiped or restored disk per round) passed 400 
 | responses wait for the sync | 1 |
 | trust requires the admission's index | 0, so `TestReplicaIsNotTrustedBeforeItHasCaughtUp` was added |
 
-The four rules of the previous section are reasoned. No test is known to fail without them.
+The first three rules of the previous section have tests in `old_copy_test.go`. The simulator later found
+bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describes with their fixes.
 
 ## Limits
 

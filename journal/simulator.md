@@ -1,0 +1,137 @@
+# The simulator: bugs, coverage and mutation check
+
+## Bugs
+
+All four are in the interaction of replica moves with a single lost or old disk. None was found in
+the transaction protocol. Seed numbers change with every commit that changes a message.
+
+1. **A removed replica was deleted too early** (no leader, for good; 2 of the first 6,000 seeds). It
+   deleted itself once it had applied its removal. The others had not heard that the entry was
+   committed and still counted four voters, of which one was deleted and one wiped. Now it waits for
+   a durable proof from every desired node. The cost: its data stays while one of those is down.
+2. **A removed replica with the longest log blocked elections** (reasoned from 1, then reproduced). It
+   rejects every candidate and cannot campaign. Its rejection now names its last committed entry, from
+   which the candidate learns the new configuration.
+3. **A deleted replica abstained** (two leaders in one term, diverged replicas, and in another seed a
+   timestamp that fell). Voters {1,2,3} moved on while 2 was stalled. Then 1 returned on an old copy,
+   and 1 and 2 won with the abstention of 3, which had deleted its replica. The quorum rule tolerates
+   one loss, and the deletion was a second. A removed replica now leaves a durable tombstone and stays
+   silent. The abstention for earlier incarnations is gone too: the entry that adds the next one
+   carries a commit index above the removal, so any candidate that can win has applied it.
+4. **An election ignored the next configuration** (committed entries lost; reasoned from 3, then
+   reproduced). Three of {1,2,3,4} share two voters with each of its majorities, but only one with the
+   majority {1,4} of {1,2,4}, which may already be committing. The same holds for {1,2} and {1,2,4}.
+   A quorum with restarted voters must now also cover the unapplied change in the candidate's log.
+
+The whole-cluster simulator meets such states once in thousands of seeds, so
+`TestMovesUnderRandomFaults` aims dense faults at one moving group. Its first version found nothing
+in 600 seeds with the fix for 3 or 4 removed. With cuts at uncommitted changes and isolated nodes, 13
+of 1,000 seeds fail without the fixes for 1, 3 and 4, and 0 of 20,000 with them (`-move-seeds 20000`).
+
+## Where the fault model ends
+
+- One machine per run may get an empty disk or an old copy, any number of times, or be lost for good.
+- After a permanent loss, the simulated operator adds machines until each replica has a usable node. A
+  lost node counts as active, so with 4 live nodes the metadata group waits for a fifth, and with a
+  drain only 2 may remain. The first version lacked this and failed 56 of 1,000 seeds as "not ready".
+- With one replica gone and another restarted, a group waits by design. After 10 s the operator runs
+  `recover` on the nodes that report an unconfirmed replica, and only in runs with a lost machine.
+- Not simulated, and not safe: a tombstone is lost with its disk. If a second node later returns to a
+  state from before that removal, while a third has been away since then, they can repeat bug 3.
+- A tombstone also refuses a vouched copy whose configuration still has the removed replica.
+
+## Coverage
+
+15,000 seeds (20,001 to 35,000) passed, at 0.086 CPU seconds each on 8 shared CPUs.
+
+| event | count | seeds |
+| --- | --- | --- |
+| transactions checked | 2,072,193 | 15,000 |
+| histories replayed by timestamp | 12,414 | 12,414 |
+| one-phase prewrite committed | 569,497 | 14,356 |
+| one-phase prewrite only prepared | 1,755 | 1,348 |
+| commit timestamp left to the oracle | 13,810 | 5,163 |
+| read served by a deposed leader | 2,247 | 1,054 |
+| resumed commit refused as mismatching | 132,436 | 10,144 |
+| log record read from disk | 9,542,580 | 14,437 |
+| log released after checkpoints | 999,240 | 9,783 |
+| snapshot of several chunks | 13,714 | 4,210 |
+| replica replaced after losing state | 16,661 | 4,480 |
+| machine lost for good (fault drawn) | 10,296 | 3,922 |
+| operator vouched for a disk | 3,534 | 1,773 |
+
+Two events needed help. The oracle's fallback never occurred until some reads used a timestamp just
+below an issued one. Seeds with a read at a deposed leader rose from 3% to 7% once faults preferred
+leaders and an isolated node's peers saw their connections reset. The counter does not separate the
+causes of a one-phase fallback, and no run has the 128 concurrent intents of the third cause.
+
+The frame, log and snapshot fuzz tests ran for 30 s each on 4 CPUs (258,719, 611,132 and 68,606
+inputs) and found nothing.
+
+## Mutation check
+
+Each rule was removed or weakened alone. "Added" means that no unit test failed until one was written.
+The last column is the first failing seed to finish, counted from 1.
+
+| rule | unit test | simulator |
+| --- | --- | --- |
+| a reply reports only committed state | yes | seed 3 |
+| an abort without a record leaves a marker | yes | seed 3 |
+| an aborted record answers an abort for any primary | yes | not in 400 |
+| the same for a prewrite | yes | not in 400 |
+| another primary is refused | yes | seed 1 |
+| another digest is refused | yes | seed 5 |
+| validation takes the lease at its commit timestamp | yes | seed 8 |
+| validation fails on a younger lock | yes | seed 6 |
+| validation waits for an older lock | yes | seed 6 |
+| validation ignores its own locks | yes | seed 3 |
+| validation ignores locks above its commit timestamp | yes | not in 400 |
+| an early release is visible to reads | yes | seed 2 |
+| the same for scans | yes | seed 1 |
+| the same for validation | yes | seed 13 |
+| its `Finalize` precedes the requests that it wakes | added | not in 400 |
+| a read waits for locks taken after it arrived | yes | not in 400 |
+| a new leader moves the oracle past earlier leases | yes | seed 75 |
+| no prewrite is answered until then | yes | seed 127 |
+| nor a repeated one | yes | seed 391 |
+| no read above the lease | yes | seed 40 |
+| versions are kept down to the oldest prepared record | added | not in 400 |
+| no read below the safe point | yes | seed 38 |
+| no prewrite below the safe point | yes | seed 10 |
+| the reported floor includes prepared records | yes | seed 10 |
+| and released ones | yes | seed 344 |
+| records are dropped at the horizon, not the safe point | yes | seed 6 |
+| no outcome is inferred below the horizon | yes | seed 19 |
+| `Finalize` succeeds there | yes | seed 2 |
+| a pending status needs a confirmed leader | yes | seed 466 |
+| a read waits for one-phase intents | yes | seed 6 |
+| so does a scan | yes | seed 3 |
+| so does a validation of keys | yes | seed 6 |
+| and of ranges | yes | seed 25 |
+| an intent at an equal timestamp counts | added | seed 1026 |
+| intents have ascending timestamps | added | seed 1542 |
+| a one-phase add below a new version only prepares | yes | not in 2,500 |
+| so does a commit at an oracle timestamp | yes | not in 2,500 |
+| the commit bound is above served reads | yes | seed 2 |
+| above applied commits | yes | seed 60 |
+| above earlier leases | yes | seed 126 |
+| an inherited lock may commit anywhere above its start | yes | seed 1 |
+| a restart is not trusted | yes | seed 9 |
+| restarted voters need more than a majority | yes | seed 166 |
+| at most one abstention counts | yes | not in 400 |
+| an empty replica abstains | yes | not in 400 |
+| admission needs a confirmed leader | yes | not in 2,500 |
+| trust needs the admission's index | yes | not in 2,500 |
+| a replica that lost state gets a new ID | yes | seed 8 |
+| a vote needs its pre-vote's nonce | added | not in 400 |
+| no pre-vote for a reached term | added | not in 400 |
+| a heartbeat commits no conflicting suffix | added | not in 400 |
+| a removed replica waits for all proofs (bug 1) | added | not in 400 |
+| its rejection names its commit index (bug 2) | added | not in 400 |
+| a deleted replica does not abstain (bug 3) | added | not in 2,500 |
+| nor does an earlier incarnation (bug 3) | added | not in 2,500 |
+| an election covers the next configuration (bug 4) | added | not in 2,500 |
+
+Some mutants cannot change an answer that the checker sees. Validation that heeds later locks and a
+late `Finalize` only cost retries. The store keeps the latest value apart from its history, so dropping
+versions above a prepared record shows only in a direct read, which its test uses.
