@@ -57,7 +57,7 @@ type testProcess struct {
 	host *Host
 }
 
-func (p *testProcess) Post(callback func())  { p.After(0, callback) }
+func (p *testProcess) Post(callback func())     { p.After(0, callback) }
 func (p *testProcess) Dispatch(callback func()) { p.Post(callback) }
 
 func (p *testProcess) Defer(callback func()) { p.After(0, callback) }

@@ -42,8 +42,8 @@ func (p *process) Now() time.Duration {
 	return p.clockOffset + time.Duration(float64(p.scheduler.Now())*p.clockRate)
 }
 
-func (p *process) Rand() *rand.Rand      { return p.scheduler.Rand() }
-func (p *process) Post(callback func())  { p.schedule(0, callback) }
+func (p *process) Rand() *rand.Rand         { return p.scheduler.Rand() }
+func (p *process) Post(callback func())     { p.schedule(0, callback) }
 func (p *process) Dispatch(callback func()) { p.Post(callback) }
 
 func (p *process) Defer(callback func()) { p.schedule(0, callback) }
