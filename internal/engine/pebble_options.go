@@ -75,7 +75,7 @@ func (p *Pebble) buildOptions() *pebble.Options {
 // makes a compaction rewrite other data.
 func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	if len(storedKey) <= prefixSize {
-		return policy, slices.Concat(storedKey, []byte{1}), nil
+		return policy, slices.Concat(storedKey, []byte{0}), nil
 	}
 	id, firstByte := decodeSpaceID(storedKey), storedKey[prefixSize]
 	if firstByte == math.MaxUint8 {

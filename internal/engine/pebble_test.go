@@ -206,3 +206,19 @@ func TestDiskFailureReachesFailureHandler(t *testing.T) {
 		}
 	}
 }
+
+func TestFlushSplitsTablesByPrefix(t *testing.T) {
+	engine, err := OpenPebble(PebbleConfig{Directory: t.TempDir()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
+	for id := range SpaceID(2) {
+		batch := engine.Space(id).NewBatch()
+		for _, key := range []string{"a1", "a2", "b", "\xff1", "\xff2"} {
+			batch.Set([]byte(key), nil)
+		}
+		batch.Commit()
+	}
+	engine.Flush()
+	const expectedTableCount = 1 + 2*3 // The flush count, and three first bytes in each space.
+	require.EqualValues(t, expectedTableCount, engine.db.Metrics().Total().TablesCount)
+}
