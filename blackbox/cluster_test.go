@@ -1,0 +1,120 @@
+package blackbox
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/primakv/primakv"
+)
+
+// cluster is a set of node processes. Only getEndpoints and run are safe for concurrent use.
+type cluster struct {
+	t         *testing.T
+	directory string
+	members   []*node
+	allNodes  []*node // Includes the removed nodes.
+	endpoints atomic.Pointer[[]string]
+}
+
+func startCluster(t *testing.T, nodeCount, shardCount int) *cluster {
+	directory, err := os.MkdirTemp("", "blackbox-")
+	requireNoError(t, err)
+	c := &cluster{t: t, directory: directory}
+	t.Cleanup(c.close)
+	for range nodeCount {
+		c.addMember()
+	}
+	c.startNodes(c.members)
+	c.mustRun("init", "--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(shardCount), "--timeout", "100s")
+	c.waitUntilHealthy()
+	return c
+}
+
+func (c *cluster) close() {
+	for _, n := range c.allNodes {
+		n.stop(syscall.SIGKILL)
+	}
+	for _, n := range c.allNodes {
+		n.checkLog()
+	}
+	if c.t.Failed() {
+		c.t.Logf("logs and data are in %s", c.directory)
+		return
+	}
+	requireNoError(c.t, os.RemoveAll(c.directory))
+}
+
+// addMember returns a new node that has not been started.
+func (c *cluster) addMember() *node {
+	address := allocateAddress(c.t)
+	n := &node{t: c.t, address: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
+	c.allNodes = append(c.allNodes, n)
+	c.setMembers(append(c.members, n))
+	return n
+}
+
+func (c *cluster) setMembers(members []*node) {
+	var endpoints []string
+	for _, n := range members {
+		endpoints = append(endpoints, n.address)
+	}
+	c.members = members
+	c.endpoints.Store(&endpoints)
+}
+
+func (c *cluster) getEndpoints() []string { return *c.endpoints.Load() }
+
+func (c *cluster) startNodes(nodes []*node) {
+	for _, n := range nodes {
+		n.start(c.getEndpoints())
+	}
+}
+
+func (c *cluster) run(arguments ...string) commandResult {
+	return runCommand(c.getEndpoints(), "", arguments...)
+}
+
+func (c *cluster) mustRun(arguments ...string) {
+	c.t.Helper()
+	result := c.run(arguments...)
+	if result.exitCode != 0 {
+		c.t.Fatalf("primakv %v: %+v\n%s", arguments, result, c.run("status", "--all").stdout)
+	}
+}
+
+// waitUntilHealthy waits until "primakv status" is ready and lists every member as live.
+func (c *cluster) waitUntilHealthy() {
+	c.t.Helper()
+	waitUntil(c.t, "the cluster is healthy", func() error {
+		var status struct {
+			Ready bool
+			Nodes []struct{ Live bool }
+		}
+		err := json.Unmarshal([]byte(c.run("status", "--json").stdout), &status)
+		liveCount := 0
+		for _, n := range status.Nodes {
+			if n.Live {
+				liveCount++
+			}
+		}
+		if err != nil || !status.Ready || liveCount < len(c.members) {
+			result := c.run("status", "--all")
+			return fmt.Errorf("status:\n%s%s", result.stdout, result.stderr)
+		}
+		return nil
+	})
+}
+
+func (c *cluster) openClient() *primakv.Client {
+	client, err := primakv.Open(c.t.Context(), primakv.Config{Endpoints: c.getEndpoints()})
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
+}

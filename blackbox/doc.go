@@ -1,0 +1,12 @@
+// Package blackbox checks PrimaKV's documented promises from outside.
+//
+// Its tests use only the public client, the HTTP gateway and the primakv command, on node processes
+// that they start on loopback. They were written from the documentation alone, and share no code with
+// the implementation or with its history checker.
+//
+//	go test ./blackbox
+//	go test ./blackbox -run TestHistory -v -timeout 30m -duration 5m -seed 7 -workers 64 -max-outage 15s
+//
+// The seed selects the transactions and the faults, but not their interleaving. A failed test keeps
+// the node logs and the history, and prints their directory.
+package blackbox

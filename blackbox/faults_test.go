@@ -1,0 +1,117 @@
+package blackbox
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// faultInjector applies one fault at a time to a healthy cluster, and then undoes it.
+type faultInjector struct {
+	*cluster
+	random *rand.Rand
+}
+
+// injectFaults applies all faults in random order, repeatedly, until duration has passed.
+func (f *faultInjector) injectFaults(duration time.Duration) {
+	faults := []struct {
+		name   string
+		inject func()
+	}{
+		{"kill one node", func() { f.restartNodes(1, syscall.SIGKILL) }},
+		{"kill two nodes", func() { f.restartNodes(2, syscall.SIGKILL) }},
+		{"kill all nodes", func() { f.restartNodes(len(f.members), syscall.SIGKILL) }},
+		{"terminate one node", func() { f.restartNodes(1, syscall.SIGTERM) }},
+		{"pause one node", func() { f.pauseNodes(1) }},
+		{"pause two nodes", func() { f.pauseNodes(2) }},
+		{"wipe one disk", f.wipeDisk},
+		{"revert one disk", f.revertDisk},
+		{"add and drain a node", f.replaceLiveNode},
+		{"replace a dead node", f.replaceDeadNode},
+	}
+	for start := time.Now(); ; {
+		for _, index := range f.random.Perm(len(faults)) {
+			if time.Since(start) > duration {
+				return
+			}
+			f.t.Logf("%s: %s", time.Now().Format("15:04:05.000"), faults[index].name)
+			faults[index].inject()
+			f.waitUntilHealthy()
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+}
+
+func (f *faultInjector) chooseNodes(count int) (nodes []*node) {
+	for _, index := range f.random.Perm(len(f.members))[:count] {
+		nodes = append(nodes, f.members[index])
+	}
+	return nodes
+}
+
+func (f *faultInjector) sleepForOutage() {
+	time.Sleep(time.Duration(f.random.Int64N(int64(*maxOutage))))
+}
+
+func (f *faultInjector) restartNodes(count int, signal syscall.Signal) {
+	nodes := f.chooseNodes(count)
+	for _, n := range nodes {
+		n.stop(signal)
+	}
+	f.sleepForOutage()
+	f.startNodes(nodes)
+}
+
+func (f *faultInjector) pauseNodes(count int) {
+	nodes := f.chooseNodes(count)
+	for _, n := range nodes {
+		n.sendSignal(syscall.SIGSTOP)
+	}
+	f.sleepForOutage()
+	for _, n := range nodes {
+		n.sendSignal(syscall.SIGCONT)
+	}
+}
+
+func (f *faultInjector) wipeDisk() {
+	n := f.chooseNodes(1)[0]
+	n.stop(syscall.SIGKILL)
+	requireNoError(f.t, os.RemoveAll(n.dataDirectory))
+	f.sleepForOutage()
+	n.start(f.getEndpoints())
+}
+
+// revertDisk restarts a node on an old copy of its data directory.
+func (f *faultInjector) revertDisk() {
+	n := f.chooseNodes(1)[0]
+	oldCopy := n.copyDisk()
+	n.start(f.getEndpoints())
+	f.waitUntilHealthy()
+	f.sleepForOutage()
+	n.replaceDisk(oldCopy)
+	n.start(f.getEndpoints())
+}
+
+func (f *faultInjector) replaceLiveNode() {
+	n := f.chooseNodes(1)[0]
+	f.addMember().start(f.getEndpoints())
+	f.waitUntilHealthy()
+	f.mustRun("node", "drain", n.address)
+	f.removeNode(n)
+}
+
+func (f *faultInjector) replaceDeadNode() {
+	n := f.chooseNodes(1)[0]
+	f.addMember().start(f.getEndpoints())
+	f.waitUntilHealthy()
+	n.stop(syscall.SIGKILL)
+	f.removeNode(n)
+}
+
+func (f *faultInjector) removeNode(n *node) {
+	f.mustRun("node", "remove", n.address)
+	f.setMembers(slices.DeleteFunc(f.members, func(member *node) bool { return member == n }))
+	n.stop(syscall.SIGKILL)
+}

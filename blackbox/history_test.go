@@ -1,0 +1,153 @@
+package blackbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/primakv/primakv"
+)
+
+// variableText matches the transaction IDs, keys and numbers in a message.
+var variableText = regexp.MustCompile(`t1\.\S+|"[^"]*"|\d+`)
+
+// TestHistory records transactions during faults and checks the record against P1 to P7.
+func TestHistory(t *testing.T) {
+	t.Parallel()
+	// Seeds alternate between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
+	c := startCluster(t, 5-2*int(*seed%2), 8)
+	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
+	history, backups := recordLoad(c, clients)
+
+	waitUntil(t, "no lock is left", func() error {
+		for lock, err := range clients[0].ListLocks(t.Context()) {
+			return errors.Join(err, fmt.Errorf("lock %+v", lock))
+		}
+		return nil
+	})
+	queryOutcomes(t, clients[0], history)
+	history = append(history, scanAllKeys(t, c.openClient()))
+	if len(backups) == 0 {
+		t.Fatal("no backup succeeded")
+	}
+	history = append(history, restoreBackup(t, backups[len(backups)/2]))
+
+	logCoverage(t, history)
+	if violations := checkHistory(history); len(violations) > 0 {
+		reportViolations(t, violations)
+		encoded, err := json.Marshal(history)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(c.directory, "history.json"), encoded, 0o600))
+	}
+	t.Run("CheckerDetectsCorruption", func(t *testing.T) { testCorruptions(t, history) })
+}
+
+// recordLoad runs the workers and the backups while it injects faults.
+func recordLoad(c *cluster, clients []*primakv.Client) (history []*txnRecord, backups []backup) {
+	done, stop := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer stop()
+	var workers []*worker
+	for index := range *workerCount {
+		w := &worker{cluster: c, clients: clients, random: rand.New(rand.NewPCG(*seed, index+1))}
+		workers = append(workers, w)
+		group.Go(func() { w.runUntilDone(done) })
+	}
+	time.Sleep(time.Second)
+	group.Go(func() { backups = takeBackups(done, c) })
+	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
+	injector.injectFaults(*loadDuration)
+	time.Sleep(time.Second)
+	stop()
+	group.Wait()
+	for _, w := range workers {
+		history = append(history, w.history...)
+	}
+	return history, backups
+}
+
+// queryOutcomes asks for the outcome of every attempt that wrote, and aborts those still undecided.
+func queryOutcomes(t *testing.T, client *primakv.Client, history []*txnRecord) {
+	ctx, cancel := context.WithTimeout(t.Context(), livenessTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for records := range slices.Chunk(history, 1+len(history)/128) {
+		group.Go(func() {
+			for _, r := range records {
+				if r.hasWrites() {
+					queryOutcome(ctx, client, r)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func queryOutcome(ctx context.Context, client *primakv.Client, r *txnRecord) {
+	invoked := getElapsedTime()
+	outcome, err := client.GetStatus(ctx, r.ID)
+	switch {
+	case err == nil:
+		r.addReport("final GetStatus", invoked, outcome)
+		if !r.isDecided() && r.CannotCommit == "" {
+			r.callAbort(ctx, client)
+		}
+	case r.isDecided() || !errors.Is(err, primakv.ErrTxnTooOld):
+		// A decided outcome is retained for an hour. ErrTxnTooOld is valid only if there never was a record.
+		r.addError("final GetStatus", err)
+	}
+}
+
+func scanAllKeys(t *testing.T, client *primakv.Client) *txnRecord {
+	ctx, cancel := context.WithTimeout(t.Context(), livenessTimeout)
+	defer cancel()
+	r := &txnRecord{Workload: "full scan", Invoked: getElapsedTime()}
+	requireNoError(t, client.View(ctx, func(txn *primakv.Txn) error {
+		return executeProgram(ctx, txn, program{operations: []operation{{Kind: scanKind}}}, r)
+	}))
+	return r
+}
+
+func logCoverage(t *testing.T, history []*txnRecord) {
+	attemptCounts, commitCounts := map[string]int{}, map[string]int{}
+	totalCommitCount := 0
+	for _, r := range history {
+		attemptCounts[r.Workload]++
+		if r.getCommitTS() != 0 {
+			commitCounts[r.Workload]++
+			totalCommitCount++
+		}
+	}
+	for _, workload := range slices.Sorted(maps.Keys(attemptCounts)) {
+		t.Logf("%-34s %7d attempts, %7d committed", workload, attemptCounts[workload], commitCounts[workload])
+	}
+	t.Logf("total: %d attempts, %d committed", len(history), totalCommitCount)
+}
+
+// reportViolations prints a few violations of each kind, so that a frequent one hides no other.
+func reportViolations(t *testing.T, violations []violation) {
+	counts := map[string]int{}
+	for _, v := range violations {
+		group := v.kind
+		if v.kind == badReply {
+			group = fmt.Sprintf("%s: %.50s", v.kind, variableText.ReplaceAllString(v.message, ""))
+		}
+		if counts[group]++; counts[group] <= 3 {
+			t.Errorf("%s: %s %v: %s", v.kind, v.record.Workload, v.record.ID, v.message)
+		}
+	}
+	for _, group := range slices.Sorted(maps.Keys(counts)) {
+		t.Errorf("-seed %d: %d times %s", *seed, counts[group], group)
+	}
+}

@@ -1,0 +1,87 @@
+package blackbox
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+var (
+	loadDuration = flag.Duration("duration", 8*time.Second, "time after which TestHistory starts no further fault")
+	seed         = flag.Uint64("seed", 1, "seed of the transactions and the faults")
+	workerCount  = flag.Uint64("workers", 16, "number of concurrent workers")
+	maxOutage    = flag.Duration("max-outage", 2*time.Second, "longest fault; above 10s it exceeds the retention of old versions")
+	basePort     = flag.Int("base-port", 28000, "first of the loopback ports that the nodes may use")
+	binaryPath   = flag.String("binary", "", "primakv command to check (default: build ../cmd/primakv)")
+)
+
+// livenessTimeout bounds every wait for progress. It detects a hang, and is not a latency limit.
+const livenessTimeout = 2 * time.Minute
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	os.Exit(runTests(m))
+}
+
+func runTests(m *testing.M) int {
+	if *binaryPath != "" {
+		return m.Run()
+	}
+	directory, err := os.MkdirTemp("", "blackbox-binary-")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(directory)
+	*binaryPath = filepath.Join(directory, "primakv")
+	if output, err := exec.Command("go", "build", "-o", *binaryPath, "../cmd/primakv").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "build primakv: %v\n%s", err, output)
+		return 1
+	}
+	return m.Run()
+}
+
+type commandResult struct {
+	stdout, stderr string
+	exitCode       int
+}
+
+// runCommand runs primakv with no environment variable but PRIMAKV_ENDPOINTS.
+func runCommand(endpoints []string, stdin string, arguments ...string) commandResult {
+	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, *binaryPath, arguments...)
+	command.Env = []string{"PRIMAKV_ENDPOINTS=" + strings.Join(endpoints, ",")}
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &stdout, &stderr
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(&stderr, err)
+	}
+	return commandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}
+
+// waitUntil calls check until it returns nil.
+func waitUntil(t *testing.T, condition string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(livenessTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("wait until %s: %v", condition, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,106 @@
+package blackbox
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+)
+
+// node is one "primakv server" process, across its restarts.
+type node struct {
+	t             *testing.T
+	address       string
+	dataDirectory string
+	command       *exec.Cmd
+	exited        chan struct{} // nil while the node is stopped.
+}
+
+var usedPortCount atomic.Int32
+
+// allocateAddress returns a free loopback address that this process has not used before.
+func allocateAddress(t *testing.T) string {
+	for range 100 {
+		address := fmt.Sprintf("127.0.0.1:%d", *basePort+int(usedPortCount.Add(1))-1)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			requireNoError(t, listener.Close())
+			return address
+		}
+	}
+	t.Fatalf("no free port from -base-port %d", *basePort)
+	return ""
+}
+
+func (n *node) getLogPath() string { return n.dataDirectory + ".log" }
+
+func (n *node) start(joinAddresses []string) {
+	logFile, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	requireNoError(n.t, err)
+	defer logFile.Close()
+	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.address,
+		"--join", strings.Join(joinAddresses, ","), "--memory-limit", "512MiB")
+	command.Env, command.Stderr = []string{}, logFile
+	requireNoError(n.t, command.Start())
+	exited := make(chan struct{})
+	n.command, n.exited = command, exited
+	go func() {
+		_ = command.Wait() // Most exits are caused by a signal.
+		close(exited)
+	}()
+}
+
+// sendSignal fails the test if the process has exited by itself.
+func (n *node) sendSignal(signal syscall.Signal) {
+	if err := n.command.Process.Signal(signal); err != nil {
+		<-n.exited
+		n.t.Errorf("node %s exited unexpectedly (%v), see %s", n.address, n.command.ProcessState, n.getLogPath())
+	}
+}
+
+func (n *node) stop(signal syscall.Signal) {
+	if n.exited == nil {
+		return
+	}
+	n.sendSignal(signal)
+	waitUntil(n.t, "node "+n.address+" exits", func() error {
+		select {
+		case <-n.exited:
+			return nil
+		default:
+			return fmt.Errorf("still running after signal %q", signal)
+		}
+	})
+	n.exited = nil
+}
+
+// copyDisk kills the node and returns the path of a copy of its data directory.
+func (n *node) copyDisk() string {
+	n.stop(syscall.SIGKILL)
+	path := n.dataDirectory + ".old"
+	requireNoError(n.t, os.CopyFS(path, os.DirFS(n.dataDirectory)))
+	return path
+}
+
+// replaceDisk kills the node and moves path over its data directory.
+func (n *node) replaceDisk(path string) {
+	n.stop(syscall.SIGKILL)
+	requireNoError(n.t, os.RemoveAll(n.dataDirectory))
+	requireNoError(n.t, os.Rename(path, n.dataDirectory))
+}
+
+// checkLog fails the test if any run of the node reported a crash or an invariant violation.
+func (n *node) checkLog() {
+	content, err := os.ReadFile(n.getLogPath())
+	requireNoError(n.t, err)
+	for line := range strings.Lines(string(content)) {
+		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") ||
+			strings.Contains(strings.ToLower(line), "invariant") {
+			n.t.Errorf("%s: %s", n.getLogPath(), line)
+			return
+		}
+	}
+}
