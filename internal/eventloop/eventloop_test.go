@@ -28,11 +28,12 @@ func startScript(loop Loop, done func(events []string)) {
 var expectedEvents = []string{"posted", "deferred", "first timer", "second timer"}
 
 func TestRunnerOrder(t *testing.T) {
-	runner := StartRunner()
-	defer runner.Stop()
-	result := make(chan []string, 1)
-	startScript(runner, func(events []string) { result <- events })
-	require.Equal(t, expectedEvents, <-result)
+	for _, runner := range []*Runner{StartRunner(), StartPreciseRunner()} {
+		result := make(chan []string, 1)
+		startScript(runner, func(events []string) { result <- events })
+		require.Equal(t, expectedEvents, <-result)
+		runner.Stop()
+	}
 }
 
 func TestSchedulerOrder(t *testing.T) {

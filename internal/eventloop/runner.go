@@ -64,19 +64,31 @@ type Runner struct {
 	inlinePauseEnd time.Duration
 	random         *rand.Rand
 	timers         timerQueue
-	alarm          *time.Timer
+	alarm          Timer
 	alarmDeadline  time.Duration
 }
 
 // StartRunner starts a loop that runs until Stop.
-func StartRunner(observers ...BatchObserver) *Runner {
+func StartRunner(observers ...BatchObserver) *Runner { return startRunner(newRuntimeTimer, observers) }
+
+// StartPreciseRunner is StartRunner with NewPreciseTimer, which costs an idle process less CPU. It
+// does not suit a library: the Go monitor thread, which preempts goroutines, may stay asleep.
+func StartPreciseRunner(observers ...BatchObserver) *Runner {
+	return startRunner(NewPreciseTimer, observers)
+}
+
+func startRunner(newTimer func(callback func()) Timer, observers Observers) *Runner {
 	r := &Runner{
 		wakeup:    make(chan struct{}, 1),
 		observers: observers,
 		origin:    time.Now(),
 		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
-	r.alarm = time.AfterFunc(time.Hour, func() { r.Post(func() {}) })
+	r.alarm = newTimer(func() {
+		r.observers.BeginBatch()
+		r.Dispatch(func() {})
+		r.observers.EndBatch()
+	})
 	r.goroutines.Go(r.run)
 	return r
 }

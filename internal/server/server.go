@@ -113,7 +113,7 @@ func (s *Server) startNode() error {
 	s.loops = make([]*eventloop.Runner, countEventLoops(runtime.GOMAXPROCS(0)))
 	loops := make([]eventloop.Loop, len(s.loops))
 	for index := range s.loops {
-		s.loops[index] = eventloop.StartRunner(s.store.log, transport.ProcessFlusher)
+		s.loops[index] = eventloop.StartPreciseRunner(s.store.log, transport.ProcessFlusher)
 		loops[index] = s.loops[index]
 	}
 	s.node, err = node.Start(node.Config{

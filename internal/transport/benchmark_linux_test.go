@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
 )
 
 // latencyRecorder is the rpc.Receiver of requests whose IDs start at 1.
@@ -159,9 +160,9 @@ func BenchmarkShortSleep(b *testing.B) {
 
 func newPreciseSleep() func(time.Duration) {
 	expired := make(chan struct{})
-	timer := &preciseTimer{callback: func() { expired <- struct{}{} }}
+	timer := eventloop.NewPreciseTimer(func() { expired <- struct{}{} })
 	return func(duration time.Duration) {
-		timer.start(duration)
+		timer.Reset(duration)
 		<-expired
 	}
 }

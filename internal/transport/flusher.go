@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/primakv/primakv/internal/eventloop"
 )
 
 // ProcessFlusher is shared by all pools and servers, because they share the CPUs. An event loop
@@ -21,22 +23,17 @@ type Flusher struct {
 
 	// The flusher holds the write tokens of the connections in pending and lingering.
 	mutex      sync.Mutex
-	batchCount int           // The batches in progress.
-	pending    []*connection // They wait for the end of any batch. Invariant: empty if batchCount is 0.
-	lingering  []*connection // Invariant: timer is started if it is not empty.
-	timer      preciseTimer
+	batchCount int             // The batches in progress.
+	pending    []*connection   // They wait for the end of any batch. Invariant: empty if batchCount is 0.
+	lingering  []*connection   // Invariant: timer is started if it is not empty.
+	timer      eventloop.Timer // Nil until a connection lingers.
 }
 
 // typicalFlushCount is the number of connections that a flush handles without an allocation.
 const typicalFlushCount = 64
 
 func newFlusher(targetWriteRate int) *Flusher {
-	f := &Flusher{pacer: newPacer(targetWriteRate)}
-	f.timer.callback = func() {
-		f.mutex.Lock()
-		f.unlockAndFlush(&f.lingering)
-	}
-	return f
+	return &Flusher{pacer: newPacer(targetWriteRate)}
 }
 
 // BeginBatch delays the messages that follow until the next EndBatch.
@@ -61,13 +58,23 @@ func (f *Flusher) schedule(c *connection) {
 	switch {
 	case remainingLinger > 0:
 		if f.lingering = append(f.lingering, c); len(f.lingering) == 1 {
-			f.timer.start(remainingLinger)
+			f.startTimer(remainingLinger)
 		}
 	case f.batchCount > 0:
 		f.pending = append(f.pending, c)
 	default:
 		c.wakeWriter()
 	}
+}
+
+func (f *Flusher) startTimer(delay time.Duration) {
+	if f.timer == nil {
+		f.timer = eventloop.NewPreciseTimer(func() {
+			f.mutex.Lock()
+			f.unlockAndFlush(&f.lingering)
+		})
+	}
+	f.timer.Reset(delay)
 }
 
 // unlockAndFlush empties list, releases f.mutex and flushes the connections that were in list.

@@ -2,9 +2,7 @@ package transport
 
 import (
 	"errors"
-	"fmt"
 	"net"
-	"os"
 	"time"
 	"unsafe"
 
@@ -45,41 +43,4 @@ func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 
 func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_WRITE, descriptor, buffer)
-}
-
-// preciseTimer calls callback after each start. It uses a timerfd, because an idle Go runtime rounds
-// shorter delays up to 1 ms. Its descriptor and its goroutine last as long as the process.
-type preciseTimer struct {
-	callback   func()
-	descriptor int
-	file       *os.File // Nil until the first start.
-}
-
-// start must not be called again before callback is. delay must be positive.
-func (t *preciseTimer) start(delay time.Duration) {
-	if err := t.setExpiry(delay); err != nil {
-		time.AfterFunc(delay, t.callback) // For example, the process has no free descriptor.
-	}
-}
-
-func (t *preciseTimer) setExpiry(delay time.Duration) error {
-	if t.file == nil {
-		descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-		if err != nil {
-			return err
-		}
-		t.descriptor, t.file = descriptor, os.NewFile(uintptr(descriptor), "timerfd")
-		go t.run()
-	}
-	return unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
-}
-
-func (t *preciseTimer) run() {
-	var expirationCount [8]byte
-	for {
-		if _, err := t.file.Read(expirationCount[:]); err != nil {
-			panic(fmt.Sprintf("read timerfd %d: %v", t.descriptor, err))
-		}
-		t.callback()
-	}
 }
