@@ -9,6 +9,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -107,13 +108,16 @@ func (r *Router) Cancel(request *wire.Request) {
 
 // HandleResponses handles responses from address. It ignores those that belong to no pending call.
 func (r *Router) HandleResponses(address string, responses []*wire.Response) {
-	for _, response := range responses {
-		switch call := r.calls.find(response.Id); {
-		case call == nil:
-		case call.route == nil:
-			r.removeCall(call)(response)
-		default:
-			r.handleGroupResponse(call, address, response)
+	for chunk := range slices.Chunk(responses, prefetchWidth) {
+		r.calls.prefetch(chunk)
+		for _, response := range chunk {
+			switch call := r.calls.find(response.Id); {
+			case call == nil:
+			case call.route == nil:
+				r.removeCall(call)(response)
+			default:
+				r.handleGroupResponse(call, address, response)
+			}
 		}
 	}
 }

@@ -16,14 +16,17 @@ const (
 
 	// An empty table with more slots than this is released, because each tick visits every slot.
 	maxIdleSlots = 4096
+	// prefetchWidth is about the number of cache misses that a processor can have outstanding.
+	prefetchWidth = 32
 )
 
 // callTable holds the pending calls.
 type callTable struct {
-	prefix    uint8
-	sequence  uint64  // In [1, maxSequence] once a call was added, so that no ID is 0.
-	slots     []*call // A slot is free if its request is nil.
-	freeSlots []uint32
+	prefix      uint8
+	sequence    uint64  // In [1, maxSequence] once a call was added, so that no ID is 0.
+	slots       []*call // A slot is free if its request is nil.
+	freeSlots   []uint32
+	prefetchSum int // Keeps the compiler from removing the loads of prefetch.
 }
 
 func (t *callTable) count() int { return len(t.slots) - len(t.freeSlots) }
@@ -55,6 +58,17 @@ func (t *callTable) find(id uint64) *call {
 		return t.slots[index]
 	}
 	return nil
+}
+
+// prefetch loads both ends of the calls of responses, so that their cache misses overlap.
+func (t *callTable) prefetch(responses []*wire.Response) {
+	sum := 0
+	for _, response := range responses {
+		if index := int(response.Id % maxCalls); index < len(t.slots) && IDPrefixOf(response) == t.prefix {
+			sum += int(t.slots[index].id) + t.slots[index].resendCount
+		}
+	}
+	t.prefetchSum = sum
 }
 
 // remove frees the slot of removed, which the next add may reuse.
