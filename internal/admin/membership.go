@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -33,7 +34,11 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 // It needs no quorum. With dryRun it only states what could be lost.
 func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wire.RecoverResponse, error) {
 	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun}}}
-	response, err := c.callNode(ctx, address, wrapRequest(request), updateTimeout)
+	var response *wire.Response
+	err := pollUntil(ctx, func() (isDone bool, err error) {
+		response, err = c.callNode(ctx, address, wrapRequest(request), updateTimeout)
+		return !errors.Is(err, ErrUnavailable), err
+	})
 	return response.GetAdmin().GetRecover(), err
 }
 

@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"crypto/tls"
 	"net/http"
 	"sync"
@@ -99,4 +100,10 @@ func interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, nil
 	}
+}
+
+// ServeStarting answers a request for Path, in the caller's protocol, while the node has no Gateway.
+func ServeStarting(writer http.ResponseWriter, request *http.Request) {
+	failure := connect.NewError(connect.CodeUnavailable, errors.New("the node is starting"))
+	_ = connect.NewErrorWriter().Write(writer, request, failure) // It fails only if the caller is gone.
 }

@@ -36,7 +36,7 @@ type harness struct {
 func startHarness(t *testing.T, nodeCount int, settings Settings) *harness {
 	var nodes []*wire.Node
 	for index := range nodeCount {
-		nodes = append(nodes, &wire.Node{Address: fmt.Sprintf("node%d:1", index+1)})
+		nodes = append(nodes, &wire.Node{Address: fmt.Sprintf("host%d:1", index+1)})
 	}
 	h := &harness{
 		t: t, scheduler: eventloop.NewScheduler(1), clusterMap: placement.CreateMap("test", nodes, testShardCount),

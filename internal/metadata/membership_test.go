@@ -50,7 +50,7 @@ func TestNodeIsDrainedBeforeItIsRemoved(t *testing.T) {
 	}
 	require.Contains(t, h.setNodeState(1, wire.NodeState_ACTIVE).GetMessage(), "has been removed")
 	require.Len(t, h.getStatus().Nodes, 3)
-	require.EqualValues(t, 5, h.registerNode("node1:1").response.GetAdmin().GetClusterMap().Nodes[4].Id, "an ID is never reused")
+	require.EqualValues(t, 5, h.registerNode("host1:1").response.GetAdmin().GetClusterMap().Nodes[4].Id, "an ID is never reused")
 }
 
 func TestSilentNodeIsReportedProbedAndThenReplaced(t *testing.T) {
@@ -65,8 +65,8 @@ func TestSilentNodeIsReportedProbedAndThenReplaced(t *testing.T) {
 	status := h.getStatus()
 	require.False(t, status.Ready)
 	require.Len(t, status.Problems, 1)
-	require.Contains(t, status.Problems[0].Description, "node2:1 is not reporting")
-	require.Contains(t, h.probed, "node2:1")
+	require.Contains(t, status.Problems[0].Description, "host2:1 is not reporting")
+	require.Contains(t, h.probed, "host2:1")
 	require.EqualValues(t, 1, status.MapVersion)
 
 	h.run(70 * time.Second)

@@ -24,7 +24,7 @@ func createDirectory(t *testing.T, roles ...security.Role) string {
 	for _, role := range roles {
 		config := security.CertificateConfig{CADirectory: directory, Role: role}
 		if role == security.RoleNode {
-			config.Hosts = []string{"node1.example", "127.0.0.1"}
+			config.Hosts = []string{"host1.example", "127.0.0.1"}
 		}
 		require.NoError(t, security.CreateCertificate(config))
 	}
@@ -64,7 +64,7 @@ func TestServerSeesEachRole(t *testing.T) {
 	serverConfig, err := security.LoadServerConfig(directory)
 	require.NoError(t, err)
 	for _, expected := range allRoles {
-		for _, host := range []string{"node1.example", "127.0.0.1"} {
+		for _, host := range []string{"host1.example", "127.0.0.1"} {
 			role, err := runHandshake(t, serverConfig, loadConfig(t, directory, expected), host)
 			require.NoError(t, err)
 			require.Equal(t, expected, role)
@@ -86,7 +86,7 @@ func TestInvalidHandshakesAreRefused(t *testing.T) {
 		server, client *tls.Config
 		host, expected string
 	}{
-		{serverConfig, client, "node2.example", "not node2.example"},
+		{serverConfig, client, "host2.example", "not host2.example"},
 		{serverConfig, &tls.Config{RootCAs: client.RootCAs}, "127.0.0.1", "didn't provide a certificate"},
 		{serverConfig, &tls.Config{RootCAs: client.RootCAs, Certificates: foreign.Certificates}, "127.0.0.1", "unknown authority"},
 		{serverConfig, &tls.Config{RootCAs: client.RootCAs, Certificates: client.Certificates, MaxVersion: tls.VersionTLS12}, "127.0.0.1", "unsupported versions"},
@@ -144,8 +144,8 @@ func TestInvalidCertificateConfigsAreRefused(t *testing.T) {
 	for expected, config := range map[string]security.CertificateConfig{
 		"expected node, admin or client": {CADirectory: directory, Role: "root"},
 		"at least one host":              {CADirectory: directory, Role: security.RoleNode},
-		"without a port":                 {CADirectory: directory, Role: security.RoleNode, Hosts: []string{"node1:7400"}},
-		"takes no hosts":                 {CADirectory: directory, Role: security.RoleClient, Hosts: []string{"node1"}},
+		"without a port":                 {CADirectory: directory, Role: security.RoleNode, Hosts: []string{"host1:7400"}},
+		"takes no hosts":                 {CADirectory: directory, Role: security.RoleClient, Hosts: []string{"host1"}},
 		"positive duration":              {CADirectory: directory, Role: security.RoleClient, Lifetime: -time.Hour},
 		"load ca.crt and ca.key":         {CADirectory: t.TempDir(), Role: security.RoleClient},
 	} {

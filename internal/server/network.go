@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +105,10 @@ func (n *network) close() {
 func (n *network) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if attached := n.attached.Load(); attached != nil {
 		attached.mux.ServeHTTP(writer, request)
+		return
+	}
+	if strings.HasPrefix(request.URL.Path, gateway.Path) {
+		gateway.ServeStarting(writer, request)
 		return
 	}
 	monitoring.ServeStarting(writer, request)

@@ -22,7 +22,7 @@ func TestOriginGuard(t *testing.T) {
 	}{
 		"no browser":           {plain, "http://127.0.0.1:7400/", nil, false},
 		"IPv6":                 {plain, "http://[::1]:7400/", nil, false},
-		"advertised name":      {plain, "http://node1:7400/", nil, false},
+		"advertised name":      {plain, "http://host1:7400/", nil, false},
 		"address bar":          {plain, "http://localhost:7400/", http.Header{"Sec-Fetch-Site": {"none"}}, false},
 		"own page":             {plain, "http://localhost:7400/", http.Header{"Origin": {"http://localhost:7400"}}, false},
 		"other site":           {plain, "http://localhost:7400/", http.Header{"Sec-Fetch-Site": {"cross-site"}}, true},
