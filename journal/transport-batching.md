@@ -52,7 +52,7 @@ machine with a load average near 10. CPU is per request, and the client's includ
   raised the batch from 9 to 29 but cut CPU only from 10.2 to 8.7 µs.
 - A lone request costs the server 170 µs of CPU, far more than its system calls. The likely cause is
   thread wakeups on a virtual machine. Writing from the sender's goroutine, at the end of an event
-  loop's batch, would save one wakeup per message; this was not tried.
+  loop's batch, saves one wakeup per message; see `thread-wakeups.md`.
 
 ## Dead connections
 
