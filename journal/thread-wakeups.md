@@ -89,6 +89,8 @@ round on a new cluster is often much slower, whatever the setting.
 - A closed loop does not saturate the CPUs. 512 workers reach 23,000-25,000 txn/s and 2,048 reach
   33,000-36,000, both on 3.9-4.3 of 6 cores. With one loop and 512 workers, a sync took 0.6 ms on
   average, a record was durable after 1.4 ms and an entry was committed after 2.7 ms.
-- In about the first 10 s of a cluster, one worker has a p99 of 10-12 ms, and 3-4 ms afterward. The
-  runs before syncs were shared per frame had 4.5-6.4 ms. The cause is not known.
+- In about the first 10 s of a cluster, one worker has a p99 of 10-12 ms, and 3-4 ms afterward. A trace
+  shows no collection, but three stalls of 7-9 ms in one second within a running goroutine, while the heap
+  grows by 4 MB. That matches the first touch of a 2 MiB huge page, which was not confirmed. The runs
+  before the heap used huge pages had a p99 of 4.5-6.4 ms.
 - TLS connections still use ordinary system calls on the accepting side, and their writer goroutines.
