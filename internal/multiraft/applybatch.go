@@ -25,6 +25,9 @@ type applyBatch struct {
 func (r *replica) queueApply(message *raftpb.Message) {
 	r.pendingApplies = append(r.pendingApplies, message)
 	batch := &r.applyBatch
+	// Raft yields no more entries until it is told that a truncated result of store.Entries is
+	// applied, so a delay would limit a backlog to maxReadsPerCall records per burst.
+	batch.isDue = batch.isDue || message.Entries[0].GetIndex() < r.store.firstCachedIndex()
 	for _, entry := range message.Entries {
 		batch.size += measureEntry(entry)
 		batch.isDue = batch.isDue || batch.size >= applyBurstSize || entry.GetType() != raftpb.EntryNormal

@@ -63,6 +63,8 @@ func (s *store) isEmpty() bool { return s.checkpoint.AppliedIndex == 0 }
 
 func (s *store) lastIndex() uint64 { return s.baseIndex + uint64(len(s.locations)) }
 
+func (s *store) firstCachedIndex() uint64 { return s.lastIndex() + 1 - uint64(len(s.cache)) }
+
 func (s *store) lastTerm() uint64 { return s.termAt(s.lastIndex()) }
 
 // termAt returns the term of the entry at index, or 0 if it is outside the log.
@@ -184,7 +186,7 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries, source []*raftpb.Entry
 	var size uint64
-	firstCached, readCount := s.lastIndex()+1-uint64(len(s.cache)), 0
+	firstCached, readCount := s.firstCachedIndex(), 0
 	for index := low; index < high && size < maxSize; index++ {
 		switch {
 		case index >= firstCached:
