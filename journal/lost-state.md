@@ -29,6 +29,15 @@ majority, or until grants are a majority and, with at most one abstention of an 
 lost disk is tolerated. The voters that were counted are admitted without a round, because the leader
 may have no other quorum.
 
+**Vote proofs** (`vote_proof.go`). With five voters, a replica on an old copy could forget its vote
+for a candidate that was still campaigning, be admitted by the previous leader and help it commit. A
+late third vote then elected the candidate without that entry. A candidate with enough votes now asks
+each of those voters whether it still has its vote. A voter that forgets it after answering cannot be
+admitted, since by then the others have voted too. This costs one round trip and no sync, and a lost
+answer costs an election timeout. With up to four voters the candidate is in every confirming quorum,
+so the round is skipped. Confirming an admission with all other voters would also work, but one dead
+node would then keep every restarted one out.
+
 **Vouching** marks a node's non-empty replicas as trusted and lets them count abstentions as grants
 until they follow a leader, or lead and hear from a trusted voter, so one disk can restore a group.
 At first any heartbeat response ended the vouch. With two disks wiped under a live leader, 39 of 128
@@ -66,9 +75,5 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 
 - With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
 - Two disks that lose state before either has caught up can lose committed entries.
-- With five voters, a replica on an old copy can forget a vote for a candidate that is still
-  campaigning, while three others confirm the previous leader. A loss needs that single election to
-  span the restart, the admission and a commit. With three voters the candidate is part of the
-  confirming quorum, so this cannot happen.
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.

@@ -43,6 +43,10 @@ const (
 	RaftMessageType_RAFT_REMOVAL_QUERY RaftMessageType = 14
 	// The sender has applied the removal of the recipient.
 	RaftMessageType_RAFT_REMOVAL_PROOF RaftMessageType = 15
+	// A candidate that has enough votes asks a voter whether it still has its vote of term.
+	RaftMessageType_RAFT_VOTE_QUERY RaftMessageType = 16
+	// The sender has durably voted for the recipient in term.
+	RaftMessageType_RAFT_VOTE_PROOF RaftMessageType = 17
 )
 
 // Enum value maps for RaftMessageType.
@@ -64,6 +68,8 @@ var (
 		13: "RAFT_SNAPSHOT_ACK",
 		14: "RAFT_REMOVAL_QUERY",
 		15: "RAFT_REMOVAL_PROOF",
+		16: "RAFT_VOTE_QUERY",
+		17: "RAFT_VOTE_PROOF",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -82,6 +88,8 @@ var (
 		"RAFT_SNAPSHOT_ACK":       13,
 		"RAFT_REMOVAL_QUERY":      14,
 		"RAFT_REMOVAL_PROOF":      15,
+		"RAFT_VOTE_QUERY":         16,
+		"RAFT_VOTE_PROOF":         17,
 	}
 )
 
@@ -1137,7 +1145,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12\x1f\n" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
-	"\aserving\x18\r \x01(\bR\aserving*\xfa\x02\n" +
+	"\aserving\x18\r \x01(\bR\aserving*\xa4\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1155,7 +1163,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x13RAFT_SNAPSHOT_CHUNK\x10\f\x12\x15\n" +
 	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x16\n" +
 	"\x12RAFT_REMOVAL_QUERY\x10\x0e\x12\x16\n" +
-	"\x12RAFT_REMOVAL_PROOF\x10\x0f*Z\n" +
+	"\x12RAFT_REMOVAL_PROOF\x10\x0f\x12\x13\n" +
+	"\x0fRAFT_VOTE_QUERY\x10\x10\x12\x13\n" +
+	"\x0fRAFT_VOTE_PROOF\x10\x11*Z\n" +
 	"\x0eSnapshotResult\x12\x1a\n" +
 	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
 	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +

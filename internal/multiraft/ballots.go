@@ -15,6 +15,9 @@ type ballotBox struct {
 	term     uint64 // The term that the candidate wants to lead.
 	preVotes []*wire.RaftMessage
 	votes    []*wire.RaftMessage
+	// unproven holds the voters that have not answered their RAFT_VOTE_QUERY. While it is not empty,
+	// votes does not change.
+	unproven []uint64
 }
 
 // tally counts the grants and abstentions of one round.
@@ -117,9 +120,15 @@ func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 		return
 	}
 	r.timer.isStarting = false
-	for _, counted := range *round {
-		if !counted.Abstains || r.recovery.isVouched {
-			r.step(decodeMessage(counted))
+	if ballot.Type != wire.RaftMessageType_RAFT_VOTE_RESPONSE || !r.queryVotes() {
+		r.stepBallots(*round)
+	}
+}
+
+func (r *replica) stepBallots(ballots []*wire.RaftMessage) {
+	for _, ballot := range ballots {
+		if !ballot.Abstains || r.recovery.isVouched {
+			r.step(decodeMessage(ballot))
 		}
 	}
 }
@@ -141,6 +150,9 @@ func (r *replica) findRound(ballot *wire.RaftMessage) *[]*wire.RaftMessage {
 	}
 	if isPreVote {
 		return &box.preVotes
+	}
+	if len(box.unproven) > 0 {
+		return nil
 	}
 	// A nonce from the pre-vote proves that all votes were cast after that replica's restart.
 	if ballot.Nonce != 0 && !containsBallot(box.preVotes, ballot.From, ballot.Nonce) {

@@ -121,6 +121,10 @@ func (r *replica) receive(message *wire.RaftMessage) {
 		r.receiveVoteRequest(message)
 	case wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, wire.RaftMessageType_RAFT_VOTE_RESPONSE:
 		r.receiveBallot(message)
+	case wire.RaftMessageType_RAFT_VOTE_QUERY:
+		r.receiveVoteQuery(message)
+	case wire.RaftMessageType_RAFT_VOTE_PROOF:
+		r.receiveVoteProof(message)
 	case wire.RaftMessageType_RAFT_APPEND_RESPONSE, wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 		r.receiveFromFollower(message)
 	case wire.RaftMessageType_RAFT_REJOIN:
