@@ -47,6 +47,9 @@ type Pebble struct {
 	// spareBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	spareBatches chan *pebble.Batch
 
+	iteratorMutex sync.Mutex
+	openIterators map[*pebble.Iterator]struct{} // Guarded by iteratorMutex.
+
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
 }
@@ -60,7 +63,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	configureAllocatorOnce()
-	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount)}
+	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount), openIterators: map[*pebble.Iterator]struct{}{}}
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}
@@ -101,9 +104,14 @@ func classifyOpenError(err error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-// Close releases the engine without a flush. All iterators must be closed.
+// Close releases the engine without a flush, and its open iterators, on which Pebble would panic.
+// No other call may be in progress or follow.
 func (p *Pebble) Close() error {
-	if err := p.db.Close(); err != nil {
+	var err error
+	for iterator := range p.openIterators {
+		err = errors.Join(err, iterator.Close())
+	}
+	if err = errors.Join(err, p.db.Close()); err != nil {
 		return p.describeError(err)
 	}
 	return nil

@@ -61,6 +61,9 @@ func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
 	}
 	iterator, err := s.engine.db.NewIter(&options)
 	s.engine.check(err)
+	s.engine.iteratorMutex.Lock()
+	defer s.engine.iteratorMutex.Unlock()
+	s.engine.openIterators[iterator] = struct{}{}
 	return &pebbleIterator{space: s, iterator: iterator}
 }
 
@@ -86,7 +89,14 @@ func (i *pebbleIterator) Last() bool  { return i.checkMove(i.iterator.Last()) }
 func (i *pebbleIterator) Next() bool  { return i.checkMove(i.iterator.Next()) }
 func (i *pebbleIterator) Prev() bool  { return i.checkMove(i.iterator.Prev()) }
 func (i *pebbleIterator) Key() []byte { return i.iterator.Key()[prefixSize:] }
-func (i *pebbleIterator) Close()      { i.space.engine.check(i.iterator.Close()) }
+
+func (i *pebbleIterator) Close() {
+	engine := i.space.engine
+	engine.iteratorMutex.Lock()
+	delete(engine.openIterators, i.iterator)
+	engine.iteratorMutex.Unlock()
+	engine.check(i.iterator.Close())
+}
 
 func (i *pebbleIterator) SeekGE(key []byte) bool {
 	i.seekKey = appendKey(i.seekKey[:0], i.space.id, key)

@@ -222,3 +222,10 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 	const expectedTableCount = 1 + 2*3 // The flush count, and three first bytes in each space.
 	require.EqualValues(t, expectedTableCount, engine.db.Metrics().Total().TablesCount)
 }
+
+// A snapshot transfer holds an iterator when its node stops.
+func TestCloseClosesOpenIterators(t *testing.T) {
+	engine := openEngine(t, createFlushedEngine(t))
+	require.True(t, engine.Space(1).NewIterator(nil, nil).First())
+	require.NoError(t, engine.Close())
+}
