@@ -121,6 +121,7 @@ type Frame struct {
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	Responses     []*Response            `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	RaftMessages  []*RaftMessage         `protobuf:"bytes,3,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Sender        *SenderIdentity        `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +177,59 @@ func (x *Frame) GetRaftMessages() []*RaftMessage {
 	return nil
 }
 
+func (x *Frame) GetSender() *SenderIdentity {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+// SenderIdentity precedes the first message that the connecting side sends once it knows its
+// cluster ID, which may be later than the handshake.
+type SenderIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SenderIdentity) Reset() {
+	*x = SenderIdentity{}
+	mi := &file_wire_frame_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SenderIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SenderIdentity) ProtoMessage() {}
+
+func (x *SenderIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_frame_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SenderIdentity.ProtoReflect.Descriptor instead.
+func (*SenderIdentity) Descriptor() ([]byte, []int) {
+	return file_wire_frame_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SenderIdentity) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // Request is idempotent: the network and the router may both duplicate it.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +266,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_frame_proto_msgTypes[1]
+	mi := &file_wire_frame_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +278,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[1]
+	mi := &file_wire_frame_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +291,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{1}
+	return file_wire_frame_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetId() uint64 {
@@ -581,7 +635,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_wire_frame_proto_msgTypes[2]
+	mi := &file_wire_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +647,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[2]
+	mi := &file_wire_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +660,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{2}
+	return file_wire_frame_proto_rawDescGZIP(), []int{3}
 }
 
 // Response has an error, a body, or neither if the request has no result. A refused commit or
@@ -632,7 +686,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_wire_frame_proto_msgTypes[3]
+	mi := &file_wire_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +698,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[3]
+	mi := &file_wire_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +711,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{3}
+	return file_wire_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetId() uint64 {
@@ -819,7 +873,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_wire_frame_proto_msgTypes[4]
+	mi := &file_wire_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +885,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[4]
+	mi := &file_wire_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +898,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{4}
+	return file_wire_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -879,11 +933,15 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\"\xb0\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
-	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\"\x9a\n" +
+	"\rraft_messages\x18\x03 \x03(\v2\x19.primakv.wire.RaftMessageR\fraftMessages\x124\n" +
+	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
+	"\x0eSenderIdentity\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x9a\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -969,82 +1027,84 @@ func file_wire_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_frame_proto_goTypes = []any{
 	(ErrorCode)(0),                     // 0: primakv.wire.ErrorCode
 	(*Frame)(nil),                      // 1: primakv.wire.Frame
-	(*Request)(nil),                    // 2: primakv.wire.Request
-	(*PingRequest)(nil),                // 3: primakv.wire.PingRequest
-	(*Response)(nil),                   // 4: primakv.wire.Response
-	(*Error)(nil),                      // 5: primakv.wire.Error
-	(*RaftMessage)(nil),                // 6: primakv.wire.RaftMessage
-	(*ReadRequest)(nil),                // 7: primakv.wire.ReadRequest
-	(*ScanRequest)(nil),                // 8: primakv.wire.ScanRequest
-	(*PrewriteRequest)(nil),            // 9: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 10: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 11: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil),            // 12: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),               // 13: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 14: primakv.wire.GetStatusRequest
-	(*InspectLockRequest)(nil),         // 15: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 16: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 17: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 18: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 19: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 20: primakv.wire.ListLocksRequest
-	(*GetTimestampsRequest)(nil),       // 21: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 22: primakv.wire.PinRequest
-	(*GetTermRequest)(nil),             // 23: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 24: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 25: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 26: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 27: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 28: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 29: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 30: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 31: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 32: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 33: primakv.wire.ReplicaTerm
+	(*SenderIdentity)(nil),             // 2: primakv.wire.SenderIdentity
+	(*Request)(nil),                    // 3: primakv.wire.Request
+	(*PingRequest)(nil),                // 4: primakv.wire.PingRequest
+	(*Response)(nil),                   // 5: primakv.wire.Response
+	(*Error)(nil),                      // 6: primakv.wire.Error
+	(*RaftMessage)(nil),                // 7: primakv.wire.RaftMessage
+	(*ReadRequest)(nil),                // 8: primakv.wire.ReadRequest
+	(*ScanRequest)(nil),                // 9: primakv.wire.ScanRequest
+	(*PrewriteRequest)(nil),            // 10: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 11: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 12: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil),            // 13: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),               // 14: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 15: primakv.wire.GetStatusRequest
+	(*InspectLockRequest)(nil),         // 16: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 17: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 18: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 19: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 20: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 21: primakv.wire.ListLocksRequest
+	(*GetTimestampsRequest)(nil),       // 22: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 23: primakv.wire.PinRequest
+	(*GetTermRequest)(nil),             // 24: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 25: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 26: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 27: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 28: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 29: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 30: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 31: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 32: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 33: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 34: primakv.wire.ReplicaTerm
 }
 var file_wire_frame_proto_depIdxs = []int32{
-	2,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
-	4,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
-	6,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
-	7,  // 3: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
-	8,  // 4: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
-	9,  // 5: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
-	10, // 6: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
-	11, // 7: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
-	12, // 8: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
-	13, // 9: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
-	14, // 10: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
-	15, // 11: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
-	16, // 12: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	17, // 13: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
-	18, // 14: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	19, // 15: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	20, // 16: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	21, // 17: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	22, // 18: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	3,  // 19: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	23, // 20: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	24, // 21: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	25, // 22: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	5,  // 23: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	26, // 24: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	27, // 25: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	28, // 26: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	29, // 27: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	30, // 28: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	31, // 29: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	32, // 30: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	33, // 31: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	0,  // 32: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
+	5,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
+	7,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
+	2,  // 3: primakv.wire.Frame.sender:type_name -> primakv.wire.SenderIdentity
+	8,  // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
+	9,  // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
+	10, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
+	11, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
+	12, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
+	13, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
+	14, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
+	15, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
+	16, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
+	17, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
+	18, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
+	19, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
+	20, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	21, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	22, // 18: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	23, // 19: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	4,  // 20: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	24, // 21: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	25, // 22: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	26, // 23: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	6,  // 24: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	27, // 25: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	28, // 26: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	29, // 27: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	30, // 28: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	31, // 29: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	32, // 30: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	33, // 31: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	34, // 32: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	0,  // 33: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1055,7 +1115,7 @@ func file_wire_frame_proto_init() {
 	file_wire_cluster_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_txn_proto_init()
-	file_wire_frame_proto_msgTypes[1].OneofWrappers = []any{
+	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Scan)(nil),
 		(*Request_Prewrite)(nil),
@@ -1077,7 +1137,7 @@ func file_wire_frame_proto_init() {
 		(*Request_GetClusterMap)(nil),
 		(*Request_Admin)(nil),
 	}
-	file_wire_frame_proto_msgTypes[3].OneofWrappers = []any{
+	file_wire_frame_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Read)(nil),
 		(*Response_Scan)(nil),
 		(*Response_Status)(nil),
@@ -1093,7 +1153,7 @@ func file_wire_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_frame_proto_rawDesc), len(file_wire_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

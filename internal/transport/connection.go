@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,6 +43,8 @@ type connection struct {
 	abort context.CancelCauseFunc
 	// writerWakeup passes the write token to the writer goroutine, which has it at the start.
 	writerWakeup chan struct{}
+	// isIdentified means that a Pool has queued its wire.SenderIdentity.
+	isIdentified atomic.Bool
 
 	// The remaining fields belong to the holder of the write token.
 	direct       *directSocket  // Nil if only the writer goroutine can write, as with TLS.

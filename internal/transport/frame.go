@@ -30,6 +30,7 @@ const (
 	requestField     protowire.Number = 1
 	responseField    protowire.Number = 2
 	raftMessageField protowire.Number = 3
+	senderField      protowire.Number = 4
 )
 
 var (
@@ -37,7 +38,7 @@ var (
 	errTooLarge = errors.New("message too large")
 )
 
-// message is an element of one of the repeated fields of wire.Frame.
+// message is the value, or an element, of a field of wire.Frame.
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
@@ -76,6 +77,9 @@ func readFrame(reader io.Reader) (*wire.Frame, error) {
 		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
 	}
 	frame := &wire.Frame{}
+	if err := checkMessageCount(buffer); err != nil {
+		return nil, fmt.Errorf("%w: frame of %d bytes: %w", errProtocol, size, err)
+	}
 	if err := decodeFrame(frame, buffer); err != nil {
 		return nil, fmt.Errorf("%w: malformed frame of %d bytes: %w", errProtocol, size, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -107,11 +108,14 @@ func checkClusterID(localID, peerID string) error {
 	return nil
 }
 
-// guardClusterID returns handleFrame preceded by a check of peerID, for the case that the local
+// guardClusterID returns handleFrame preceded by a check of peerID, for the case that either
 // cluster ID becomes known only after the handshake.
 func guardClusterID(getLocalID func() string, peerID string, handleFrame func(*wire.Frame) error) func(*wire.Frame) error {
 	isChecked := peerID == ""
 	return func(frame *wire.Frame) error {
+		if frame.Sender != nil {
+			peerID, isChecked = strings.Clone(frame.Sender.ClusterId), false // ClusterId aliases the frame.
+		}
 		if !isChecked {
 			localID := getLocalID()
 			if err := checkClusterID(localID, peerID); err != nil {

@@ -66,7 +66,7 @@ func NewPool(config PoolConfig) *Pool {
 
 // SendRequest implements rpc.Sender. A request above MaxFrameSize is answered with TOO_LARGE.
 func (p *Pool) SendRequest(address string, request *wire.Request) {
-	connection := p.getConnection(address)
+	connection := p.getIdentifiedConnection(address)
 	if connection == nil {
 		return
 	}
@@ -78,7 +78,7 @@ func (p *Pool) SendRequest(address string, request *wire.Request) {
 
 // SendRaft implements rpc.Sender. A message above MaxFrameSize is reported as a disconnect.
 func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
-	connection := p.getConnection(address)
+	connection := p.getIdentifiedConnection(address)
 	if connection == nil {
 		return
 	}
@@ -102,6 +102,21 @@ func (p *Pool) Close() {
 	clear(p.connections)
 	p.mutex.Unlock()
 	waitForShutdown(&p.goroutines, p.abortAll)
+}
+
+// getIdentifiedConnection is getConnection, but first queues the cluster ID if it is newly known.
+func (p *Pool) getIdentifiedConnection(address string) *connection {
+	connection := p.getConnection(address)
+	if connection == nil || connection.isIdentified.Load() {
+		return connection
+	}
+	if clusterID := p.config.ClusterID(); clusterID != "" {
+		if err := connection.send(senderField, &wire.SenderIdentity{ClusterId: clusterID}); err != nil {
+			connection.abort(fmt.Errorf("send cluster ID: %w", err))
+		}
+		connection.isIdentified.Store(true)
+	}
+	return connection
 }
 
 // getConnection returns the connection to address, which it starts if needed, or nil after Close.

@@ -118,9 +118,38 @@ func TestClusterIDLearnedAfterTheHandshakeIsChecked(t *testing.T) {
 	require.Nil(t, client.call(t, server.address, newRead(1, nil)).Error)
 
 	clusterID.Store("west")
-	client.requireRefusal(t, server.address, "cluster ID mismatch")
+	client.SendRequest(server.address, newRead(1, nil))
+	require.Error(t, receive(t, client.disconnects))
+	require.Contains(t, receive(t, server.warnings), "cluster ID mismatch")
 	client.requireRefusal(t, server.address, "409 Conflict: cluster ID mismatch")
 	require.Empty(t, client.responses)
+}
+
+func TestClusterIDsLearnedByBothSidesAfterTheHandshakeAreChecked(t *testing.T) {
+	var serverID, clientID atomic.Value
+	serverID.Store("")
+	clientID.Store("")
+	server := NewServer(ServerConfig{
+		ClusterID: func() string { return serverID.Load().(string) },
+		Handler: handlerFunc(func(frame *wire.Frame, responder rpc.Responder) {
+			if len(frame.RaftMessages) > 0 {
+				t.Error("the handler received a Raft message of another cluster")
+			}
+			echoKeys(frame, responder)
+		}),
+	})
+	defer server.Close()
+	listener := httptest.NewServer(server)
+	defer listener.Close()
+	address, client := listener.Listener.Addr().String(), startClient(t, nil, func() string { return clientID.Load().(string) })
+	require.Nil(t, client.call(t, address, newRead(1, nil)).Error)
+	clientID.Store("west")
+	require.Nil(t, client.call(t, address, newRead(2, nil)).Error)
+
+	serverID.Store("east")
+	client.SendRaft(address, &wire.RaftMessage{Term: 1})
+	require.Error(t, receive(t, client.disconnects))
+	client.requireRefusal(t, address, "409 Conflict: cluster ID mismatch")
 }
 
 func TestPoolReportsFailuresAndReconnects(t *testing.T) {

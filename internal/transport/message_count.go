@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	// maxMessageCount bounds the memory of a decoded frame. It counts the messages at every depth,
+	// each of which decodes into about 100 to 250 bytes, and is 10 times keyspace.MaxTxnKeys.
+	maxMessageCount = 1 << 20
+	// minMessageSize is the tag and the length of an empty message.
+	minMessageSize = 2
+)
+
+// checkMessageCount examines only the rare frames that are large enough to exceed maxMessageCount.
+func checkMessageCount(frame []byte) error {
+	if len(frame) <= maxMessageCount*minMessageSize {
+		return nil
+	}
+	count, err := countMessages(frame, (*wire.Frame)(nil).ProtoReflect().Descriptor())
+	if err == nil && count > maxMessageCount {
+		return fmt.Errorf("it has %d messages, the limit is %d", count, maxMessageCount)
+	}
+	return err
+}
+
+// countMessages returns the number of messages nested in data. No wire type contains itself, so the
+// depth of the recursion is bounded.
+func countMessages(data []byte, descriptor protoreflect.MessageDescriptor) (int, error) {
+	count := 0
+	for len(data) > 0 {
+		number, wireType, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return 0, protowire.ParseError(size)
+		}
+		if field := descriptor.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+			_, _, tagSize := protowire.ConsumeTag(data)
+			body, _ := protowire.ConsumeBytes(data[tagSize:])
+			nestedCount, err := countMessages(body, field.Message())
+			if err != nil {
+				return 0, err
+			}
+			count += 1 + nestedCount
+		}
+		data = data[size:]
+	}
+	return count, nil
+}
