@@ -1,0 +1,50 @@
+# Review against Raft v3.7.0 and Pebble v2.1.7
+
+An engineer who wrote none of the code read `multiraft`, `engine`, `wal`, `durable`, the server's
+failure handling and the fast paths beside the source of both libraries.
+
+## Found and fixed
+
+| defect | cause | test |
+| --- | --- | --- |
+| With five voters, a forgotten vote could elect a leader that lacked a committed entry. | See the vote proofs in [lost-state.md](lost-state.md). | `TestForgottenVoteDoesNotElectACandidate` |
+| A restarted follower applied 64 of 3,000 committed entries in 160 ms, so under load its backlog could grow without bound. | `store.Entries` reads at most 32 records. After a truncated result, `raftLog.acceptApplying` yields nothing until that result is applied, and the follower delayed it for a burst. Entries that are not cached are now applied at once. | `TestRestartedFollowerAppliesItsBacklogWithoutDelay` |
+| Closing the engine panicked with an open iterator, which a node holds while it sends a snapshot. | `DB.Close` panics in the file cache if a table is referenced. The engine now closes its open iterators first. | `TestCloseClosesOpenIterators` |
+| A connection opened before its dialer had a cluster ID could carry Raft messages between two clusters. | Only the handshake carried the ID. The dialer now sends it ahead of its next message. | `TestClusterIDsLearnedByBothSidesAfterTheHandshakeAreChecked` |
+| A frame of 32 MiB could hold 16 million empty messages, each a struct once decoded. | Only bytes were limited. A frame above 2 MiB is now scanned, and refused above 2^20 messages at any depth. | `TestFrameWithTooManyMessagesIsRefused` |
+
+The first three tests were run, and failed, before their fixes.
+
+## Checked by reading, without a finding
+
+- **Order of writes and messages.** Append and vote responses, and Raft's own acknowledgements, wait
+  for the sync of all earlier records of the replica. A candidate leads only after its own vote is
+  durable. Only durable entries are applied or read from the log. A record that holds entries also
+  holds the commit index, so a restart cannot be two configuration changes behind.
+- **Configuration changes.** One is pending at a time, Raft refuses to campaign with an unapplied one,
+  and a follower applies one without delay. A change that Raft replaces by an empty entry is retried.
+- **Snapshots.** One that the log already covers is acknowledged and not installed. An installation
+  keeps the term and the vote, freezes the log, and is flushed before it is acknowledged.
+- **Pebble without its WAL.** A checkpoint and its applied index share a batch. Log records are
+  released only after a sync of the log and a flush of the engine.
+- **Errors.** Pebble does not report a cancelled compaction as a background error, so it stops no
+  node. Iterator errors are checked at the end of a range. A failed sync is never retried.
+- **Inline batches and combined syncs.** One goroutine at a time runs a loop, `Stop` waits for an inline
+  batch, and every `EndBatch` starts the delayed syncs. A callback on the log's writer never waits for it.
+- **Commit timestamps.** A computed one lies below the oracle's next timestamp, and above every read
+  that this or an earlier leader served. Reads, scans and validations wait for one-phase commands.
+- **Outcome horizon.** A primary's shard drops and looks up primary records by the same watermark.
+- **Confirmation by the client.** It counts replica IDs of the leader's applied voters in the leader's
+  term. Recovering replicas refuse, and no vote is sent before the reported term has risen.
+- **Vouching** ends at the first heartbeat from a leader, or once a serving leader hears a trusted voter.
+
+## Left
+
+- A vouched replica counts an empty replica as a grant. If it lags and the complete replica is down,
+  writes are lost although its disk is current. `docs/operations.md` now says so.
+- Repeated `bytes` fields are not counted: a frame of empty keys decodes into 12 times its size, plus
+  the growth of the slice. A validation of more than 2^20 ranges on one shard closes its connection.
+- A node that finds damage while it runs stops and needs a restart, as `docs/operations.md` says.
+  Nothing reads cold tables in the background, so their damage is found only on use.
+- A checksum cannot tell damage from a torn tail in the last synced records if a power loss also drops
+  their sync marker. The replica then restarts as an old copy, which the recovery rules tolerate once.
