@@ -44,6 +44,35 @@ The final design, which yields and lingers only from 8,000 txn/s:
 
 This table does not establish a gain from the linger. The case for it is the previous table.
 
+Loading the calls of 32 responses before handling them gave 71, 68, 68 against 71, 70, 71.
+
+## All changes together
+
+Old and new clients ran alternately. The new one includes the writes at the end of a batch and,
+against the real cluster, the client's confirmation of the oracle's leadership. The mock nodes are a
+throwaway process that answers each frame after 1 ms and stores no claim, so those runs (2-3 s)
+verify nothing.
+
+| servers | client CPUs | workers | old txn/s | new txn/s | old µs | new µs |
+| --- | ---: | ---: | --- | --- | --- | --- |
+| real, `claim` uniform | 2 | 512 | 16,500, 16,800, 16,000 | 18,900, 19,600, 19,600 | 92, 98, 101 | 71, 68, 68 |
+| real, `jobqueue` | 2 | 512 | 18,400, 15,800 | 17,500, 17,600 | 85, 107 | 82, 77 |
+| real, `claim` Zipf | 2 | 1,024 | 2,300, 2,500 | 2,500, 2,800 | 456, 471 | 437, 409 |
+| 3 mock nodes | 4 | 1,024 | 36,800, 35,700 | 75,300, 67,300 | 93, 98 | 43, 49 |
+| 3 mock nodes | 6 | 2,048 | 36,100, 35,500 | 83,100, 72,000 | 124, 128 | 57, 66 |
+| 128 mock nodes | 4 | 2,048 | 26,200, 26,600 | 43,600, 48,000 | 144, 141 | 88, 80 |
+
+The aims of 40 µs and of 100,000 txn/s per `Client` are **not** reached. With 128 nodes the client
+uses all 4 CPUs, 23% of them in system calls, and the rest of the profile is flat: no function has
+more than 3%. With 6 CPUs it uses 4.7; what limits it there was not determined.
+
+- A linger of 4 ms with 128 nodes gave 72 and 69 µs against 90 and 79, but 1 ms with 3 nodes lowered
+  the rate to 59,000. A linger that grows with the latency is the next thing to try.
+- Posting responses to the loop instead of handling them on the reader made no consistent difference.
+- One worker's p50 is unchanged within the noise: 3.3 and 3.0 ms before, 3.4 and 3.2 ms after.
+- With 1,024 keys per batch instead of 128, and the other changes, loading and twice reading 100,000
+  tenants takes 5 and 4 s instead of 8 and 9 s.
+
 ## Decision
 
 - **Inline callbacks were dropped.** The guess was that a request would be encoded while it is still
