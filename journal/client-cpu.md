@@ -70,7 +70,7 @@ more than 3%. With 6 CPUs it uses 4.7; what limits it there was not determined.
   the rate to 59,000. A linger that grows with the latency is the next thing to try.
 - Posting responses to the loop instead of handling them on the reader made no consistent difference.
 - One worker's p50 is unchanged within the noise: 3.3 and 3.0 ms before, 3.4 and 3.2 ms after.
-- With 1,024 keys per batch instead of 128, and the other changes, loading and twice reading 100,000
+- With 1,024 keys per batch instead of 128, and the other changes, loading and twice reading 30,000
   tenants takes 5 and 4 s instead of 8 and 9 s.
 
 ## Decision
