@@ -13,7 +13,7 @@ import (
 )
 
 func TestOriginGuard(t *testing.T) {
-	loopback, plain := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, Config{Listen: "127.0.0.1:7400", Advertise: "Node1:7400"}
+	loopback, plain := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, Config{Listen: "127.0.0.1:7400", Advertise: "Host1:7400"}
 	for name, test := range map[string]struct {
 		config    Config
 		url       string
