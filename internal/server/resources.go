@@ -23,9 +23,6 @@ const (
 	targetGCInterval = time.Second
 	minGCPercent     = 100
 	maxGCPercent     = 3200
-
-	// maxHugePageHeapSize bounds the runtime's metadata for a heap that may never be used.
-	maxHugePageHeapSize = 16 << 30
 )
 
 // countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
@@ -63,9 +60,7 @@ func (s *Server) getResources() monitoring.Resources {
 // busy node collects rarely and an idle one stays small. GOMEMLIMIT and GOGC take precedence.
 func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		heapLimit := splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime
-		preferHugePages(min(heapLimit, maxHugePageHeapSize))
-		debug.SetMemoryLimit(heapLimit)
+		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
 	}
 	if os.Getenv("GOGC") == "" {
 		retuneAfterNextGC(minGCPercent)
