@@ -73,12 +73,15 @@ func (p *Pebble) buildOptions() *pebble.Options {
 // findSpanEnd ends each table where the space or the first byte of the key changes. Keys that are
 // appended in order then overlap no older table, and a deleted range covers whole tables, so neither
 // makes a compaction rewrite other data.
+//
+// A table starts exactly at such a boundary when a range deletion crosses it. That table extends to
+// the end of the space, or DropSpace would write 256 tables.
 func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	if len(storedKey) <= prefixSize {
 		return policy, slices.Concat(storedKey, []byte{0}), nil
 	}
 	id, firstByte := decodeSpaceID(storedKey), storedKey[prefixSize]
-	if firstByte == math.MaxUint8 {
+	if firstByte == math.MaxUint8 || len(storedKey) == prefixSize+1 {
 		return policy, encodeEnd(id, nil), nil
 	}
 	return policy, encodeKey(id, []byte{firstByte + 1}), nil
