@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	timeBeforeKill = 5 * time.Second
-	timeAfterKill  = 10 * time.Second
+	// failoverWarmup lets the heaps of new nodes reach their size.
+	failoverWarmup = 15 * time.Second
+	timeBeforeKill = 2 * time.Second
+	timeAfterKill  = 8 * time.Second
 	// p99LimitMilliseconds is the latency at which the cluster counts as recovered.
 	p99LimitMilliseconds = 25
 	// seriesInterval is the resolution of bench.Result.Series.
@@ -53,7 +55,7 @@ func (f *fixture) measureFailover(ctx context.Context, name string, pickNode fun
 		return f.cluster.Kill(pickNode(oracleIndex))
 	}
 	result, err := bench.RunClaim(ctx, f.client, bench.Options{Distribution: bench.Uniform, Rate: f.failoverRate,
-		Warmup: 2 * time.Second, Duration: timeBeforeKill + timeAfterKill, OnStart: func() { group.Go(killNode) }})
+		Warmup: failoverWarmup, Duration: timeBeforeKill + timeAfterKill, OnStart: func() { group.Go(killNode) }})
 	if err := errors.Join(err, group.Wait(), result.Err()); err != nil {
 		return err
 	}
