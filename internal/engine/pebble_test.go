@@ -213,7 +213,7 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 	defer func() { require.NoError(t, engine.Close()) }()
 	for id := range SpaceID(2) {
 		batch := engine.Space(id).NewBatch()
-		for _, key := range []string{"a1", "a2", "b", "\xff1", "\xff2"} {
+		for _, key := range []string{"a1", "a2", "b1", "\xff1", "\xff2"} {
 			batch.Set([]byte(key), nil)
 		}
 		batch.Commit()
@@ -221,6 +221,10 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 	engine.Flush()
 	const expectedTableCount = 1 + 2*3 // The flush count, and three first bytes in each space.
 	require.EqualValues(t, expectedTableCount, engine.db.Metrics().Total().TablesCount)
+
+	engine.DropSpace(1)
+	engine.Flush()
+	require.Less(t, engine.db.Metrics().Levels[0].TablesFlushed, uint64(2*expectedTableCount), "a dropped space needs few tables")
 }
 
 // A snapshot transfer holds an iterator when its node stops.
