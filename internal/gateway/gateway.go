@@ -7,8 +7,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"sync"
 

@@ -74,7 +74,7 @@ func (h *harness) openShard(space engine.Space) *Shard {
 	})
 }
 
-func (h *harness) RequestProposal()              { h.isProposalRequested = true }
+func (h *harness) RequestProposal()           { h.isProposalRequested = true }
 func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
 
 func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
