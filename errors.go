@@ -13,7 +13,8 @@ var (
 	ErrConflict = coordinator.ErrConflict
 	// ErrTxnAborted means that the transaction was aborted, for example because its locks expired.
 	ErrTxnAborted = coordinator.ErrTxnAborted
-	// ErrOverloaded means that a shard refused new work.
+	// ErrOverloaded means that a shard refused new work, or that the Client could not start the
+	// transaction in time. The latter is not retried: see Client.Update.
 	ErrOverloaded = coordinator.ErrOverloaded
 	// ErrUnavailable means that a shard or the timestamp oracle did not answer for several seconds.
 	ErrUnavailable = coordinator.ErrUnavailable

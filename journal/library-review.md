@@ -1,7 +1,7 @@
 # Review against Raft v3.7.0 and Pebble v2.1.7
 
-An engineer who wrote none of the code read `multiraft`, `engine`, `wal`, `durable`, the server's
-failure handling and the fast paths beside the source of both libraries.
+`multiraft`, `engine`, `wal`, `durable`, the server's failure handling and the fast paths were read
+beside the source of both libraries.
 
 ## Found and fixed
 
