@@ -166,13 +166,6 @@ func (c *Cluster) Endpoints() []string {
 	return c.manifest.listEndpoints()
 }
 
-// NodeCount returns the number of nodes, whether they run or not.
-func (c *Cluster) NodeCount() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.manifest.Nodes)
-}
-
 // ShardCount returns the number of shards.
 func (c *Cluster) ShardCount() int { return c.manifest.ShardCount }
 

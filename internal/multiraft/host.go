@@ -17,7 +17,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
-	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
@@ -58,9 +57,6 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	}
 	return h, nil
 }
-
-// LoopOf returns the loop on which the replica of group runs.
-func (h *Host) LoopOf(group keyspace.GroupID) eventloop.Loop { return h.workerOf(group).loop }
 
 // SetClusterMap replaces the cluster map, unless clusterMap is older. clusterMap is immutable.
 func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
