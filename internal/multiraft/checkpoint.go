@@ -3,11 +3,9 @@ package multiraft
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -18,9 +16,6 @@ const (
 	// them, or is receiving a snapshot that precedes them.
 	laggingRetentionFactor  = 4
 	snapshotRetentionFactor = 16
-
-	// releasesPerRetention is the most engine flushes per log retention.
-	releasesPerRetention = 8
 
 	// maxRetentionPerReplica is enough log to amortize the fixed cost of one replica's checkpoint.
 	maxRetentionPerReplica = 128 << 20
@@ -167,52 +162,4 @@ func (r *replica) truncateLog(end wal.Position) {
 	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
 	s.truncatePrefix(snapshotIndex, subtractBytes(end, retention*laggingRetentionFactor))
 	s.truncatePrefix(s.lastIndex(), subtractBytes(end, retention*snapshotRetentionFactor))
-}
-
-// logReleaser releases the records that no loop needs. One engine flush serves all replicas.
-type logReleaser struct {
-	host *Host
-
-	mutex        sync.Mutex
-	oldestByLoop []wal.Position
-	released     wal.Position
-	isReleasing  bool
-}
-
-func newLogReleaser(host *Host) *logReleaser {
-	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, len(host.config.Loops))}
-}
-
-// report states that the replicas of a loop need no record below oldest, once their committed
-// checkpoints and appended records are durable.
-func (l *logReleaser) report(loopIndex int, loop eventloop.Loop, oldest wal.Position) {
-	position, isDue := l.beginRelease(loopIndex, oldest)
-	if !isDue {
-		return
-	}
-	release := func() {
-		l.host.config.Engine.Flush()
-		l.host.config.Log.Release(position)
-	}
-	l.host.config.Log.Sync(func() {
-		loop.Post(func() { loop.Go(release, l.endRelease) })
-	})
-}
-
-func (l *logReleaser) beginRelease(loopIndex int, oldest wal.Position) (position wal.Position, isDue bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.oldestByLoop[loopIndex] = oldest
-	position = slices.Min(l.oldestByLoop)
-	if l.isReleasing || subtractBytes(position, l.host.getLogRetention()/releasesPerRetention) <= l.released {
-		return 0, false
-	}
-	l.released, l.isReleasing = position, true
-	return position, true
-}
-
-func (l *logReleaser) endRelease() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isReleasing = false
 }
