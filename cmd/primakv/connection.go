@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"strings"
 
@@ -33,10 +34,7 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 
 // openClient connects a transactional client, which the caller closes.
 func (c *connectionFlags) openClient(ctx context.Context) (*primakv.Client, error) {
-	if err := c.validateEndpoints(); err != nil {
-		return nil, err
-	}
-	tlsConfig, err := loadTLS(c.certificateDirectory, security.LoadClientConfig)
+	tlsConfig, err := c.validateAndLoadTLS()
 	if err != nil {
 		return nil, err
 	}
@@ -50,19 +48,20 @@ func (c *connectionFlags) openClient(ctx context.Context) (*primakv.Client, erro
 
 // dialAdmin returns an administrative client, which the caller closes.
 func (c *connectionFlags) dialAdmin() (*admin.Client, error) {
-	if err := c.validateEndpoints(); err != nil {
-		return nil, err
-	}
-	tlsConfig, err := loadTLS(c.certificateDirectory, security.LoadClientConfig)
+	tlsConfig, err := c.validateAndLoadTLS()
 	if err != nil {
 		return nil, err
 	}
 	return admin.Dial(c.endpoints, tlsConfig), nil
 }
 
-func (c *connectionFlags) validateEndpoints() error {
+// validateAndLoadTLS checks the endpoints and returns the TLS configuration, or nil without --cert-dir.
+func (c *connectionFlags) validateAndLoadTLS() (*tls.Config, error) {
 	if len(c.endpoints) == 0 {
-		return newUsageError("--endpoints is empty")
+		return nil, newUsageError("--endpoints is empty")
 	}
-	return validateAddresses("--endpoints", c.endpoints...)
+	if err := validateAddresses("--endpoints", c.endpoints...); err != nil {
+		return nil, err
+	}
+	return loadTLS(c.certificateDirectory, security.LoadClientConfig)
 }
