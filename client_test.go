@@ -65,15 +65,15 @@ func TestPreparedTxnSurvivesTextForm(t *testing.T) {
 	f := newFixture(t)
 	keys := f.makeKeys(10)
 	txn := f.beginWrite(keys, "value", primakv.WithPrimary(f.makeKey("unwritten")), longTTL)
-	type handover struct {
+	type exportedTxn struct {
 		ID       primakv.TxnID
 		Prepared primakv.PreparedTxn
 	}
 	prepared, err := txn.Prepare(f.ctx)
 	require.NoError(t, err)
-	text, err := json.Marshal(handover{txn.ID(), prepared})
+	text, err := json.Marshal(exportedTxn{txn.ID(), prepared})
 	require.NoError(t, err)
-	var received handover
+	var received exportedTxn
 	require.NoError(t, json.Unmarshal(text, &received))
 
 	locks := f.listLocks()

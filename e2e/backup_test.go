@@ -41,8 +41,8 @@ func createAccounts(t *testing.T, client *primakv.Client) {
 	}))
 }
 
-// transferMoney moves half of one account's balance to another, and counts that under "transfers".
-func transferMoney(ctx context.Context, client *primakv.Client) error {
+// transferBalance moves half of one account's balance to another, and counts that under "transfers".
+func transferBalance(ctx context.Context, client *primakv.Client) error {
 	source, target := getBankAccountKey(rand.IntN(bankAccountCount)), getBankAccountKey(rand.IntN(bankAccountCount))
 	return client.Update(ctx, func(txn *primakv.Txn) error {
 		value, err := txn.Get(ctx, source)
@@ -81,7 +81,7 @@ func TestBackupUnderLoadRestoresToAnotherShardCount(t *testing.T) {
 	for range 16 {
 		workers.Go(func() error {
 			for ; !isStopped.Load(); transferCount.Add(1) {
-				if err := transferMoney(ctx, client); err != nil {
+				if err := transferBalance(ctx, client); err != nil {
 					return err
 				}
 			}

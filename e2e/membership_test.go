@@ -134,24 +134,24 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startCluster(t, localcluster.Config{ShardCount: 6, ServerArguments: []string{"--log-level=debug"}})
 	load := startTransferLoad(t, openClient(t, cluster.Endpoints()))
-	handoverCount := 0
+	transferCount := 0
 	// Only /readyz paces the restarts.
 	for index, address := range slices.Concat(cluster.Endpoints(), cluster.Endpoints()) {
 		index %= len(cluster.Endpoints())
 		require.NoError(t, cluster.StopNode(index))
-		handoverCount += countHandovers(t, cluster.LogPath(index))
+		transferCount += countLeaderTransfers(t, cluster.LogPath(index))
 		load.waitForProgress()
 		require.NoError(t, cluster.Restart(index))
 		waitForReadyNode(t, address)
 	}
-	require.GreaterOrEqual(t, handoverCount, 7, "each group's leader was stopped at least once")
+	require.GreaterOrEqual(t, transferCount, 7, "each group's leader was stopped at least once")
 	load.stopAndVerify()
 	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
 }
 
-// countHandovers counts the Raft leadership transfers in a node's latest shutdown. Only the log
+// countLeaderTransfers counts the Raft leadership transfers in a node's latest shutdown. Only the log
 // tells a transfer from an election.
-func countHandovers(t *testing.T, logPath string) int {
+func countLeaderTransfers(t *testing.T, logPath string) int {
 	t.Helper()
 	log, err := os.ReadFile(logPath)
 	require.NoError(t, err)

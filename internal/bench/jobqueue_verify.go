@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	tenantsPerCensusPart    = 16
-	partitionsPerCensusPart = 4
-	idPrefixCount           = 256
+	tenantsPerSummaryPart    = 16
+	partitionsPerSummaryPart = 4
+	idPrefixCount            = 256
 )
 
-// census summarizes the stored keys of a run. Censuses of disjoint key ranges add up, so the
+// keySummary describes the stored keys of a run. Summaries of disjoint key ranges add up, so the
 // generators scan in parallel and none holds more than a page of keys.
-type census struct {
+type keySummary struct {
 	Indexes indexDigests
 	// Records holds the entries that the job records imply, and the leases for Running.
 	Records indexDigests
@@ -32,8 +32,8 @@ type census struct {
 	Damage            []string
 }
 
-// censusPart adds one key range to a census.
-type censusPart func(ctx context.Context, txn *primakv.Txn, c *census) error
+// summaryPart adds one key range to a summary.
+type summaryPart func(ctx context.Context, txn *primakv.Txn, s *keySummary) error
 
 // verify waits until all generators have stopped, and compares the stored keys with their ledgers.
 func (r *jobQueueRun) verify(ctx context.Context, result *Result) error {
@@ -56,18 +56,18 @@ func (r *jobQueueRun) verify(ctx context.Context, result *Result) error {
 	if err := r.damage.record(checkResidentKeys(ctx, r.client, residentSamples)); err != nil {
 		return fmt.Errorf("read resident keys: %w", err)
 	}
-	ownCensus, err := r.takeCensus(ctx)
+	ownSummary, err := r.summarizeKeys(ctx)
 	if err != nil {
 		return fmt.Errorf("read the job queue: %w", err)
 	}
-	censuses, err := exchange(ctx, r.client, r.options, "census", ownCensus)
+	summaries, err := exchange(ctx, r.client, r.options, "summary", ownSummary)
 	if err != nil {
 		return err
 	}
-	var total census
-	for index := range censuses {
+	var total keySummary
+	for index := range summaries {
 		ledger.merge(ledgers[index])
-		total.merge(censuses[index])
+		total.merge(summaries[index])
 	}
 	r.options.logProgress("counted %d ready, %d running, %d finished and %d dead jobs", total.Recount[jobqueue.Ready].Count,
 		total.Recount[jobqueue.Running].Count, total.Recount[jobqueue.Finished].Count, total.Recount[jobqueue.Dead].Count)
@@ -75,15 +75,15 @@ func (r *jobQueueRun) verify(ctx context.Context, result *Result) error {
 	return nil
 }
 
-// takeCensus reads this generator's share of the keys. Nothing writes them any more, so the parts
+// summarizeKeys reads this generator's share of the keys. Nothing writes them any more, so the parts
 // need no common snapshot.
-func (r *jobQueueRun) takeCensus(ctx context.Context) (total census, err error) {
+func (r *jobQueueRun) summarizeKeys(ctx context.Context) (total keySummary, err error) {
 	var mutex sync.Mutex
-	parts := r.listCensusParts()
+	parts := r.listSummaryParts()
 	err = processShare(ctx, r.options, len(parts), func(ctx context.Context, index int) error {
-		var partial census
+		var partial keySummary
 		err := r.client.View(ctx, func(txn *primakv.Txn) error {
-			partial = census{}
+			partial = keySummary{}
 			return parts[index](ctx, txn, &partial)
 		})
 		mutex.Lock()
@@ -95,31 +95,31 @@ func (r *jobQueueRun) takeCensus(ctx context.Context) (total census, err error) 
 	return total, err
 }
 
-func (r *jobQueueRun) listCensusParts() (parts []censusPart) {
+func (r *jobQueueRun) listSummaryParts() (parts []summaryPart) {
 	for idPrefix := range idPrefixCount {
-		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) error {
-			if err := visitItems(r.queue.ListJobs(ctx, txn, []byte{byte(idPrefix)}), c.addJob); err != nil {
+		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, s *keySummary) error {
+			if err := visitItems(r.queue.ListJobs(ctx, txn, []byte{byte(idPrefix)}), s.addJob); err != nil {
 				return err
 			}
-			return visitItems(r.queue.ListLeases(ctx, txn, []byte{byte(idPrefix)}), c.addLease)
+			return visitItems(r.queue.ListLeases(ctx, txn, []byte{byte(idPrefix)}), s.addLease)
 		})
 	}
 	for state := jobqueue.Running; state <= jobqueue.Dead; state++ {
-		for first := 0; first < jobqueue.SharedPartitionCount; first += partitionsPerCensusPart {
-			parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) (err error) {
-				for partition := first; partition < first+partitionsPerCensusPart && err == nil; partition++ {
-					err = visitItems(r.queue.ListIndex(ctx, txn, state, "", partition), c.addEntry)
+		for first := 0; first < jobqueue.SharedPartitionCount; first += partitionsPerSummaryPart {
+			parts = append(parts, func(ctx context.Context, txn *primakv.Txn, s *keySummary) (err error) {
+				for partition := first; partition < first+partitionsPerSummaryPart && err == nil; partition++ {
+					err = visitItems(r.queue.ListIndex(ctx, txn, state, "", partition), s.addEntry)
 				}
 				return err
 			})
 		}
 	}
 	// A part takes tenants at a stride, so that the busiest ones are in different parts.
-	stride := countBatches(len(r.tenantNames), tenantsPerCensusPart)
+	stride := countBatches(len(r.tenantNames), tenantsPerSummaryPart)
 	for first := range stride {
-		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, c *census) (err error) {
+		parts = append(parts, func(ctx context.Context, txn *primakv.Txn, s *keySummary) (err error) {
 			for tenant := first; tenant < len(r.tenantNames) && err == nil; tenant += stride {
-				err = c.addTenant(ctx, txn, r.queue, r.tenantNames[tenant])
+				err = s.addTenant(ctx, txn, r.queue, r.tenantNames[tenant])
 			}
 			return err
 		})
@@ -139,50 +139,50 @@ func visitItems[T jobqueue.Job | jobqueue.Lease | jobqueue.Entry](items iter.Seq
 	return nil
 }
 
-func (c *census) addJob(job jobqueue.Job) error {
-	c.Recount[job.State].add(xxh3.HashString(job.Tenant), 1)
+func (s *keySummary) addJob(job jobqueue.Job) error {
+	s.Recount[job.State].add(xxh3.HashString(job.Tenant), 1)
 	if job.State == jobqueue.Running {
-		c.RunningJobs.add(fingerprintJob(job.ID, job.Tenant, uint64(job.Attempt)), 1)
+		s.RunningJobs.add(fingerprintJob(job.ID, job.Tenant, uint64(job.Attempt)), 1)
 	} else {
-		c.Records.add(job.Entry(), 1)
+		s.Records.add(job.Entry(), 1)
 	}
 	return checkPayload(job)
 }
 
-func (c *census) addLease(lease jobqueue.Lease) error {
-	c.Leases.add(fingerprintJob(lease.JobID, lease.Tenant, uint64(lease.Attempt)), 1)
-	c.Records.add(lease.Entry(), 1)
+func (s *keySummary) addLease(lease jobqueue.Lease) error {
+	s.Leases.add(fingerprintJob(lease.JobID, lease.Tenant, uint64(lease.Attempt)), 1)
+	s.Records.add(lease.Entry(), 1)
 	return nil
 }
 
-func (c *census) addEntry(entry jobqueue.Entry) error {
-	c.Indexes.add(entry, 1)
+func (s *keySummary) addEntry(entry jobqueue.Entry) error {
+	s.Indexes.add(entry, 1)
 	return nil
 }
 
-func (c *census) addTenant(ctx context.Context, txn *primakv.Txn, queue *jobqueue.Queue, tenant string) error {
+func (s *keySummary) addTenant(ctx context.Context, txn *primakv.Txn, queue *jobqueue.Queue, tenant string) error {
 	counts, err := queue.GetCounts(ctx, txn, tenant)
 	for state, count := range counts {
-		c.Counters[state].add(xxh3.HashString(tenant), count)
+		s.Counters[state].add(xxh3.HashString(tenant), count)
 	}
 	for partition := 0; partition < queue.PartitionCount(tenant) && err == nil; partition++ {
-		err = visitItems(queue.ListIndex(ctx, txn, jobqueue.Ready, tenant, partition), c.addEntry)
+		err = visitItems(queue.ListIndex(ctx, txn, jobqueue.Ready, tenant, partition), s.addEntry)
 	}
 	return err
 }
 
-func (c *census) merge(other census) {
-	c.Indexes.merge(other.Indexes)
-	c.Records.merge(other.Records)
-	c.RunningJobs.merge(other.RunningJobs)
-	c.Leases.merge(other.Leases)
-	c.Recount.merge(other.Recount)
-	c.Counters.merge(other.Counters)
-	c.Damage = append(c.Damage, other.Damage...)
+func (s *keySummary) merge(other keySummary) {
+	s.Indexes.merge(other.Indexes)
+	s.Records.merge(other.Records)
+	s.RunningJobs.merge(other.RunningJobs)
+	s.Leases.merge(other.Leases)
+	s.Recount.merge(other.Recount)
+	s.Counters.merge(other.Counters)
+	s.Damage = append(s.Damage, other.Damage...)
 }
 
-func (c *census) findViolations(ledger indexDigests) []string {
-	violations := c.Damage
+func (s *keySummary) findViolations(ledger indexDigests) []string {
+	violations := s.Damage
 	compare := func(state jobqueue.State, actualName string, actual digest, expectedName string, expected digest) {
 		if actual != expected {
 			violations = append(violations, fmt.Sprintf("%v jobs: %s (count %d, checksum %016x) differ from %s (count %d, checksum %016x)",
@@ -190,10 +190,10 @@ func (c *census) findViolations(ledger indexDigests) []string {
 		}
 	}
 	for state := jobqueue.Ready; state <= jobqueue.Dead; state++ {
-		compare(state, "records", c.Records[state], "committed transactions", ledger[state])
-		compare(state, "index entries", c.Indexes[state], "records", c.Records[state])
-		compare(state, "counters", c.Counters[state], "a recount", c.Recount[state])
+		compare(state, "records", s.Records[state], "committed transactions", ledger[state])
+		compare(state, "index entries", s.Indexes[state], "records", s.Records[state])
+		compare(state, "counters", s.Counters[state], "a recount", s.Recount[state])
 	}
-	compare(jobqueue.Running, "leases", c.Leases, "job records", c.RunningJobs)
+	compare(jobqueue.Running, "leases", s.Leases, "job records", s.RunningJobs)
 	return violations
 }

@@ -26,8 +26,9 @@ const (
 // diskLoss damages the replicas of the first shard. Each case starts and ends with a healthy cluster.
 type diskLoss struct {
 	*run
-	status              *wire.ClusterStatus // Of the healthy cluster.
-	victim, peer, other int
+	status *wire.ClusterStatus // Of the healthy cluster.
+	// The indexes of the nodes of the shard's replicas. The disk of target is damaged.
+	target, peer, other int
 }
 
 func runDiskLoss(r *run) error {
@@ -57,8 +58,8 @@ func runDiskLoss(r *run) error {
 func (d *diskLoss) runCase(name string, inject func() error) error {
 	nodes := d.listReplicaNodes(d.status, d.status.Shards[0])
 	order := d.random.Perm(len(nodes))
-	d.victim, d.peer, d.other = nodes[order[0]], nodes[order[1]], nodes[order[2]]
-	d.logger.Printf("case %s on node %d", name, d.victim+1)
+	d.target, d.peer, d.other = nodes[order[0]], nodes[order[1]], nodes[order[2]]
+	d.logger.Printf("case %s on node %d", name, d.target+1)
 	err := inject()
 	start := readClock()
 	if err == nil {
@@ -75,7 +76,7 @@ func (d *diskLoss) damageAlone(damage diskDamage) error {
 	if err := errors.Join(d.prepareDamage(damage), d.writeToAllShards()); err != nil {
 		return err
 	}
-	if err := errors.Join(d.killNodes(d.victim), d.restartDamaged(damage)); err != nil {
+	if err := errors.Join(d.killNodes(d.target), d.restartDamaged(damage)); err != nil {
 		return err
 	}
 	return d.exposeLatentDamage(damage)
@@ -88,7 +89,7 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 		return err
 	}
 	heal := d.isolateNodes(d.other)
-	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.victim), d.restartDamaged(damage))
+	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartDamaged(damage))
 	heal()
 	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
 		return err
@@ -98,13 +99,13 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 
 // recoverWithPeerDown vouches for an intact disk, which loses nothing.
 func (d *diskLoss) recoverWithPeerDown() error {
-	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.victim), d.restartNode(d.victim)); err != nil {
+	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartNode(d.target)); err != nil {
 		return err
 	}
 	if err := d.checkShardWaits(); err != nil {
 		return err
 	}
-	start, address := readClock(), d.Endpoints[d.victim]
+	start, address := readClock(), d.Endpoints[d.target]
 	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--node", address, "--yes", "--endpoints", address)
 	d.logger.Print(output)
 	if err == nil {
@@ -114,19 +115,19 @@ func (d *diskLoss) recoverWithPeerDown() error {
 	return errors.Join(err, d.restartNode(d.peer))
 }
 
-// fillDisk makes the victim's writes fail, as on a full disk. It must stop, and the others must serve.
+// fillDisk makes the target's writes fail, as on a full disk. It must stop, and the others must serve.
 func (d *diskLoss) fillDisk() error {
-	logInfo, err := os.Stat(d.cluster.LogPath(d.victim))
+	logInfo, err := os.Stat(d.cluster.LogPath(d.target))
 	if err != nil {
 		return err
 	}
 	d.isExitExpected.Store(true)
 	// The limit leaves room for the node's last messages.
-	if err := limitFileSize(d.cluster.PID(d.victim), uint64(logInfo.Size())+16<<10); err != nil {
+	if err := limitFileSize(d.cluster.PID(d.target), uint64(logInfo.Size())+16<<10); err != nil {
 		return err
 	}
 	err = d.waitUntil("the node with a full disk stops", func(context.Context) error {
-		if d.cluster.IsRunning(d.victim) {
+		if d.cluster.IsRunning(d.target) {
 			return errors.New("it still runs")
 		}
 		return nil
@@ -134,19 +135,19 @@ func (d *diskLoss) fillDisk() error {
 	if err != nil {
 		return err
 	}
-	if log, err := os.ReadFile(d.cluster.LogPath(d.victim)); err != nil || !strings.Contains(string(log[logInfo.Size():]), "node stopped") {
+	if log, err := os.ReadFile(d.cluster.LogPath(d.target)); err != nil || !strings.Contains(string(log[logInfo.Size():]), "node stopped") {
 		return errors.Join(errors.New("the node with a full disk exited without an explanation"), err)
 	}
 	err = d.writeToAllShards()
 	d.isExitExpected.Store(false)
-	return errors.Join(err, d.restartNode(d.victim))
+	return errors.Join(err, d.restartNode(d.target))
 }
 
 func (d *diskLoss) prepareDamage(damage diskDamage) error {
-	directory := d.cluster.NodeDirectory(d.victim)
+	directory := d.cluster.NodeDirectory(d.target)
 	switch {
 	case damage.needsOldCopy:
-		return errors.Join(d.cluster.Pause(d.victim), sleep(d.ctx, pollInterval), os.CopyFS(getCopyPath(directory), os.DirFS(directory)), d.cluster.Resume(d.victim))
+		return errors.Join(d.cluster.Pause(d.target), sleep(d.ctx, pollInterval), os.CopyFS(getCopyPath(directory), os.DirFS(directory)), d.cluster.Resume(d.target))
 	case damage.isLatent:
 		return d.writeUntilFlushed(directory)
 	}
@@ -180,7 +181,7 @@ func (d *diskLoss) writeUntilFlushed(directory string) error {
 }
 
 func (d *diskLoss) restartDamaged(damage diskDamage) error {
-	directory := d.cluster.NodeDirectory(d.victim)
+	directory := d.cluster.NodeDirectory(d.target)
 	for _, path := range listDamagedStores(directory) {
 		if err := os.RemoveAll(path); err != nil {
 			return err
@@ -190,7 +191,7 @@ func (d *diskLoss) restartDamaged(damage diskDamage) error {
 		return err
 	}
 	d.isExitExpected.Store(damage.isLatent)
-	return d.restartNode(d.victim)
+	return d.restartNode(d.target)
 }
 
 func listDamagedStores(directory string) []string {
@@ -198,16 +199,16 @@ func listDamagedStores(directory string) []string {
 	return paths
 }
 
-// exposeLatentDamage reads all data until the victim has moved its store aside. Like a process
-// supervisor, it restarts the victim if that made it stop.
+// exposeLatentDamage reads all data until the target has moved its store aside. Like a process
+// supervisor, it restarts the target if that made it stop.
 func (d *diskLoss) exposeLatentDamage(damage diskDamage) error {
 	if !damage.isLatent {
 		return nil
 	}
 	defer d.isExitExpected.Store(false)
-	directory := d.cluster.NodeDirectory(d.victim)
+	directory := d.cluster.NodeDirectory(d.target)
 	return d.waitUntil("the node detects its corrupt data", func(ctx context.Context) error {
-		isRunning := d.cluster.IsRunning(d.victim)
+		isRunning := d.cluster.IsRunning(d.target)
 		if len(listDamagedStores(directory)) == 0 {
 			ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 			defer cancel()
@@ -215,7 +216,7 @@ func (d *diskLoss) exposeLatentDamage(damage diskDamage) error {
 			return errors.Join(errors.New("it has not moved its store aside"), err)
 		}
 		if !isRunning {
-			return d.restartNode(d.victim)
+			return d.restartNode(d.target)
 		}
 		_, err := os.Stat(filepath.Join(directory, "store"))
 		return err

@@ -17,19 +17,19 @@ const (
 	stormLockTTL  = 100 * time.Millisecond
 	// stormShardCount is the number of participants of the transaction that the resolvers meet.
 	stormShardCount = 4
-	// quietStormCount storms run before the background workload, so that Raft commands can be counted.
-	quietStormCount = 10
+	// countedStormCount storms run before the background workload, so that Raft commands can be counted.
+	countedStormCount = 10
 )
 
 // storm is one race of resolvers, the coordinator's aborts and a late commit for one transaction.
 type storm struct {
 	*run
-	prefix   string
-	keys     []string // The first is the primary key, and the last is the hot key.
-	victim   *attempt
-	prepared primakv.PreparedTxn
-	witness  *attempt // Starts before the victim, and writes the same keys after the storm.
-	expiry   time.Duration
+	prefix     string
+	keys       []string // The first is the primary key, and the last is the hot key.
+	target     *attempt
+	prepared   primakv.PreparedTxn
+	nextWriter *attempt // Starts before target, and writes the same keys after the storm.
+	expiry     time.Duration
 }
 
 func runResolverStorm(r *run) error {
@@ -37,15 +37,15 @@ func runResolverStorm(r *run) error {
 	defer caller.close()
 	var latencies samples
 	var commandCounts []float64
-	for index, end := 0, readClock()+r.Duration; readClock() < end || index <= quietStormCount; index++ {
-		if index == quietStormCount {
+	for index, end := 0, readClock()+r.Duration; readClock() < end || index <= countedStormCount; index++ {
+		if index == countedStormCount {
 			r.startBackgroundWorkload()
 		}
 		s, err := r.prepareStorm(index)
 		if err != nil {
 			return err
 		}
-		if index >= quietStormCount {
+		if index >= countedStormCount {
 			latencies = append(latencies, s.race()...)
 		} else if commandCounts, err = s.raceAndCountCommands(caller, commandCounts); err != nil {
 			return err
@@ -69,17 +69,17 @@ func (r *run) prepareStorm(index int) (s *storm, err error) {
 	for _, shardIndex := range r.random.Perm(r.ShardCount)[:min(stormShardCount, r.ShardCount)] {
 		s.keys = append(s.keys, s.prefix+tags[shardIndex])
 	}
-	if s.witness, err = r.session.begin(r.ctx); err != nil {
+	if s.nextWriter, err = r.session.begin(r.ctx); err != nil {
 		return nil, err
 	}
 	err = r.waitUntil("the storm's transaction is prepared", func(ctx context.Context) error {
-		s.victim, s.prepared, err = r.session.prepare(ctx, stormLockTTL, s.appendToKeys)
+		s.target, s.prepared, err = r.session.prepare(ctx, stormLockTTL, s.appendToKeys)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.victim.ctx, s.expiry = r.ctx, readClock()+stormLockTTL
+	s.target.ctx, s.expiry = r.ctx, readClock()+stormLockTTL
 	return s, nil
 }
 
@@ -92,7 +92,7 @@ func (s *storm) race() samples {
 		parties.Go(func() {
 			time.Sleep(s.expiry + offset - readClock())
 			if err := party(); err != nil && !errors.Is(err, primakv.ErrTxnCommitted) {
-				s.addViolation(fmt.Errorf("a request in the storm of txn %d failed: %w", s.victim.record.StartTS, err))
+				s.addViolation(fmt.Errorf("a request in the storm of txn %d failed: %w", s.target.record.StartTS, err))
 			}
 		})
 	}
@@ -108,7 +108,7 @@ func (s *storm) race() samples {
 		start(0, resolver)
 	}
 	for range 3 {
-		start(drawDuration(s.random, 0, time.Millisecond), func() error { return s.session.rollback(s.victim) })
+		start(drawDuration(s.random, 0, time.Millisecond), func() error { return s.session.rollback(s.target) })
 	}
 	start(drawDuration(s.random, -2*time.Millisecond, 2*time.Millisecond), func() error {
 		return s.requestOutcome(func() (primakv.Outcome, error) { return s.session.client.CommitPrepared(s.ctx, s.prepared) })
@@ -119,7 +119,7 @@ func (s *storm) race() samples {
 
 // newResolver returns a read of the hot key at a timestamp of its own, or an explicit request.
 func (s *storm) newResolver(index int, onResolved func()) func() error {
-	client, id, hotKey := s.session.client, s.victim.txn.ID(), s.keys[len(s.keys)-1]
+	client, id, hotKey := s.session.client, s.target.txn.ID(), s.keys[len(s.keys)-1]
 	if index%4 == 0 {
 		resolve := client.Resolve
 		if index%8 == 0 {
@@ -145,7 +145,7 @@ func (s *storm) newResolver(index int, onResolved func()) func() error {
 // requestOutcome repeats request until the transaction is decided.
 func (s *storm) requestOutcome(request func() (primakv.Outcome, error)) error {
 	for {
-		if state, err := s.session.requestOutcome(s.victim.txn.ID(), request); err != nil || state != primakv.Pending {
+		if state, err := s.session.requestOutcome(s.target.txn.ID(), request); err != nil || state != primakv.Pending {
 			return err
 		}
 	}
@@ -186,7 +186,7 @@ func (s *storm) getCommandCounts(caller *caller) ([]float64, error) {
 
 // checkCleanup requires that the storm left no lock, and that an abort makes no other writer conflict.
 func (s *storm) checkCleanup() error {
-	id := s.victim.txn.ID()
+	id := s.target.txn.ID()
 	lockCount, err := s.countLocks(s.ctx, s.prefix, math.MaxUint64)
 	if err != nil {
 		return err
@@ -199,8 +199,8 @@ func (s *storm) checkCleanup() error {
 		return err
 	}
 	s.addFigure("storms_"+state.String(), 1)
-	if err = s.session.runBody(s.witness, s.appendToKeys); err == nil {
-		err = s.session.commit(s.witness)
+	if err = s.session.runBody(s.nextWriter, s.appendToKeys); err == nil {
+		err = s.session.commit(s.nextWriter)
 	}
 	if state == primakv.Aborted && errors.Is(err, primakv.ErrConflict) {
 		return fmt.Errorf("false conflict with the aborted txn %d: %w", id.StartTS, err)

@@ -12,7 +12,7 @@ import (
 // ballotBox withholds a candidate's grants from Raft until they form a quorum that is safe even if
 // a recovering voter has lost state. See journal/lost-state.md.
 type ballotBox struct {
-	term     uint64 // The term that the candidate wants to lead.
+	term     uint64 // The term for which the candidate campaigns.
 	preVotes []*wire.RaftMessage
 	votes    []*wire.RaftMessage
 	// unproven holds the voters that have not answered their RAFT_VOTE_QUERY. While it is not empty,

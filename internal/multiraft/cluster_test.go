@@ -21,7 +21,7 @@ import (
 // smallTiming makes checkpoints, truncation and snapshots of many chunks frequent.
 var smallTiming = Timing{LogRetentionBytes: 2000, EntryCacheBytes: 300, SnapshotChunkBytes: 500}
 
-// testCluster runs hosts with listMachines on one scheduler.
+// testCluster runs hosts with one listMachine per replica on one scheduler.
 type testCluster struct {
 	*eventloop.Scheduler
 	t          *testing.T
@@ -187,7 +187,7 @@ func (c *testCluster) forEachHost(visit func(*Host)) {
 	}
 }
 
-func (c *testCluster) place(group keyspace.GroupID, nodeIDs ...uint32) {
+func (c *testCluster) setPlacement(group keyspace.GroupID, nodeIDs ...uint32) {
 	c.clusterMap = c.clusterMap.CloneVT()
 	c.clusterMap.Version++
 	c.clusterMap.Groups[group].NodeIds = nodeIDs

@@ -32,17 +32,17 @@ func TestSameSeedSendsSameMessages(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	c := startCluster(t, seed, smallTiming, 5, threeNodes, []uint32{3, 4, 5}, []uint32{2, 1, 3, 4, 5})
 	for range 3 {
-		victim := c.drawNode()
-		loseState := c.copyDisk(victim.id)
+		target := c.drawNode()
+		loseState := c.copyDisk(target.id)
 		if c.Rand().IntN(2) == 0 {
-			loseState = func() { c.wipe(victim.id) }
+			loseState = func() { c.wipe(target.id) }
 		}
 		c.lossRate = c.Rand().Float64() / 20
 		lossStep := c.Rand().IntN(20)
 		for step := range 15 {
 			if step == lossStep {
 				loseState()
-				c.start(victim.id)
+				c.start(target.id)
 			}
 			c.injectFault()
 			c.runLoad(c.drawDelay(1500 * time.Millisecond))
@@ -74,7 +74,7 @@ func (c *testCluster) injectFault() {
 		for _, index := range c.Rand().Perm(len(c.nodes))[:3] {
 			nodeIDs = append(nodeIDs, c.nodes[index].id)
 		}
-		c.place(keyspace.GroupID(c.Rand().IntN(2)), nodeIDs...)
+		c.setPlacement(keyspace.GroupID(c.Rand().IntN(2)), nodeIDs...)
 	default:
 		for _, other := range c.nodes {
 			if c.Rand().IntN(4) == 0 {

@@ -83,7 +83,7 @@ func (f *moveFaults) moveReplica(nodeID uint32) {
 	if leaderID != 0 && !slices.Contains(nodeIDs, nodeID) &&
 		slices.Equal(listNodes(f.getReplica(leaderID, 0).applied.Voters), slices.Sorted(slices.Values(nodeIDs))) {
 		nodeIDs[f.Rand().IntN(len(nodeIDs))] = nodeID
-		f.place(0, nodeIDs...)
+		f.setPlacement(0, nodeIDs...)
 	}
 }
 

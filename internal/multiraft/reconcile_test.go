@@ -12,7 +12,7 @@ import (
 func TestGroupFollowsTheClusterMap(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 6, threeNodes)
 	for _, nodeIDs := range [][]uint32{{1, 2, 4}, {5, 6, 3}, {1}, {2}, {3, 2}, {5, 4, 3, 2, 1}, {6, 1, 2}} {
-		c.place(0, nodeIDs...)
+		c.setPlacement(0, nodeIDs...)
 		c.write(0, 100)
 		c.waitUntilConverged()
 	}
@@ -25,7 +25,7 @@ func TestGroupFollowsTheClusterMap(t *testing.T) {
 func TestReplicaThatWasRemovedWhileDownIsDestroyedOnlyWithProof(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 4, threeNodes)
 	c.crash(3)
-	c.place(0, 1, 2, 4)
+	c.setPlacement(0, 1, 2, 4)
 	c.waitUntilConverged()
 	c.getNode(3).isIsolated = true
 	c.start(3)
@@ -38,7 +38,7 @@ func TestReplicaThatWasRemovedWhileDownIsDestroyedOnlyWithProof(t *testing.T) {
 func TestLeaderWithAnOldMapChangesNothing(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 4, threeNodes)
 	oldTopology := newTopology(c.clusterMap)
-	c.place(0, 1, 2, 4)
+	c.setPlacement(0, 1, 2, 4)
 	c.waitUntilConverged()
 	leader := c.getReplica(1, 0)
 	leader.worker.topology = oldTopology

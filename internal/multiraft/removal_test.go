@@ -16,7 +16,7 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 4, threeNodes)
 			c.write(0, 10)
-			c.place(0, 1, 3, 4)
+			c.setPlacement(0, 1, 3, 4)
 			leader, removed := c.getReplica(1, 0), c.getReplica(2, 0)
 			c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
 			index := leader.store.lastIndex() + 1
@@ -56,7 +56,7 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 			c.crash(2)
 			restore := c.copyDisk(1)
 			for _, nodeIDs := range [][]uint32{{1, 3, 4}, {1, 4, 5}, finalNodes} {
-				c.place(0, nodeIDs...)
+				c.setPlacement(0, nodeIDs...)
 				c.waitUntilConverged()
 			}
 			c.write(0, 10)
@@ -84,7 +84,7 @@ func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 4, test.firstNodes)
-			c.place(0, 1, 2, 4)
+			c.setPlacement(0, 1, 2, 4)
 			leader := c.getReplica(1, 0)
 			c.waitUntil(time.Minute, func() bool { return test.isDue(leader) })
 			restore, index := c.copyDisk(1), leader.store.lastIndex()+1

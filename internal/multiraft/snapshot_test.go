@@ -63,7 +63,7 @@ func TestLogIsRetainedDuringASlowSnapshot(t *testing.T) {
 		return true
 	}
 	start := c.Now()
-	c.place(0, 1, 2, 4)
+	c.setPlacement(0, 1, 2, 4)
 	c.waitUntil(time.Second, func() bool { return lastTransferID > 0 })
 	c.write(0, 600)
 	c.waitUntilConverged()

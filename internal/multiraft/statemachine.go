@@ -27,7 +27,7 @@ type StateMachine interface {
 	// replica calls it whenever it can replicate an entry, until it returns nil.
 	TakeProposal() []byte
 
-	// NeedsCheckpoint reports that the state machine wants to release memory.
+	// NeedsCheckpoint reports that the state machine needs a checkpoint to release memory.
 	NeedsCheckpoint() bool
 	// IsFull reports that no entry should be applied until a checkpoint has ended.
 	IsFull() bool

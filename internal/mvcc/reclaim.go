@@ -85,11 +85,11 @@ func (s *Store) hasExcessGarbage() bool {
 	return 2*s.cache.values.bytes > 3*s.cache.values.usedBytes+8*s.budget.blockSize
 }
 
-// sweepSegment removes or relocates each item of victim and frees it. If shouldEvict is true, it
+// sweepSegment removes or relocates each item of swept and frees it. If shouldEvict is true, it
 // also removes the clean items that were not used since the previous pass.
-func (s *Store) sweepSegment(victim *segment, shouldEvict bool) (examinedBytes int) {
-	prefetchMemory(unsafe.Pointer(unsafe.SliceData(victim.data)), len(victim.data))
-	s.sweptItems = slices.AppendSeq(s.sweptItems, victim.iterateItems())
+func (s *Store) sweepSegment(swept *segment, shouldEvict bool) (examinedBytes int) {
+	prefetchMemory(unsafe.Pointer(unsafe.SliceData(swept.data)), len(swept.data))
+	s.sweptItems = slices.AppendSeq(s.sweptItems, swept.iterateItems())
 	for chunk := range slices.Chunk(s.sweptItems, prefetchWidth) {
 		s.prefetchSwept(chunk)
 		for _, current := range chunk {
@@ -98,8 +98,8 @@ func (s *Store) sweepSegment(victim *segment, shouldEvict bool) (examinedBytes i
 	}
 	clear(s.sweptItems)
 	s.sweptItems = s.sweptItems[:0]
-	s.cache.freeSegment(victim)
-	return cap(victim.data)
+	s.cache.freeSegment(swept)
+	return cap(swept.data)
 }
 
 func (s *Store) sweepItem(current *item, shouldEvict bool) {

@@ -94,12 +94,12 @@ func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
 
 func TestOnlyDeadNodeIsReplaced(t *testing.T) {
 	first := topology{9, 1, 3, 32}.createMap()
-	victim := first.Groups[0].NodeIds[0]
-	require.Nil(t, Rebalance(first, observeSettled(first, map[uint32]Health{victim: Silent}), testMaxMoves))
+	failedNodeID := first.Groups[0].NodeIds[0]
+	require.Nil(t, Rebalance(first, observeSettled(first, map[uint32]Health{failedNodeID: Silent}), testMaxMoves))
 
-	clusterMap, copyCount := rebalanceFully(t, first, map[uint32]Health{victim: Dead})
-	require.Zero(t, countGroupsOn(clusterMap, victim))
-	require.InDelta(t, countGroupsOn(first, victim), copyCount, 2)
+	clusterMap, copyCount := rebalanceFully(t, first, map[uint32]Health{failedNodeID: Dead})
+	require.Zero(t, countGroupsOn(clusterMap, failedNodeID))
+	require.InDelta(t, countGroupsOn(first, failedNodeID), copyCount, 2)
 	requireSeparated(t, clusterMap, getZone)
 
 	clusterMap, _ = rebalanceFully(t, clusterMap, nil)

@@ -108,11 +108,11 @@ func (a *attempt) end() {
 	case 2, 3:
 		a.txn.Prepare(a.newCompletion(func() {
 			prepared := a.txn.Prepared()
-			a.sim.startRivals(id, a.writtenKeys, &prepared)
+			a.sim.startRacingRequests(id, a.writtenKeys, &prepared)
 			a.After(drawDuration(random, 100*time.Millisecond), func() { a.coordinator.CommitPrepared(prepared, a.sim.newReporter(id)) })
 		}))
 	case 4, 5:
-		a.sim.startRivals(id, a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil)
+		a.sim.startRacingRequests(id, a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil)
 		a.commit()
 	case 6:
 		task := a.commit()

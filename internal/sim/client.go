@@ -72,26 +72,26 @@ func (s *simulation) recordReport(id coordinator.TxnID, invoked time.Duration, s
 	s.history.RecordReport(history.Report{StartTS: id.StartTS, Invoked: invoked, Returned: s.scheduler.Now(), State: state, CommitTS: commitTS})
 }
 
-// startRivals lets random clients abort, resolve and query id at random times, and commit it if
+// startRacingRequests lets random clients abort, resolve and query id at random times, and commit it if
 // prepared is not nil.
-func (s *simulation) startRivals(id coordinator.TxnID, keys [][]byte, prepared *coordinator.PreparedTxn) {
+func (s *simulation) startRacingRequests(id coordinator.TxnID, keys [][]byte, prepared *coordinator.PreparedTxn) {
 	random := s.scheduler.Rand()
 	for range 1 + random.IntN(4) {
-		rival := s.clients[random.IntN(len(s.clients))]
-		rival.After(drawDuration(random, time.Second>>random.IntN(12)), func() {
+		sender := s.clients[random.IntN(len(s.clients))]
+		sender.After(drawDuration(random, time.Second>>random.IntN(12)), func() {
 			switch choice := random.IntN(6); {
 			case choice == 5:
 				// The answer concerns another TxnID, but the request must not split this transaction.
-				mistaken := coordinator.TxnID{StartTS: id.StartTS, Primary: []byte(drawKey(random, "mistaken"))}
-				rival.coordinator.Abort(mistaken, keys, func(coordinator.Outcome, error) {})
+				wrongID := coordinator.TxnID{StartTS: id.StartTS, Primary: []byte(drawKey(random, "mistaken"))}
+				sender.coordinator.Abort(wrongID, keys, func(coordinator.Outcome, error) {})
 			case choice == 0:
-				rival.coordinator.Abort(id, keys, s.newReporter(id))
+				sender.coordinator.Abort(id, keys, s.newReporter(id))
 			case choice == 1:
-				rival.coordinator.Resolve(id, keys, s.newReporter(id))
+				sender.coordinator.Resolve(id, keys, s.newReporter(id))
 			case choice == 2 || prepared == nil:
-				rival.coordinator.GetStatus(id, s.newReporter(id))
+				sender.coordinator.GetStatus(id, s.newReporter(id))
 			default:
-				rival.coordinator.CommitPrepared(*prepared, s.newReporter(id))
+				sender.coordinator.CommitPrepared(*prepared, s.newReporter(id))
 			}
 		})
 	}
