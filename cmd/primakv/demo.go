@@ -79,7 +79,11 @@ func runDemo(ctx context.Context, progress io.Writer) (result bench.Result, err 
 		cluster.KillAll() // The data is about to be removed, so a graceful stop would gain nothing.
 		err = errors.Join(err, cluster.Stop())
 	}()
-	return runJobQueueWithFailure(ctx, cluster, progress)
+	result, err = runJobQueueWithFailure(ctx, cluster, progress)
+	if errors.Is(err, primakv.ErrOutcomeUnknown) && ctx.Err() != nil {
+		err = ctx.Err() // The cluster is about to be removed, so no outcome is left to resolve.
+	}
+	return result, err
 }
 
 func runJobQueueWithFailure(ctx context.Context, cluster *localcluster.Cluster, progress io.Writer) (result bench.Result, err error) {
