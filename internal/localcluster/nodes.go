@@ -137,10 +137,10 @@ func (c *Cluster) startNode(index int) (*process, error) {
 func buildEnvironment(nodeCount int) []string {
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PRIMAKV_") })
 	// A node's threads, event loops and allocator caches grow with GOMAXPROCS, so each gets its share
-	// of the CPUs. With only one processor, each sync of the log would stall the event loop.
+	// of the CPUs, plus a half: a processor is also occupied while its thread waits for a sync of the log.
 	if os.Getenv("GOMAXPROCS") == "" {
 		share := (runtime.GOMAXPROCS(0) + nodeCount - 1) / nodeCount
-		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(share, 2)))
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(share*3/2, 2)))
 	}
 	return environment
 }

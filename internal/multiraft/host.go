@@ -17,6 +17,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
@@ -27,6 +28,7 @@ type Host struct {
 	config        Config
 	electionTicks int
 	workers       []*worker
+	loopIndexes   []int // Indexed by group. Immutable: a replica stays on its loop until a restart.
 	releaser      *logReleaser
 	replicaCount  atomic.Int64
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
@@ -49,6 +51,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h.releaser = newLogReleaser(h)
 	h.lastSpace.Store(uint32(lastSpace))
 	topology := newTopology(clusterMap)
+	h.loopIndexes = assignLoops(topology, config.NodeID, len(config.Loops))
 	for index, loop := range config.Loops {
 		h.workers = append(h.workers, newWorker(h, index, loop, topology))
 	}
@@ -57,6 +60,9 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	}
 	return h, nil
 }
+
+// GetLoop returns the loop on which the replica of group runs.
+func (h *Host) GetLoop(group keyspace.GroupID) eventloop.Loop { return h.workerOf(group).loop }
 
 // SetClusterMap replaces the cluster map, unless clusterMap is older. clusterMap is immutable.
 func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
@@ -135,8 +141,12 @@ func (h *Host) runOnWorkers(task func(w *worker, finish func()), done func()) {
 	}
 }
 
+// workerOf returns the first worker for a group that does not exist.
 func (h *Host) workerOf(group keyspace.GroupID) *worker {
-	return h.workers[group%uint32(len(h.workers))]
+	if int(group) >= len(h.loopIndexes) {
+		return h.workers[0]
+	}
+	return h.workers[h.loopIndexes[group]]
 }
 
 func (h *Host) allocateSpace() engine.SpaceID { return engine.SpaceID(h.lastSpace.Add(1)) }

@@ -126,7 +126,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 
 func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica multiraft.Replica) multiraft.StateMachine {
 	if group != keyspace.MetadataGroup {
-		return n.openShard(group, space, replica)
+		return n.openShard(group, loop, space, replica)
 	}
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,8 +59,12 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			return
 		}
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone}
+		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
+		for _, reports := range shardReports {
+			maps.Copy(reportsByGroup, reports)
+		}
 		for _, status := range statuses {
-			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: shardReports[int(status.Group)%len(n.workers)][status.Group]})
+			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: reportsByGroup[status.Group]})
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
 		n.status.Store(&Status{Report: report, IsReady: isReady(n.ClusterMap(), report)})

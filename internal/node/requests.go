@@ -88,7 +88,12 @@ func describePossibleLoss(status *wire.ReplicaStatus) string {
 }
 
 func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest) {
-	w := n.getWorker(request.GetGroup())
+	host := n.host.Load()
+	if host == nil {
+		call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		return
+	}
+	w := n.getWorker(host.GetLoop(request.GetGroup()))
 	w.loop.Post(func() {
 		index := slices.IndexFunc(w.shards, func(s *hostedShard) bool { return s.group == request.GetGroup() })
 		if index < 0 {

@@ -19,19 +19,22 @@ type worker struct {
 	shards []*hostedShard // The open ones, in the order of their opening.
 }
 
-// getWorker returns the worker on the loop where multiraft runs group.
-func (n *Node) getWorker(group keyspace.GroupID) *worker { return n.workers[int(group)%len(n.workers)] }
+// getWorker returns the worker of loop, which is one of config.Loops.
+func (n *Node) getWorker(loop eventloop.Loop) *worker {
+	return n.workers[slices.Index(n.config.Loops, loop)]
+}
 
 // hostedShard keeps its worker's list current, and reports the start of its leadership.
 type hostedShard struct {
 	*shard.Shard
-	group keyspace.GroupID
-	node  *Node
+	group  keyspace.GroupID
+	node   *Node
+	worker *worker
 }
 
-func (n *Node) openShard(group keyspace.GroupID, space engine.Space, replica multiraft.Replica) *hostedShard {
-	w := n.getWorker(group)
-	s := &hostedShard{group: group, node: n, Shard: shard.Open(shard.Config{
+func (n *Node) openShard(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica multiraft.Replica) *hostedShard {
+	w := n.getWorker(loop)
+	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: w.loop, Space: space, Replica: replica,
 		Caller: w.router, Budget: n.budget, Logger: n.config.Logger,
 	})}
@@ -45,8 +48,7 @@ func (s *hostedShard) StartLeading() {
 }
 
 func (s *hostedShard) Close() {
-	w := s.node.getWorker(s.group)
-	w.shards = slices.DeleteFunc(w.shards, func(other *hostedShard) bool { return other == s })
+	s.worker.shards = slices.DeleteFunc(s.worker.shards, func(other *hostedShard) bool { return other == s })
 	s.Shard.Close()
 }
 
@@ -57,7 +59,7 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		AppliedCommands: report.AppliedCommands, Commits: report.Commits, Aborts: report.Aborts, Reads: report.Reads, Scans: report.Scans,
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
-		ClockMs: uint64(s.node.getWorker(s.group).loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
+		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
 		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys,
 	}
 }

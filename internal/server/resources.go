@@ -18,7 +18,7 @@ const (
 )
 
 const (
-	maxEventLoopCount = 8
+	maxShardLoopCount = 8
 
 	targetGCInterval = time.Second
 	minGCPercent     = 100
@@ -26,9 +26,14 @@ const (
 )
 
 // countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
-// More loops than needed only make the batches smaller.
+// More loops than needed only make the batches smaller. With several loops for shards, the metadata
+// group gets an additional one, which is mostly idle.
 func countEventLoops(processorCount int) int {
-	return min(max(processorCount*3/4, 1), maxEventLoopCount)
+	shardLoopCount := min(processorCount*3/4, maxShardLoopCount)
+	if shardLoopCount <= 1 {
+		return 1
+	}
+	return shardLoopCount + 1
 }
 
 // memorySplit divides a memory limit, in bytes.
