@@ -17,7 +17,7 @@ const (
 	admissionInterval = 50 * time.Millisecond
 	burstDuration     = 4 * admissionInterval
 	// A latency is high if it exceeds maxQueueingDelay plus lowestLatencyFactor times the lowest one.
-	maxQueueingDelay    = 50 * time.Millisecond
+	maxQueueingDelay    = 250 * time.Millisecond
 	lowestLatencyFactor = 4
 )
 

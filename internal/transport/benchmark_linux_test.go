@@ -73,9 +73,9 @@ const (
 
 func configureLinger(b *testing.B) {
 	if os.Getenv(lingerVariable) == "off" {
-		original := ProcessFlusher.pacer
-		b.Cleanup(func() { ProcessFlusher.pacer = original })
-		ProcessFlusher.pacer = newPacer(math.MaxInt)
+		original := ProcessFlusher.nearPacer
+		b.Cleanup(func() { ProcessFlusher.nearPacer = original })
+		ProcessFlusher.nearPacer = newPacer(newNearLimits(math.MaxInt))
 	}
 }
 

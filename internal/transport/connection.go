@@ -93,6 +93,7 @@ func (c *connection) attach(socket net.Conn) error {
 	if err := errors.Join(tcp.SetKeepAliveConfig(keepAlive), setAcknowledgmentTimeout(tcp, acknowledgmentTimeout)); err != nil {
 		return fmt.Errorf("configure socket: %w", err)
 	}
+	c.pacing.roundTrip = getRoundTrip(tcp)
 	return nil
 }
 
@@ -165,7 +166,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	clear(c.unsent)
 	c.unsent = c.unsent[:0]
 	if byteCount > 0 && byteCount < fullWriteSize {
-		c.flusher.pacer.recordWrite(&c.pacing, time.Now())
+		c.flusher.recordWrite(&c.pacing)
 	}
 	return isClosed, nil
 }

@@ -19,7 +19,7 @@ var ProcessFlusher = newFlusher(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTarge
 // Other messages wake their connection's writer goroutine. In both cases a
 // connection that lingers waits for a shared timer. See journal/thread-wakeups.md.
 type Flusher struct {
-	pacer *pacer
+	nearPacer, distantPacer *pacer
 
 	// The flusher holds the write tokens of the connections in pending and lingering.
 	mutex      sync.Mutex
@@ -33,7 +33,16 @@ type Flusher struct {
 const typicalFlushCount = 64
 
 func newFlusher(targetWriteRate int) *Flusher {
-	return &Flusher{pacer: newPacer(targetWriteRate)}
+	return &Flusher{nearPacer: newPacer(newNearLimits(targetWriteRate)), distantPacer: newPacer(distantLimits)}
+}
+
+// recordWrite starts the linger of writer.
+func (f *Flusher) recordWrite(writer *writerPacing) {
+	if writer.isDistant() {
+		f.distantPacer.recordWrite(writer, time.Now())
+	} else {
+		f.nearPacer.recordWrite(writer, time.Now())
+	}
 }
 
 // BeginBatch delays the messages that follow until the next EndBatch.

@@ -6,30 +6,47 @@ import (
 	"time"
 )
 
-// The measurements behind these values are in journal/transport-batching.md.
+// The measurements behind these values are in journal/transport-batching.md and journal/fleet.md.
 const (
 	// A write costs 15 to 30 µs of CPU, so writesPerCPU per second is a tenth of a CPU.
 	writesPerCPU    = 5_000
 	maxTargetWrites = 30_000
 
-	minLinger = 20 * time.Microsecond
-	maxLinger = 1500 * time.Microsecond
-	// lingerPerWriter limits the linger of a process with few active connections. Waking from
-	// the timer adds about 50 µs, so three connections linger for about 100 µs.
-	lingerPerWriter = 20 * time.Microsecond
-
-	pacingWindow = 5 * time.Millisecond
 	// fullWriteSize is the size from which a write's fixed cost is too small to linger for.
 	fullWriteSize = 32 << 10
+
+	// distantRoundTrip is the round trip from which a client's connection counts as distant.
+	distantRoundTrip = time.Millisecond
+	// maxLingerRoundTrips bounds the linger of a distant connection in terms of its round trip.
+	maxLingerRoundTrips = 5
 )
+
+// pacerLimits configures a pacer.
+type pacerLimits struct {
+	targetRate int           // Writes per second.
+	window     time.Duration // The period of adjustment. It spans a few lingers.
+	maxLinger  time.Duration
+	// lingerPerWriter is the shortest linger, and limits it in a process with few active connections.
+	lingerPerWriter time.Duration
+}
+
+// newNearLimits saves CPU time. Waking from the timer adds about 50 µs, so three connections linger
+// for about 100 µs.
+func newNearLimits(targetRate int) pacerLimits {
+	return pacerLimits{targetRate: targetRate, window: 5 * time.Millisecond, maxLinger: 1500 * time.Microsecond, lingerPerWriter: 20 * time.Microsecond}
+}
+
+// distantLimits saves packets. Virtual networks limit a machine's packet rate, and the queue at that
+// limit delays a request for longer than a linger that avoids it.
+var distantLimits = pacerLimits{targetRate: 2500, window: 40 * time.Millisecond, maxLinger: 15 * time.Millisecond, lingerPerWriter: 500 * time.Microsecond}
 
 // pacer keeps the write rate of a process near a target. Above the target, writers linger after
 // each write while their next frame accumulates. A message on an idle connection never waits.
 type pacer struct {
-	targetRate int // Writes per second.
+	pacerLimits
 
 	mutex       sync.Mutex
-	duration    time.Duration // The current linger: 0, or in [minLinger, maxLinger].
+	duration    time.Duration // The current linger: 0, or in [lingerPerWriter, maxLinger].
 	windowStart time.Time
 	writeCount  int // In the current window.
 	writerCount int // In the current window.
@@ -40,9 +57,12 @@ type writerPacing struct {
 	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
 	lingerEnd     time.Time
 	minLinger     *atomic.Int64 // A time.Duration. May be nil.
+	roundTrip     time.Duration // At the start of the connection. 0 if unknown, or if it carries Raft messages.
 }
 
-func newPacer(targetRate int) *pacer { return &pacer{targetRate: targetRate} }
+func (w *writerPacing) isDistant() bool { return w.roundTrip >= distantRoundTrip }
+
+func newPacer(limits pacerLimits) *pacer { return &pacer{pacerLimits: limits} }
 
 // recordWrite counts a write and starts the writer's linger.
 func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
@@ -50,6 +70,9 @@ func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
 	defer p.mutex.Unlock()
 	p.countWrite(writer, now)
 	linger := p.duration
+	if writer.isDistant() {
+		linger = min(linger, maxLingerRoundTrips*writer.roundTrip)
+	}
 	if writer.minLinger != nil {
 		linger = max(linger, time.Duration(writer.minLinger.Load()))
 	}
@@ -59,11 +82,11 @@ func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
 // countWrite adjusts p.duration at the end of each window. While writers linger, the write rate is
 // inversely proportional to the duration, so one proportional step nearly reaches the target.
 func (p *pacer) countWrite(writer *writerPacing, now time.Time) {
-	if elapsed := now.Sub(p.windowStart); elapsed >= pacingWindow {
+	if elapsed := now.Sub(p.windowStart); elapsed >= p.window {
 		ratio := float64(p.writeCount) / elapsed.Seconds() / float64(p.targetRate)
-		scaled := time.Duration(float64(max(p.duration, minLinger)) * min(ratio, 2))
-		p.duration = min(scaled, time.Duration(p.writerCount)*lingerPerWriter, maxLinger)
-		if p.duration < minLinger {
+		scaled := time.Duration(float64(max(p.duration, p.lingerPerWriter)) * min(ratio, 2))
+		p.duration = min(scaled, time.Duration(p.writerCount)*p.lingerPerWriter, p.maxLinger)
+		if p.duration < p.lingerPerWriter {
 			p.duration = 0
 		}
 		p.windowStart, p.writeCount, p.writerCount = now, 0, 0
