@@ -15,6 +15,8 @@ import (
 
 const (
 	maxLoadDuration = 365 * 24 * time.Hour
+	// loadBlockTimeout allows for the workers of all loaders waiting for the slowest shard.
+	loadBlockTimeout = 10 * time.Minute
 	// maxLoadSampleCount is the most blocks of which a loader reads one key back.
 	maxLoadSampleCount = 4096
 )
@@ -80,7 +82,7 @@ func (r *loadRun) step(w *worker, _ time.Time) (sample, error) {
 		return sample{}, errExhausted
 	}
 	first, end := r.getKeyRange(ordinal)
-	ctx, cancel := context.WithTimeout(w.runCtx, controlTimeout)
+	ctx, cancel := context.WithTimeout(w.runCtx, loadBlockTimeout)
 	defer cancel()
 	s := sample{operation: operationLoad}
 	err := updateUntilCommitted(ctx, r.client, func(txn *primakv.Txn) (err error) {

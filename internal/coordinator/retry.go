@@ -11,6 +11,10 @@ import (
 const (
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 256 * time.Millisecond
+	// backoffSizeUnit is the written size that adds the whole delay once more. Each attempt resends
+	// the writes, and many large ones would otherwise saturate the link of an overloaded leader.
+	backoffSizeUnit  = 16 << 10
+	maxBackoffFactor = 16
 )
 
 // turn is a transaction's admission from the retry queue of a contended key.
@@ -24,7 +28,7 @@ func (t *Txn) IsRetryable() bool { return t.state == stateAborted && isRetryable
 
 // Retry starts the next attempt, as Begin does. It requires IsRetryable.
 func (t *Txn) Retry(done func(error)) *Txn {
-	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, ticket: t.ticket}
+	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, previousSize: t.keys.writeSize, ticket: t.ticket}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {
 		t.coordinator.loop.Post(func() { next.startAfterBackoff(done) })
@@ -39,7 +43,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 
 func (t *Txn) startAfterBackoff(done func(error)) {
 	loop := t.coordinator.loop
-	bound := min(minBackoff<<min(t.attempt-1, 16), maxBackoff)
+	bound := min(minBackoff<<min(t.attempt-1, 16), maxBackoff) * time.Duration(min(1+t.previousSize/backoffSizeUnit, maxBackoffFactor))
 	loop.After(time.Duration(loop.Rand().Int64N(int64(bound))), func() { t.start(done) })
 }
 

@@ -115,3 +115,22 @@ func TestRollbackIsNotRetried(t *testing.T) {
 	committed.expect(ErrTxnAborted)
 	require.False(t, txn.IsRetryable())
 }
+
+func TestBackoffGrowsWithTheWrittenSize(t *testing.T) {
+	countPromptRetries := func(size int) (count int) {
+		h := newHarness(t)
+		for range 50 {
+			txn := h.begin(Options{UsesRetry: true})
+			require.NoError(t, txn.Put(key1, make([]byte, size)))
+			txn.Discard(ErrOverloaded)
+			begun := h.newResult()
+			txn.Retry(begun.set)
+			if h.advance(minBackoff); begun.isDone {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 50, countPromptRetries(100))
+	require.Less(t, countPromptRetries(1<<20), 15)
+}

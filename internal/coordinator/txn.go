@@ -44,10 +44,11 @@ const (
 
 // Txn is one attempt of a transaction.
 type Txn struct {
-	coordinator *Coordinator
-	options     Options
-	isResumed   bool // Another coordinator may commit the same TxnID.
-	attempt     int  // The number of earlier attempts.
+	coordinator  *Coordinator
+	options      Options
+	isResumed    bool // Another coordinator may commit the same TxnID.
+	attempt      int  // The number of earlier attempts.
+	previousSize int  // The bytes that the previous attempt wrote.
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.
