@@ -51,7 +51,8 @@ func TestCommitRepeatedOnEveryNodeIsAppliedOnce(t *testing.T) {
 
 func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 	h := startHarness(t)
-	for round := range 10 {
+	for round, committedCount := 0, 0; committedCount < 10; round++ {
+		require.Less(t, round, 100, "only %d rounds committed", committedCount)
 		txn := h.begin()
 		var keys [2][]string
 		var errs [2]error
@@ -62,11 +63,19 @@ func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 			attempts.Go(func() { _, errs[index] = h.nodes[index].Commit(t.Context(), request) })
 		}
 		attempts.Wait()
+		if errs[0] != nil && errs[1] != nil { // A stall of the test machine can expire the locks.
+			codes := []connect.Code{connect.CodeOf(errs[0]), connect.CodeOf(errs[1])}
+			require.Contains(t, codes, connect.CodeAborted, "errors: %v", errs)
+			require.Subset(t, []connect.Code{connect.CodeAborted, connect.CodeAlreadyExists}, codes, "errors: %v", errs)
+			h.requireCounters(keys[0], 0)
+			h.requireCounters(keys[1], 0)
+			continue
+		}
+		committedCount++
 		winner := 0
 		if errs[0] != nil {
 			winner = 1
 		}
-		require.NoError(t, errs[winner])
 		requireCode(t, connect.CodeAlreadyExists, errs[1-winner])
 		h.requireCounters(keys[winner], 1)
 		h.requireCounters(keys[1-winner], 0)
