@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -21,11 +22,7 @@ func findFreeAddresses(firstPort, count int) ([]string, error) {
 	}
 	addresses := make([]string, count)
 	for index := range addresses {
-		port := firstPort
-		if port != 0 {
-			port += index
-		}
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		listener, err := listenOnPort(firstPort, index)
 		if err != nil {
 			return nil, fmt.Errorf("%w; stop the process that uses the port, or choose another base port", err)
 		}
@@ -37,6 +34,21 @@ func findFreeAddresses(firstPort, count int) ([]string, error) {
 		slices.Sort(addresses) // A new cluster assigns node IDs in the order of the addresses.
 	}
 	return addresses, nil
+}
+
+// listenOnPort listens on firstPort+index, or on a random free port if firstPort is 0. That port is
+// below the kernel's ephemeral range, where an outgoing connection could take it from a stopped node.
+func listenOnPort(firstPort, index int) (listener net.Listener, err error) {
+	const firstRandomPort, randomPortCount, maxAttemptCount = 10_000, 10_000, 100
+	if firstPort != 0 {
+		return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+index))
+	}
+	for range maxAttemptCount {
+		if listener, err = listenOnPort(firstRandomPort, rand.IntN(randomPortCount)); err == nil {
+			break
+		}
+	}
+	return listener, err
 }
 
 func waitUntilPortsAreFree(ctx context.Context, nodes []nodeAddresses) error {
