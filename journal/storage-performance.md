@@ -86,3 +86,12 @@ The store is about 17% of the profile of `jobqueue`, and searches of the ordered
 - Delaying a checkpoint until its undo data has expired. It would keep segments frozen for 10 s and
   lengthen the log by as much.
 - Reusing segments and undo chunks, and memory outside the Go heap.
+
+## Dropping a space wrote 256 tables
+
+`benchmarks/operations` took 8-19 s to rebuild a wiped node that held only 200,000 keys, in four runs.
+The first guesses were a busy disk and the limit of 4 concurrent snapshots. Goroutine dumps showed
+every installation waiting for a flush that created one file after the other: the span policy split
+the range deletion of each dropped space at every first byte. A table that starts exactly at such a
+boundary now extends to the end of the space. The rebuild then took 1.4 s, and with 1 million keys 2.4 s
+instead of 11.0 s (one run each).
