@@ -82,3 +82,42 @@ cause. That is not proved, because the exit status was not recorded; now it is. 
 Network partitions and packet loss (a pause is the only form of unreachability), the loss of unsynced writes (a
 killed process keeps the page cache), damaged or full disks, clock changes, TLS, gRPC, zones, `--replace-after`,
 an interrupted restore, the one-hour limits, `jobqueue` beyond `primakv demo`, and every figure about speed.
+
+## Second check
+
+Commit `90999e0`, with `-duration 100s -workers 96`. **Four seeds passed, and two failed on availability** (finding 4).
+The passing runs had no violation in 816,208 attempts (248,447 committed) and 110 faults. The failing runs ended
+before their histories were checked. The other tests of `blackbox` passed, and finding 1 did not recur.
+
+| seed | `-max-outage` | faults | attempts | committed | result |
+| --- | --- | --- | --- | --- | --- |
+| 9001 | 1500ms | 12 | not reported | not reported | **failed**, 2 of 2 runs |
+| 9002 | 1500ms | 41 | 204,992 | 62,445 | passed |
+| 9003 | 1500ms | 41 | 215,266 | 66,265 | passed |
+| 9004 | 1500ms | 43 | not reported | not reported | **failed**, 2 of 2 runs |
+| 9005 | 15s | 15 | 223,891 | 68,134 | passed |
+| 9006 | 15s | 13 | 172,059 | 51,603 | passed |
+
+Each passing run included gateway transactions, replica moves and the restore of a backup taken under load. Half of
+the programs use one hash tag, so by `docs/protocol.md` those without validation commit in one phase; no metric
+counts them. The README's `demo --json`, `local`, `put`, `get` and `txn` work in a fresh clone.
+
+4. **`primakv status --json` reports `ready` and all nodes live after a node has died.** After SIGKILL it still did
+   so 1.1 s later, the last sample, for both nodes that did not lead the metadata group. All four failures are
+   "revert one disk" followed by "wipe one disk", a sequence that no passing run had. In the two whose logs were read,
+   the health check passed before the reverted node had logged its start, so the second disk was wiped while the
+   first was being rebuilt. Up to 7 of 8 shards and the metadata group then had no leader until the 2-minute timeout.
+   That is the documented case of two lost disks, but `status` had reported a healthy cluster between the losses.
+   On a copy of seed 9001's data, `primakv recover --yes` restored all shards; the values were not checked.
+5. In that state `status` advises "wait for the election", which does not end. Seed 9001 also printed "nodes [] have
+   not granted their vote" and advised `recover` on restarted nodes while counting 0 of them; seed 9004 did not
+   mention `recover`.
+6. `docs/testing.md`, linked from the README and `docs/protocol.md`, does not exist at `90999e0`.
+
+Two test edits were reviewed:
+
+- `829261c` relaxes liveness only: up to 90 of 100 rounds may now abort. Such a round must return `aborted` and apply
+  nothing, and ten rounds must still pass every earlier assertion.
+- `1545d0f` keeps the exact table count, but changes the key `b` to `b1`, because the old input yields 5 tables and
+  not 7 since `c5ab76a`. A one-byte key before other keys is no longer covered. The added assertion is effective: it
+  fails before `c5ab76a`, with 265 tables against a limit of 14.
