@@ -88,19 +88,30 @@ func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 func TestOutcomeIsAvailableAfterLostReply(t *testing.T) {
 	h := startHarness(t)
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: h.endpoints[0]})
+	lostStatuses := make(chan int, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		forwarder.ServeHTTP(httptest.NewRecorder(), request)
+		reply := httptest.NewRecorder()
+		forwarder.ServeHTTP(reply, request)
+		lostStatuses <- reply.Code
 		panic(http.ErrAbortHandler)
 	}))
 	defer proxy.Close()
 	keys, mutations := newAdds("counter", 5)
-	request := &api.CommitRequest{Txn: h.begin(), Mutations: mutations}
-	require.Equal(t, api.State_PENDING, h.getState(request.Txn))
-
-	_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
-	requireCode(t, connect.CodeUnavailable, err)
+	request := &api.CommitRequest{Mutations: mutations}
+	for attempt := 0; ; attempt++ { // A stall of the test machine can abort an attempt.
+		require.Less(t, attempt, 10, "no attempt committed")
+		request.Txn = h.begin()
+		require.Equal(t, api.State_PENDING, h.getState(request.Txn))
+		_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
+		requireCode(t, connect.CodeUnavailable, err)
+		if <-lostStatuses == http.StatusOK {
+			break
+		}
+		require.Equal(t, api.State_ABORTED, h.getState(request.Txn))
+		h.requireCounters(keys, 0)
+	}
 	require.Equal(t, api.State_COMMITTED, h.getState(request.Txn))
-	_, err = h.nodes[1].Abort(t.Context(), &api.AbortRequest{Txn: request.Txn})
+	_, err := h.nodes[1].Abort(t.Context(), &api.AbortRequest{Txn: request.Txn})
 	requireCode(t, connect.CodeFailedPrecondition, err)
 	_, err = h.commit(request)
 	require.NoError(t, err)
