@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,6 +127,20 @@ func TestStatusWithoutMetadataLeader(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+}
+
+func TestConfirmedStatusIsNotReadyOnceANodeHasStopped(t *testing.T) {
+	ctx, client, nodes := startCluster(t)
+	require.NoError(t, client.WaitUntilReady(ctx))
+	status, err := client.GetConfirmedStatus(ctx)
+	require.NoError(t, err)
+	index := slices.IndexFunc(nodes, func(n *testNode) bool { return n.address != status.Metadata.LeaderAddress })
+	nodes[index].stop()
+
+	ctx, client = dial(t, nodes[(index+1)%len(nodes)])
+	status, err = client.GetConfirmedStatus(ctx)
+	require.NoError(t, err)
+	require.False(t, status.Ready)
 }
 
 func TestRemoveNodeAfterAddingAnother(t *testing.T) {

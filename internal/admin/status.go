@@ -22,6 +22,33 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	if !errors.Is(err, ErrUnavailable) {
 		return response.GetClusterStatus(), err
 	}
+	return c.assembleStatus(ctx, clusterMap)
+}
+
+// GetConfirmedStatus is GetStatus, except that it reports a ready cluster only after asking every
+// node. The metadata leader goes on using the last report of a node for seconds after its failure.
+func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	status, err := c.GetStatus(ctx)
+	if err != nil || !status.Ready {
+		return status, err
+	}
+	clusterMap, err := c.fetchClusterMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current, err := c.assembleStatus(ctx, clusterMap)
+	if err != nil {
+		return nil, err
+	}
+	if current.Ready {
+		return status, nil
+	}
+	current.Watermarks = status.Watermarks
+	return current, nil
+}
+
+// assembleStatus asks every node of clusterMap for its report.
+func (c *Client) assembleStatus(ctx context.Context, clusterMap *wire.ClusterMap) (*wire.ClusterStatus, error) {
 	addresses := listAddresses(clusterMap)
 	reports := make([]*wire.NodeReport, len(addresses))
 	runConcurrently(len(addresses), func(index int) (err error) {

@@ -96,12 +96,16 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 			fmt.Sprintf("start those nodes on their disks; if these are lost, run `primakv recover --node ADDRESS` for %s, which first states what could be lost", d.nameNodes(survivorIDs)),
 		}
 	}
+	action := "wait for the election; if it does not end, check the network between the nodes"
+	if len(recoveringIDs) > 1 {
+		action += "; if two nodes have lost data, run `primakv recover --node ADDRESS` for the third, which first states what could be lost"
+	}
 	for _, replica := range group.Replicas {
 		if replica.WaitReason != "" && replica.WaitReason != "no leader" {
-			return diagnosis{"no leader; " + strings.TrimPrefix(replica.WaitReason, "no leader: "), "wait for the election; if it does not end, check the network between the nodes"}
+			return diagnosis{"no leader; " + strings.TrimPrefix(replica.WaitReason, "no leader: "), action}
 		}
 	}
-	return diagnosis{"no leader", "wait for the election; if it does not end, check the network between the nodes"}
+	return diagnosis{"no leader", action}
 }
 
 // diagnoseReplicas skips the replicas on nodes that are down, which the node's problem covers.
