@@ -66,3 +66,14 @@ func TestOverlappingFailuresSuggestRecover(t *testing.T) {
 	require.Contains(t, problems[0].Action, "start a:1; if that is impossible, run `primakv recover --node ADDRESS` for b:1")
 	require.Contains(t, problems[1].Action, "primakv node remove a:1")
 }
+
+func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	for index, report := range reports {
+		status := report.Replicas[3].Status
+		status.Serving, status.LeaderNodeId, status.LastIndex, status.Recovering = false, 0, 9, index > 0
+	}
+	problem := Assemble(clusterMap, reports).Problems[0]
+	require.Equal(t, "shard 3: no leader", problem.Description)
+	require.Contains(t, problem.Action, "primakv recover")
+}
