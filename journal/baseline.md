@@ -32,3 +32,16 @@ one table can be compared.
 | p99 ms | 42.8, 39.2, 35.3 | 32.6, 33.3, 32.0 |
 | server µs per transaction | 261, 247, 235 | 156, 158, 148 |
 | one `claim` worker, p50 ms | 3.6, 3.3, 3.5 | 2.6, 2.6, 2.6 |
+
+## After the assignment of event loops
+
+d10a874, alternately with `baseline`: `claim` uniform, 768 workers, 8 s of warm-up and 6 s measured, on
+untouched memory.
+
+| | `baseline` | d10a874 |
+| --- | --- | --- |
+| txn/s | 31,788, 34,900, 37,377 | 54,028, 55,883, 54,504 |
+| p99 ms | 45.8, 40.2, 40.4 | 25.5, 27.0, 25.6 |
+| server µs per transaction | 312, 275, 257 | 163, 158, 166 |
+
+The 67,000 txn/s of [latency-under-load.md](latency-under-load.md) did not reproduce on this machine.

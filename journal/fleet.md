@@ -53,7 +53,7 @@ afterward. Wait for all loaders.
 ## 4. The shards beside the metadata group (not fixed)
 
 With 2 billion resident keys, 400,000 txn/s collapsed within 10 s. 300,000, started a few seconds after
-that, held for 15 s with a normal p50 and a growing p99, then collapsed too. 200,000 held.
+that, held for 15 s with a normal p50 and a growing p99, then collapsed too. 200,000 held longer.
 
 During the collapse shards 1, 2 and 3 held the most locks (12,095 on shard 1) and had reached terms 26,
 8 and 15, while shard 4 was at term 2. No process used more than 1.1 cores. Placement gives the lowest
@@ -65,10 +65,22 @@ requests and confirmations, reach the packet limit first and lose Raft heartbeat
 wait for one slow shard then fill each client's admission limit, so all shards lose their load. Once the
 load stopped, 74,000 locks were gone in 10 s.
 
-To try, in this order:
+## 5. Any one slow shard (not fixed)
 
-1. Keep shard replicas off the metadata group's hosts when there are spare nodes, and shard leaders
+That explanation was incomplete. 200,000 txn/s ran for 238 s without a failure and then collapsed as
+well. Every generator named shard 57, which is not beside the metadata group. It had reached term 18 and
+refused a million requests, while shard 58 was at term 2 and had refused none. Why it became slow is
+unknown; its log shows nothing. The rate of all 128 shards fell to zero, and the cluster was healthy
+again within seconds of the load's end. The zone partition ended the same way.
+
+So the first defect is the spread from one shard to all, whatever slows the one. The scenario `overload`,
+with 35 to 73% goodput on one machine, is the cheap place to work on it.
+
+## To try, in this order
+
+1. Fail a transaction at once when its shard is overloaded and the client's admission queue is full, so
+   that one slow shard cannot stop the others.
+2. Find out why an overloaded leader loses its term, and send Raft heartbeats ahead of queued entries.
+3. Keep shard replicas off the metadata group's hosts when there are spare nodes, and shard leaders
    otherwise.
-2. Count admission per shard, so that one slow shard cannot stop the others.
-3. Send Raft heartbeats ahead of queued entries.
 4. Remove round trips, see [commit-path.md](commit-path.md). Only that can approach the p99 target.
