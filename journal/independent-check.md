@@ -121,3 +121,16 @@ Two test edits were reviewed:
 - `1545d0f` keeps the exact table count, but changes the key `b` to `b1`, because the old input yields 5 tables and
   not 7 since `c5ab76a`. A one-byte key before other keys is no longer covered. The added assertion is effective: it
   fails before `c5ab76a`, with 265 tables against a limit of 14.
+
+### Fixes after the second check
+
+- Finding 4: `primakv status` asks every node before it reports a ready cluster. Seeds 9001 and 9004 then passed,
+  with 601,626 attempts and 81 faults, the sequence "revert one disk, wipe one disk" included. The status page and
+  `/readyz` still use reports that may be seconds old.
+- Finding 5: the advice names `recover` when two replicas of a group without a leader are recovering. The empty
+  list in "nodes [] have not granted their vote" remains.
+- Finding 6: the page is committed.
+
+One run of the suite then showed a node that did not refuse `--join` addresses of another cluster. It had sent its
+only check before the listener knew the cluster ID, and a handshake without an ID is accepted. A delay of 200 ms at
+that point reproduced it. A node now opens no connection before it has started.

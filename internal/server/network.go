@@ -34,6 +34,9 @@ type network struct {
 	httpServer *http.Server
 	serving    sync.WaitGroup
 	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
+	// Closing started lets the pool connect. Before the node is attached, a handshake would lack the
+	// cluster ID, and a peer of another cluster would accept it.
+	started chan struct{}
 }
 
 type attachedNode struct {
@@ -56,8 +59,8 @@ func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
-	n := &network{logger: config.Logger}
-	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID})
+	n := &network{logger: config.Logger, started: make(chan struct{})}
+	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started})
 	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -89,6 +92,7 @@ func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringCon
 	attached.mux.Handle(gateway.Path, n.gateway)
 	monitoring.Mount(attached.mux, monitoringConfig)
 	n.attached.Store(attached)
+	close(n.started)
 }
 
 func (n *network) close() {

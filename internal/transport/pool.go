@@ -32,6 +32,8 @@ type PoolConfig struct {
 	Receiver rpc.Receiver
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
+	// Started, unless it is nil, delays all connections until it is closed. Messages are queued.
+	Started <-chan struct{}
 }
 
 // Pool implements rpc.Sender with one connection per address, opened on demand. Messages wait for
@@ -157,6 +159,12 @@ func (p *Pool) runConnection(connection *connection, address string, delay time.
 
 // dialAndRun returns the cause of the connection's end.
 func (p *Pool) dialAndRun(connection *connection, address string) error {
+	if p.config.Started != nil {
+		select {
+		case <-p.config.Started:
+		case <-connection.ctx.Done(): // The dial fails at once.
+		}
+	}
 	dialer := net.Dialer{Timeout: dialTimeout}
 	socket, err := dialer.DialContext(connection.ctx, "tcp", address)
 	if err != nil {
