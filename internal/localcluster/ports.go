@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,15 +37,22 @@ func findFreeAddresses(firstPort, count int) ([]string, error) {
 	return addresses, nil
 }
 
-// listenOnPort listens on firstPort+index, or on a random free port if firstPort is 0. That port is
+// Free ports are tried in sequence, so that no two clusters of one process choose the same port
+// before their nodes listen. The random start separates processes.
+var (
+	portSequenceStart = rand.IntN(math.MaxUint16)
+	portSequenceIndex atomic.Int32
+)
+
+// listenOnPort listens on firstPort+index, or on a free port if firstPort is 0. That port is
 // below the kernel's ephemeral range, where an outgoing connection could take it from a stopped node.
 func listenOnPort(firstPort, index int) (listener net.Listener, err error) {
-	const firstRandomPort, randomPortCount, maxAttemptCount = 10_000, 10_000, 100
+	const firstFreePort, freePortCount, maxAttemptCount = 10_000, 10_000, 100
 	if firstPort != 0 {
 		return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+index))
 	}
 	for range maxAttemptCount {
-		if listener, err = listenOnPort(firstRandomPort, rand.IntN(randomPortCount)); err == nil {
+		if listener, err = listenOnPort(firstFreePort, (portSequenceStart+int(portSequenceIndex.Add(1)))%freePortCount); err == nil {
 			break
 		}
 	}
