@@ -28,12 +28,12 @@ func (c *Client) startLanes(endpoints []string) {
 	c.load = newLoadController(len(c.lanes), c)
 	for index := range c.lanes {
 		loop := eventloop.StartRunner(transport.ProcessFlusher)
-		if index == 0 {
-			loop.Post(func() { loop.SetBatchRecorder(c.load.recordBatch) })
-		}
 		config := router.Config{Loop: loop, Sender: c.pool, Seeds: slices.Clone(endpoints), IDPrefix: uint8(index)}
 		c.lanes[index] = lane{loop: loop, router: router.New(config)}
 	}
+	// The load controller uses every lane.
+	firstLoop := c.lanes[0].loop
+	firstLoop.Post(func() { firstLoop.SetBatchRecorder(c.load.recordBatch) })
 }
 
 func (c *Client) chooseCoordinator() *coordinator.Coordinator {
