@@ -58,7 +58,7 @@ func parseFlags() *command {
 	pflag.Uint64Var(&c.seedCount, "count", 1, "number of consecutive seeds for each scenario")
 	pflag.IntVar(&c.concurrency, "parallel", 1, "number of concurrent runs")
 	pflag.BoolVar(&c.asJSON, "json", false, "print one line of JSON for each run, and one for all if there are several")
-	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; clock-skew always builds its own)")
+	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; clock-skew and disk-loss always build their own)")
 	pflag.IntVar(&c.options.NodeCount, "nodes", 0, "number of nodes (default: depends on the scenario)")
 	pflag.IntVar(&c.options.ShardCount, "shards", 0, "number of shards (default: depends on the scenario)")
 	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 1000)")

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/internal/chaos/clockskew"
+	"github.com/primakv/primakv/internal/chaos/syncfault"
 )
 
 const (
@@ -18,8 +19,17 @@ const (
 	runnerPackage = "github.com/primakv/primakv/cmd/chaos"
 )
 
+// buildVariant is the suffix of an executable's name, and selects the faults that it supports.
+type buildVariant string
+
+const (
+	standardBuild  buildVariant = ""
+	clockSkewBuild buildVariant = "-clockskew"
+	syncFaultBuild buildVariant = "-syncfault"
+)
+
 // Builder provides the executables of any number of runs. It builds each once, from the module of
-// the working directory, and always those with skewed clocks.
+// the working directory, unless an existing one is given and the scenario needs no special build.
 type Builder struct {
 	Directory        string // Receives the executables.
 	NodeExecutable   string // An existing primakv binary, or empty.
@@ -28,22 +38,22 @@ type Builder struct {
 	mutex sync.Mutex
 }
 
-func (b *Builder) getExecutable(ctx context.Context, packagePath string, isSkewed bool) (string, error) {
+func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant buildVariant) (string, error) {
 	existing := map[string]string{nodePackage: b.NodeExecutable, runnerPackage: b.RunnerExecutable}[packagePath]
-	if existing != "" && !isSkewed {
+	if existing != "" && variant == standardBuild {
 		return existing, nil
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	executable := filepath.Join(b.Directory, path.Base(packagePath))
-	if isSkewed {
-		executable += "-skewed"
-	}
+	executable := filepath.Join(b.Directory, path.Base(packagePath)+string(variant))
 	if _, err := os.Stat(executable); err == nil {
 		return executable, nil
 	}
 	arguments := []string{"build", "-o", executable}
-	if isSkewed {
+	switch variant {
+	case syncFaultBuild:
+		arguments = append(arguments, "-tags", syncfault.BuildTag)
+	case clockSkewBuild:
 		goRoot, err := runCommand(ctx, "go", "env", "GOROOT")
 		if err != nil {
 			return "", err

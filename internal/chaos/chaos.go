@@ -40,7 +40,7 @@ type scenario struct {
 	duration              time.Duration
 	usesNodes             bool // It controls the node processes, so it cannot run on an existing cluster.
 	usesProxies           bool
-	usesSkewedClocks      bool
+	variant               buildVariant // Of the nodes and the client processes.
 	serverArguments       []string
 	execute               func(*run) error
 }
@@ -53,10 +53,10 @@ const defaultRate = 1000
 var scenarios = []scenario{
 	{name: "resolver-storm", nodeCount: 3, shardCount: 8, duration: 10 * time.Second, execute: runResolverStorm},
 	{name: "coordinator-crash", nodeCount: 3, shardCount: 16, execute: runCoordinatorCrash},
-	{name: "clock-skew", nodeCount: 3, shardCount: 8, duration: 12 * time.Second, usesNodes: true, usesSkewedClocks: true, execute: runClockSkew},
+	{name: "clock-skew", nodeCount: 3, shardCount: 8, duration: 12 * time.Second, usesNodes: true, variant: clockSkewBuild, execute: runClockSkew},
 	{name: "shard-outage", nodeCount: 12, shardCount: 4, duration: 7 * time.Second, usesNodes: true, usesProxies: true, execute: runShardOutage},
 	{
-		name: "disk-loss", nodeCount: 3, shardCount: 4, usesNodes: true, usesProxies: true,
+		name: "disk-loss", nodeCount: 3, shardCount: 4, usesNodes: true, usesProxies: true, variant: syncFaultBuild,
 		serverArguments: []string{"--memory-limit=128MiB"}, execute: runDiskLoss,
 	},
 	{

@@ -1,11 +1,24 @@
 package chaos
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+// startTestRun starts the cluster of scenarioName, without its workload and faults.
+func startTestRun(t *testing.T, scenarioName string) *run {
+	options := Options{Scenario: scenarioName, Builder: &Builder{Directory: t.TempDir()}, Rate: 200}
+	selected, err := options.complete()
+	require.NoError(t, err)
+	t.Setenv("TMPDIR", t.TempDir())
+	r, err := startRun(t.Context(), options, selected)
+	require.NoError(t, err)
+	t.Cleanup(r.close)
+	return r
+}
 
 func TestRandomFaultsViolateNothing(t *testing.T) {
 	if testing.Short() {
@@ -24,14 +37,7 @@ func TestVerificationDetectsLostWrite(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds and starts node processes")
 	}
-	options := Options{Scenario: WorkloadScenario, Builder: &Builder{Directory: t.TempDir()}}
-	selected, err := options.complete()
-	require.NoError(t, err)
-	t.Setenv("TMPDIR", t.TempDir())
-	r, err := startRun(t.Context(), options, selected)
-	require.NoError(t, err)
-	defer r.close()
-
+	r := startTestRun(t, WorkloadScenario)
 	require.NoError(t, r.writeToAllShards())
 	require.NoError(t, r.session.update(t.Context(), func(a *attempt) error {
 		return a.txn.Delete([]byte(r.listSentinels()[0])) // The history does not record this write.
@@ -39,6 +45,22 @@ func TestVerificationDetectsLostWrite(t *testing.T) {
 	r.verify()
 	require.Len(t, r.violations, 1)
 	require.Contains(t, r.violations[0], "history: dependency cycle")
+}
+
+func TestFailedSyncStopsNode(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("builds and starts node processes, on Linux")
+	}
+	r := startTestRun(t, "disk-loss")
+	status, err := r.getStatus()
+	require.NoError(t, err)
+	r.startBackgroundWorkload()
+	d := &diskLoss{run: r, status: status}
+	err = d.runCase("failed_sync", d.failSyncs)
+	r.stopWorkloads()
+	require.NoError(t, err)
+	r.verify()
+	require.Empty(t, r.violations)
 }
 
 func TestRunRefusesInvalidOptions(t *testing.T) {

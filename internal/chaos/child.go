@@ -94,7 +94,7 @@ type child struct {
 
 // startChild starts a process that the caller must kill.
 func (r *run) startChild(config childConfig) (*child, error) {
-	executable, err := r.Builder.getExecutable(r.ctx, runnerPackage, r.scenario.usesSkewedClocks)
+	executable, err := r.Builder.getExecutable(r.ctx, runnerPackage, r.scenario.variant)
 	if err != nil {
 		return nil, err
 	}

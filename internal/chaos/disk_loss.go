@@ -51,7 +51,10 @@ func runDiskLoss(r *run) error {
 	if err := d.runCase("recover_command", d.recoverWithPeerDown); err != nil {
 		return err
 	}
-	return d.runCase("full_disk", d.fillDisk)
+	if err := d.runCase("full_disk", d.fillDisk); err != nil {
+		return err
+	}
+	return d.runCase("failed_sync", d.failSyncs)
 }
 
 // runCase reports the time from the end of inject until all replicas are voters again.
@@ -113,34 +116,6 @@ func (d *diskLoss) recoverWithPeerDown() error {
 	}
 	d.raiseDuration("recover_command_service_ms", start)
 	return errors.Join(err, d.restartNode(d.peer))
-}
-
-// fillDisk makes the target's writes fail, as on a full disk. It must stop, and the others must serve.
-func (d *diskLoss) fillDisk() error {
-	logInfo, err := os.Stat(d.cluster.LogPath(d.target))
-	if err != nil {
-		return err
-	}
-	d.isExitExpected.Store(true)
-	// The limit leaves room for the node's last messages.
-	if err := limitFileSize(d.cluster.PID(d.target), uint64(logInfo.Size())+16<<10); err != nil {
-		return err
-	}
-	err = d.waitUntil("the node with a full disk stops", func(context.Context) error {
-		if d.cluster.IsRunning(d.target) {
-			return errors.New("it still runs")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if log, err := os.ReadFile(d.cluster.LogPath(d.target)); err != nil || !strings.Contains(string(log[logInfo.Size():]), "node stopped") {
-		return errors.Join(errors.New("the node with a full disk exited without an explanation"), err)
-	}
-	err = d.writeToAllShards()
-	d.isExitExpected.Store(false)
-	return errors.Join(err, d.restartNode(d.target))
 }
 
 func (d *diskLoss) prepareDamage(damage diskDamage) error {

@@ -86,7 +86,7 @@ func (r *run) start() error {
 	r.addCleanup(func() { logFile.Close() })
 	r.logger = log.New(logFile, "", log.Ltime|log.Lmicroseconds)
 	if len(r.Endpoints) == 0 {
-		if r.nodeExecutable, err = r.Builder.getExecutable(r.ctx, nodePackage, r.scenario.usesSkewedClocks); err != nil {
+		if r.nodeExecutable, err = r.Builder.getExecutable(r.ctx, nodePackage, r.scenario.variant); err != nil {
 			return err
 		}
 	}
