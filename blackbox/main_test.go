@@ -18,7 +18,7 @@ var (
 	seed         = flag.Uint64("seed", 1, "seed of the transactions and the faults")
 	workerCount  = flag.Uint64("workers", 16, "number of concurrent workers")
 	maxOutage    = flag.Duration("max-outage", 2*time.Second, "longest fault; above 10s it exceeds the retention of old versions")
-	basePort     = flag.Int("base-port", 28000, "first of the loopback ports that the nodes may use")
+	basePort     = flag.Int("base-port", 9300, "first of the loopback ports that the nodes may use; keep them below the ephemeral range")
 	binaryPath   = flag.String("binary", "", "primakv command to check (default: build ../cmd/primakv)")
 )
 

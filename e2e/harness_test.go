@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/localcluster"
 )
 
 // The documented exit codes.
@@ -234,9 +236,12 @@ func listenOnFreePort(t *testing.T) net.Listener {
 // occupyAddress returns an address that accepts connections and never answers.
 func occupyAddress(t *testing.T) string { return listenOnFreePort(t).Addr().String() }
 
-// findFreeAddress returns an address that has no listener.
+// findFreeAddress returns an address that has no listener, and is reserved until the end of the test.
 func findFreeAddress(t *testing.T) string {
-	listener := listenOnFreePort(t)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Helper()
+	var ports localcluster.PortReservations
+	t.Cleanup(ports.Release)
+	addresses, err := ports.Reserve(1)
+	require.NoError(t, err)
+	return addresses[0]
 }

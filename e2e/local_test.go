@@ -28,7 +28,7 @@ func isListening(address string) bool {
 
 // findConsecutivePorts returns the first of count free ports below the ephemeral range.
 func findConsecutivePorts(t *testing.T, count int) int {
-	const firstPort, lastPort = 21300, 21999
+	const firstPort, lastPort = 8300, 8999
 	freeCount := 0
 	for port := firstPort + os.Getpid()%50*10; port <= lastPort; port++ {
 		if freeCount++; isListening(fmt.Sprintf("127.0.0.1:%d", port)) {

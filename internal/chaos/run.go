@@ -100,14 +100,9 @@ func (r *run) start() error {
 }
 
 func (r *run) startCluster() error {
-	basePort, releasePorts, err := reservePorts(r.NodeCount)
-	if err != nil {
-		return err
-	}
-	r.addCleanup(releasePorts)
 	config := localcluster.Config{
 		Executable: r.nodeExecutable, DataDirectory: r.directory, ServerArguments: r.scenario.serverArguments,
-		NodeCount: r.NodeCount, ShardCount: r.ShardCount, BasePort: basePort,
+		NodeCount: r.NodeCount, ShardCount: r.ShardCount,
 		OnExit: func(_ int, err error) {
 			if r.logger.Print(err); !r.isExitExpected.Load() {
 				r.addViolation(err)
@@ -121,12 +116,13 @@ func (r *run) startCluster() error {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, 2*recoveryTimeout)
 	defer cancel()
+	var err error
 	if r.cluster, err = localcluster.Start(ctx, config); err != nil {
 		return err
 	}
 	r.addCleanup(func() {
 		r.cluster.KillAll()
-		_ = r.cluster.Stop() // It only releases the directory.
+		_ = r.cluster.Stop() // It only releases the directory and the ports.
 	})
 	r.Endpoints = r.cluster.Endpoints()
 	return nil

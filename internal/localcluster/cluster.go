@@ -43,7 +43,7 @@ type Config struct {
 	DataDirectory string
 	NodeCount     int
 	ShardCount    int
-	// BasePort is the first of the nodes' consecutive ports. With 0, a new cluster takes any free ports.
+	// BasePort is the first of the nodes' consecutive ports. With 0, a new cluster reserves free ports.
 	BasePort int
 	// ServerArguments are appended to the command line of every node.
 	ServerArguments []string
@@ -63,6 +63,7 @@ type Cluster struct {
 
 	mutex     sync.Mutex
 	manifest  manifest
+	ports     PortReservations
 	processes []*process // The latest process of each node; nil before the node's first start.
 	stopped   bool
 }
@@ -84,7 +85,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) error {
 	var err error
-	if c.manifest, err = prepareManifest(ctx, c.config); err != nil {
+	if c.manifest, err = prepareManifest(ctx, c.config, &c.ports); err != nil {
 		return err
 	}
 	if err := c.startAllNodes(); err != nil {
@@ -169,7 +170,7 @@ func (c *Cluster) Endpoints() []string {
 // ShardCount returns the number of shards.
 func (c *Cluster) ShardCount() int { return c.manifest.ShardCount }
 
-// Stop ends all nodes gracefully and releases the directory. Later calls do nothing.
+// Stop ends all nodes gracefully and releases the directory and the ports. Later calls do nothing.
 func (c *Cluster) Stop() error {
 	c.mutex.Lock()
 	alreadyStopped := c.stopped
@@ -179,6 +180,9 @@ func (c *Cluster) Stop() error {
 		return nil
 	}
 	c.endAllProcesses((*process).terminate)
+	c.mutex.Lock()
+	c.ports.Release()
+	c.mutex.Unlock()
 	err := os.Remove(c.pidsPath())
 	if errors.Is(err, os.ErrNotExist) {
 		err = nil

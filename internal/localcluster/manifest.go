@@ -43,13 +43,13 @@ func Exists(dataDirectory string) bool {
 }
 
 // prepareManifest loads or creates the manifest, and checks that its ports are free.
-func prepareManifest(ctx context.Context, config Config) (manifest, error) {
+func prepareManifest(ctx context.Context, config Config, ports *PortReservations) (manifest, error) {
 	if config.NodeCount < 0 || config.ShardCount < 0 || config.BasePort < 0 {
 		return manifest{}, fmt.Errorf("%w: node count %d, shard count %d and base port %d must not be negative",
 			ErrInvalidConfig, config.NodeCount, config.ShardCount, config.BasePort)
 	}
 	if !Exists(config.DataDirectory) {
-		return createManifest(config)
+		return createManifest(config, ports)
 	}
 	stored, err := loadManifest(config.DataDirectory)
 	if err != nil {
@@ -61,13 +61,13 @@ func prepareManifest(ctx context.Context, config Config) (manifest, error) {
 	return stored, waitUntilPortsAreFree(ctx, stored.Nodes)
 }
 
-func createManifest(config Config) (manifest, error) {
+func createManifest(config Config, ports *PortReservations) (manifest, error) {
 	created := manifest{
 		Version:    manifestVersion,
 		ShardCount: cmp.Or(config.ShardCount, DefaultShardCount),
 		BasePort:   config.BasePort,
 	}
-	if err := created.addNodes(cmp.Or(config.NodeCount, DefaultNodeCount), config); err != nil {
+	if err := created.addNodes(cmp.Or(config.NodeCount, DefaultNodeCount), config, ports); err != nil {
 		return manifest{}, err
 	}
 	return created, created.save(config.DataDirectory)
@@ -107,12 +107,8 @@ func (m *manifest) checkConfig(config Config) error {
 }
 
 // addNodes appends the addresses of count nodes, or none if it fails.
-func (m *manifest) addNodes(count int, config Config) error {
-	firstPort := m.BasePort
-	if firstPort != 0 {
-		firstPort += len(m.Nodes)
-	}
-	listenAddresses, err := findFreeAddresses(firstPort, count)
+func (m *manifest) addNodes(count int, config Config, ports *PortReservations) error {
+	listenAddresses, err := m.chooseAddresses(count, ports)
 	if err != nil {
 		return err
 	}
@@ -128,6 +124,13 @@ func (m *manifest) addNodes(count int, config Config) error {
 	}
 	m.Nodes = nodes
 	return nil
+}
+
+func (m *manifest) chooseAddresses(count int, ports *PortReservations) ([]string, error) {
+	if m.BasePort == 0 {
+		return ports.Reserve(count)
+	}
+	return listConsecutiveAddresses(m.BasePort+len(m.Nodes), count)
 }
 
 func (m *manifest) listEndpoints() []string {

@@ -70,7 +70,7 @@ func (c *Cluster) AddNode() (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.manifest.Nodes)
-	if err := c.manifest.addNodes(1, c.config); err != nil {
+	if err := c.manifest.addNodes(1, c.config, &c.ports); err != nil {
 		return 0, err
 	}
 	process, err := c.startNode(index)

@@ -2,62 +2,85 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
+)
+
+// Reserved ports lie below the ephemeral port range, from which an outgoing connection could take
+// the port of a node that is down. Depending on the system, that range starts at 16000 to 49152.
+const (
+	firstReservablePort = 10_000
+	reservablePortCount = 6_000
 )
 
 // portReleaseTimeout is how long a resumed cluster waits for the killed nodes of its previous run
 // to finish exiting.
 const portReleaseTimeout = 2 * time.Second
 
-// findFreeAddresses returns count loopback addresses that are free now: consecutive ports from
-// firstPort, or any ports if it is 0.
-func findFreeAddresses(firstPort, count int) ([]string, error) {
+// PortReservations holds TCP ports that no other PortReservations gets, in any process, even while
+// nothing listens on them. The lock on a port is a UDP socket with the same number. The zero value
+// is ready for use by one goroutine.
+type PortReservations struct{ locks []io.Closer }
+
+// Reserve returns count free loopback addresses in ascending order, which is also the order in which
+// a new cluster assigns node IDs.
+func (r *PortReservations) Reserve(count int) (addresses []string, err error) {
+	start := rand.IntN(reservablePortCount) // A released port is rarely reserved again soon.
+	for offset := 0; offset < reservablePortCount && len(addresses) < count; offset++ {
+		address := formatLoopbackAddress(firstReservablePort + (start+offset)%reservablePortCount)
+		if err = r.reserveAddress(address); err == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	if len(addresses) < count {
+		return nil, errors.Join(fmt.Errorf("found %d of %d free ports from port %d", len(addresses), count, firstReservablePort), err)
+	}
+	slices.Sort(addresses)
+	return addresses, nil
+}
+
+func (r *PortReservations) reserveAddress(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	if err := checkPortIsFree(address); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	r.locks = append(r.locks, lock)
+	return nil
+}
+
+// Release ends all reservations.
+func (r *PortReservations) Release() {
+	for _, lock := range r.locks {
+		lock.Close()
+	}
+	r.locks = nil
+}
+
+// listConsecutiveAddresses returns count loopback addresses from firstPort, if all are free now.
+func listConsecutiveAddresses(firstPort, count int) ([]string, error) {
 	if firstPort+count-1 > math.MaxUint16 {
 		return nil, fmt.Errorf("%w: %d ports from %d exceed port %d", ErrInvalidConfig, count, firstPort, math.MaxUint16)
 	}
 	addresses := make([]string, count)
 	for index := range addresses {
-		listener, err := listenOnPort(firstPort, index)
-		if err != nil {
+		addresses[index] = formatLoopbackAddress(firstPort + index)
+		if err := checkPortIsFree(addresses[index]); err != nil {
 			return nil, fmt.Errorf("%w; stop the process that uses the port, or choose another base port", err)
 		}
-		// Every listener stays open until the return, so that the addresses differ.
-		defer listener.Close()
-		addresses[index] = listener.Addr().String()
-	}
-	if firstPort == 0 {
-		slices.Sort(addresses) // A new cluster assigns node IDs in the order of the addresses.
 	}
 	return addresses, nil
 }
 
-// Free ports are tried in sequence, so that no two clusters of one process choose the same port
-// before their nodes listen. The random start separates processes.
-var (
-	portSequenceStart = rand.IntN(math.MaxUint16)
-	portSequenceIndex atomic.Int32
-)
-
-// listenOnPort listens on firstPort+index, or on a free port if firstPort is 0. That port is
-// below the kernel's ephemeral range, where an outgoing connection could take it from a stopped node.
-func listenOnPort(firstPort, index int) (listener net.Listener, err error) {
-	const firstFreePort, freePortCount, maxAttemptCount = 10_000, 10_000, 100
-	if firstPort != 0 {
-		return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+index))
-	}
-	for range maxAttemptCount {
-		if listener, err = listenOnPort(firstFreePort, (portSequenceStart+int(portSequenceIndex.Add(1)))%freePortCount); err == nil {
-			break
-		}
-	}
-	return listener, err
-}
+func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 func waitUntilPortsAreFree(ctx context.Context, nodes []nodeAddresses) error {
 	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
