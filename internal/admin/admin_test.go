@@ -141,6 +141,9 @@ func TestConfirmedStatusIsNotReadyOnceANodeHasStopped(t *testing.T) {
 	status, err = client.GetConfirmedStatus(ctx)
 	require.NoError(t, err)
 	require.False(t, status.Ready)
+	shortContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	require.ErrorIs(t, client.WaitUntilReady(shortContext), context.DeadlineExceeded)
 }
 
 func TestRemoveNodeAfterAddingAnother(t *testing.T) {

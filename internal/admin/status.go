@@ -17,24 +17,24 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
-	response, err := c.callLeader(ctx, request, queryTimeout)
-	if !errors.Is(err, ErrUnavailable) {
-		return response.GetClusterStatus(), err
-	}
-	return c.assembleStatus(ctx, clusterMap)
+	return c.fetchStatus(ctx, clusterMap)
 }
 
 // GetConfirmedStatus is GetStatus, except that it reports a ready cluster only after asking every
 // node. The metadata leader goes on using the last report of a node for seconds after its failure.
 func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	status, err := c.GetStatus(ctx)
-	if err != nil || !status.Ready {
-		return status, err
-	}
 	clusterMap, err := c.fetchClusterMap(ctx)
 	if err != nil {
 		return nil, err
+	}
+	status, err := c.fetchStatus(ctx, clusterMap)
+	if err != nil || !status.Ready {
+		return status, err
+	}
+	if clusterMap.Version < status.MapVersion { // The endpoint lags, or has been removed.
+		if clusterMap, err = c.fetchNodeMap(ctx, status.Metadata.LeaderAddress); err != nil {
+			return nil, err
+		}
 	}
 	current, err := c.assembleStatus(ctx, clusterMap)
 	if err != nil {
@@ -45,6 +45,16 @@ func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, e
 	}
 	current.Watermarks = status.Watermarks
 	return current, nil
+}
+
+// fetchStatus uses clusterMap only if the metadata group has no leader.
+func (c *Client) fetchStatus(ctx context.Context, clusterMap *wire.ClusterMap) (*wire.ClusterStatus, error) {
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
+	response, err := c.callLeader(ctx, request, queryTimeout)
+	if !errors.Is(err, ErrUnavailable) {
+		return response.GetClusterStatus(), err
+	}
+	return c.assembleStatus(ctx, clusterMap)
 }
 
 // assembleStatus asks every node of clusterMap for its report.
@@ -61,11 +71,11 @@ func (c *Client) assembleStatus(ctx context.Context, clusterMap *wire.ClusterMap
 	return clusterstatus.Assemble(clusterMap, reports), nil
 }
 
-// WaitUntilReady waits until every group has a serving leader and all its replicas. If ctx ends
-// first, the error names the first problem.
+// WaitUntilReady waits until GetConfirmedStatus finds every group with a serving leader and all its
+// replicas. If ctx ends first, the error names the first problems.
 func (c *Client) WaitUntilReady(ctx context.Context) error {
 	return pollUntil(ctx, func() (bool, error) {
-		status, err := c.GetStatus(ctx)
+		status, err := c.GetConfirmedStatus(ctx)
 		if err != nil || status.GetReady() {
 			return err == nil, err
 		}

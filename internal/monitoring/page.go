@@ -49,7 +49,8 @@ func newClusterHandler(config Config) http.HandlerFunc {
 	}
 }
 
-// fetchClusterView queries the cluster as "primakv status" does, so it needs no metadata leader.
+// fetchClusterView needs no metadata leader. Unlike "primakv status", it does not confirm a ready
+// cluster, which would connect to every node at each refresh of the page.
 func fetchClusterView(config Config) ([]byte, error) {
 	client := admin.Dial([]string{config.Address}, config.TLS)
 	defer client.Close()
