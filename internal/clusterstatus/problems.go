@@ -14,6 +14,8 @@ import (
 // maxNamedShards bounds the shards that one problem lists by number.
 const maxNamedShards = 8
 
+const electionAction = "wait for the election; if it does not end, check the network between the nodes"
+
 // diagnosis is a problem without its subject, so that the groups that share it are listed together.
 type diagnosis struct{ condition, action string }
 
@@ -85,27 +87,36 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	switch {
 	case len(downIDs) > 0 && len(recoveringIDs) > 0:
 		return diagnosis{
-			fmt.Sprintf("no leader; the replicas on %s have restarted and may be old copies, and those on %s are down", d.nameNodes(recoveringIDs), d.nameNodes(downIDs)),
-			fmt.Sprintf("start %s; if that is impossible, run `primakv recover --node ADDRESS` for %s, which first states what could be lost", d.nameNodes(downIDs), d.nameNodes(recoveringIDs)),
+			fmt.Sprintf("no leader; %s, and those on %s are down", d.describeRestarts(recoveringIDs), d.nameNodes(downIDs)),
+			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(recoveringIDs))),
 		}
 	case len(downIDs) > 0:
 		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
 	case len(survivorIDs) > 0 && len(emptyIDs) >= len(survivorIDs):
 		return diagnosis{
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
-			fmt.Sprintf("start those nodes on their disks; if these are lost, run `primakv recover --node ADDRESS` for %s, which first states what could be lost", d.nameNodes(survivorIDs)),
+			"start those nodes on their disks; if these are lost, " + adviseRecovery(d.nameNodes(survivorIDs)),
 		}
-	}
-	action := "wait for the election; if it does not end, check the network between the nodes"
-	if len(recoveringIDs) > 1 {
-		action += "; if two nodes have lost data, run `primakv recover --node ADDRESS` for the third, which first states what could be lost"
+	case len(recoveringIDs) > 1:
+		return diagnosis{
+			"no leader; " + d.describeRestarts(recoveringIDs),
+			electionAction + "; if two nodes have lost data, " + adviseRecovery("the third"),
+		}
 	}
 	for _, replica := range group.Replicas {
 		if replica.WaitReason != "" && replica.WaitReason != "no leader" {
-			return diagnosis{"no leader; " + strings.TrimPrefix(replica.WaitReason, "no leader: "), action}
+			return diagnosis{"no leader; " + strings.TrimPrefix(replica.WaitReason, "no leader: "), electionAction}
 		}
 	}
-	return diagnosis{"no leader", action}
+	return diagnosis{"no leader", electionAction}
+}
+
+func (d diagnoser) describeRestarts(nodeIDs []uint32) string {
+	return fmt.Sprintf("the replicas on %s have restarted and may be old copies", d.nameNodes(nodeIDs))
+}
+
+func adviseRecovery(nodeNames string) string {
+	return fmt.Sprintf("run `primakv recover --node ADDRESS` for %s, which first states what could be lost", nodeNames)
 }
 
 // diagnoseReplicas skips the replicas on nodes that are down, which the node's problem covers.

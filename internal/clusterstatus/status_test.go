@@ -72,8 +72,9 @@ func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
 	for index, report := range reports {
 		status := report.Replicas[3].Status
 		status.Serving, status.LeaderNodeId, status.LastIndex, status.Recovering = false, 0, 9, index > 0
+		status.WaitReason = "no leader: nodes [] have not granted their vote"
 	}
 	problem := Assemble(clusterMap, reports).Problems[0]
-	require.Equal(t, "shard 3: no leader", problem.Description)
+	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be old copies", problem.Description)
 	require.Contains(t, problem.Action, "primakv recover")
 }
