@@ -101,7 +101,7 @@ hands over its leaderships and exits; a second signal ends it at once.`,
 			config.Logger.Info("stopping on a signal")
 			return running.Close()
 		case <-running.Done():
-			return errors.Join(running.Err(), running.Close())
+			return running.Err()
 		}
 	}
 	return command
