@@ -15,6 +15,21 @@ the loss of any node or reply. No node may therefore hold a transaction's state.
 The budget does not cover responses. Each is bounded, but a scan of a range without a tag holds up to
 one 1 MiB page per shard while it runs.
 
+## Lock TTL
+
+Commits first used the coordinator's adaptive TTL. It starts at 50 ms and is multiplied by the attempt
+number, but a gateway keeps no state, so every attempt got the minimum. Tests failed with `aborted`
+whenever the machine stalled, and had grown retry loops that hid the cause. The TTL is now the adaptive
+maximum of 2 s, which also covers the largest commit. The cost is that the keys of a commit whose node
+dies stay locked that long, unless the caller repeats the commit.
+
+The package's 10 tests without those loops, twice per run under `-race`, stopped for 150 ms every 450 ms:
+
+| TTL | failures of 20, in three alternating runs |
+| --- | --- |
+| adaptive | 3, 4, 4 |
+| 2 s | 0, 0, 0 |
+
 ## Measurements
 
 Three nodes and eight shards on 16 CPUs that other work kept saturated (load average above 50), one

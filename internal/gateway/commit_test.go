@@ -33,13 +33,7 @@ func TestCommitRepeatedOnEveryNodeIsAppliedOnce(t *testing.T) {
 		attempts.Wait()
 
 		last, err := h.commit(request)
-		if err != nil { // A stall of the test machine can expire the locks.
-			for _, err := range append(errs[:], err) {
-				requireCode(t, connect.CodeAborted, err)
-			}
-			h.requireCounters(keys, 0)
-			continue
-		}
+		require.NoError(t, err)
 		for index, outcome := range outcomes {
 			require.NoError(t, errs[index])
 			require.Equal(t, api.State_COMMITTED, outcome.State)
@@ -51,8 +45,7 @@ func TestCommitRepeatedOnEveryNodeIsAppliedOnce(t *testing.T) {
 
 func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 	h := startHarness(t)
-	for round, committedCount := 0, 0; committedCount < 10; round++ {
-		require.Less(t, round, 100, "only %d rounds committed", committedCount)
+	for round := range 10 {
 		txn := h.begin()
 		var keys [2][]string
 		var errs [2]error
@@ -63,19 +56,11 @@ func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 			attempts.Go(func() { _, errs[index] = h.nodes[index].Commit(t.Context(), request) })
 		}
 		attempts.Wait()
-		if errs[0] != nil && errs[1] != nil { // A stall of the test machine can expire the locks.
-			codes := []connect.Code{connect.CodeOf(errs[0]), connect.CodeOf(errs[1])}
-			require.Contains(t, codes, connect.CodeAborted, "errors: %v", errs)
-			require.Subset(t, []connect.Code{connect.CodeAborted, connect.CodeAlreadyExists}, codes, "errors: %v", errs)
-			h.requireCounters(keys[0], 0)
-			h.requireCounters(keys[1], 0)
-			continue
-		}
-		committedCount++
 		winner := 0
 		if errs[0] != nil {
 			winner = 1
 		}
+		require.NoError(t, errs[winner])
 		requireCode(t, connect.CodeAlreadyExists, errs[1-winner])
 		h.requireCounters(keys[winner], 1)
 		h.requireCounters(keys[1-winner], 0)
@@ -97,21 +82,13 @@ func TestOutcomeIsAvailableAfterLostReply(t *testing.T) {
 	}))
 	defer proxy.Close()
 	keys, mutations := newAdds("counter", 5)
-	request := &api.CommitRequest{Mutations: mutations}
-	for attempt := 0; ; attempt++ { // A stall of the test machine can abort an attempt.
-		require.Less(t, attempt, 10, "no attempt committed")
-		request.Txn = h.begin()
-		require.Equal(t, api.State_PENDING, h.getState(request.Txn))
-		_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
-		requireCode(t, connect.CodeUnavailable, err)
-		if <-lostStatuses == http.StatusOK {
-			break
-		}
-		require.Equal(t, api.State_ABORTED, h.getState(request.Txn))
-		h.requireCounters(keys, 0)
-	}
+	request := &api.CommitRequest{Txn: h.begin(), Mutations: mutations}
+	require.Equal(t, api.State_PENDING, h.getState(request.Txn))
+	_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
+	requireCode(t, connect.CodeUnavailable, err)
+	require.Equal(t, http.StatusOK, <-lostStatuses)
 	require.Equal(t, api.State_COMMITTED, h.getState(request.Txn))
-	_, err := h.nodes[1].Abort(t.Context(), &api.AbortRequest{Txn: request.Txn})
+	_, err = h.nodes[1].Abort(t.Context(), &api.AbortRequest{Txn: request.Txn})
 	requireCode(t, connect.CodeFailedPrecondition, err)
 	_, err = h.commit(request)
 	require.NoError(t, err)

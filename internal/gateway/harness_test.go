@@ -52,15 +52,9 @@ func (h *harness) commit(request *api.CommitRequest) (*api.Outcome, error) {
 	return h.nodes[2].Commit(h.t.Context(), request)
 }
 
-// write reruns an aborted transaction, as callers must: a stall of the machine can expire its locks.
 func (h *harness) write(mutations ...*api.Mutation) {
 	h.t.Helper()
-	var err error
-	for range 10 {
-		if _, err = h.commit(&api.CommitRequest{Txn: h.begin(), Mutations: mutations}); connect.CodeOf(err) != connect.CodeAborted {
-			break
-		}
-	}
+	_, err := h.commit(&api.CommitRequest{Txn: h.begin(), Mutations: mutations})
 	require.NoError(h.t, err)
 }
 

@@ -6,11 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 )
+
+// lockTTL is the maximum of the coordinator's adaptive TTL. That one starts at 50 ms and rises with
+// each attempt, but to a gateway every attempt is the first, so each short stall would abort it.
+const lockTTL = 2 * time.Second
 
 // service implements api.GatewayHandler. Its errors pass through convertError.
 type service struct{ *Gateway }
@@ -74,7 +79,7 @@ func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest
 	if err != nil {
 		return nil, err
 	}
-	txn, err := cluster.Resume(ctx, id, reads, coordinator.Options{})
+	txn, err := cluster.Resume(ctx, id, reads, coordinator.Options{LockTTL: lockTTL})
 	if err != nil {
 		return nil, err
 	}
