@@ -68,7 +68,7 @@ func (c *Client) fillChecksums(ctx context.Context, node *wire.NodeStatus, repli
 	if len(replicas) == 0 {
 		return nil
 	}
-	nodeReport, err := c.fetchNodeReport(ctx, node.Address)
+	nodeReport, err := c.GetNodeReport(ctx, node.Address)
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func (c *Client) assembleStatus(ctx context.Context, clusterMap *wire.ClusterMap
 	addresses := listAddresses(clusterMap)
 	reports := make([]*wire.NodeReport, len(addresses))
 	runConcurrently(len(addresses), func(index int) (err error) {
-		reports[index], err = c.fetchNodeReport(ctx, addresses[index])
+		reports[index], err = c.GetNodeReport(ctx, addresses[index])
 		return err // The status lists the node as not live.
 	})
 	if err := ctx.Err(); err != nil {
@@ -135,7 +135,8 @@ func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.Cluste
 	return response.GetClusterMap(), err
 }
 
-func (c *Client) fetchNodeReport(ctx context.Context, address string) (*wire.NodeReport, error) {
+// GetNodeReport returns the current state of the replicas on the node at address.
+func (c *Client) GetNodeReport(ctx context.Context, address string) (*wire.NodeReport, error) {
 	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: new(wire.GetNodeReportRequest)}}
 	response, err := c.callNode(ctx, address, wrapRequest(request), queryTimeout)
 	return response.GetAdmin().GetNodeReport(), err

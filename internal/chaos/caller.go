@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"fmt"
-
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/eventloop"
@@ -46,18 +44,4 @@ func (c *caller) callLeader(request *wire.Request) *wire.Response {
 		c.router.Call(request, coordinator.RequestTimeout, func(response *wire.Response) { responses <- response })
 	})
 	return <-responses
-}
-
-func (c *caller) getNodeReport(address string) (*wire.NodeReport, error) {
-	body := &wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: &wire.GetNodeReportRequest{}}}
-	responses := make(chan *wire.Response, 1)
-	c.loop.Post(func() {
-		request := &wire.Request{Body: &wire.Request_Admin{Admin: body}}
-		c.router.CallNode(address, request, coordinator.RequestTimeout, func(response *wire.Response) { responses <- response })
-	})
-	response := <-responses
-	if response.Error != nil {
-		return nil, fmt.Errorf("get the report of node %s: %s", address, response.Error.Message)
-	}
-	return response.GetAdmin().GetNodeReport(), nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/chaos/partition"
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -20,6 +21,14 @@ func (r *run) getStatus() (status *wire.ClusterStatus, err error) {
 		return err
 	})
 	return status, err
+}
+
+func (r *run) getNodeReport(address string) (report *wire.NodeReport, err error) {
+	err = r.waitUntil("node "+address+" reports", func(ctx context.Context) error {
+		report, err = r.admin.GetNodeReport(ctx, address)
+		return err
+	})
+	return report, err
 }
 
 func (r *run) waitUntilReady() error {
@@ -34,8 +43,7 @@ func (r *run) findLeader(group keyspace.GroupID, fallback int) int {
 	if err != nil {
 		return fallback
 	}
-	groups := append([]*wire.GroupStatus{status.Metadata}, status.Shards...)
-	if node := slices.Index(r.Endpoints, groups[group].GetLeaderAddress()); node >= 0 {
+	if node := slices.Index(r.Endpoints, clusterstatus.ListGroups(status)[group].GetLeaderAddress()); node >= 0 {
 		return node
 	}
 	return fallback
@@ -109,13 +117,11 @@ func (r *run) crashNode(node int, downtime time.Duration) error {
 }
 
 // waitUntilConfirmed waits until the current process of every node has its replicas confirmed by a
-// leader. It asks the nodes, because the cluster's status may still describe an earlier process.
+// leader. Unlike waitUntilReady, it does not also wait for the nodes' next periodic reports.
 func (r *run) waitUntilConfirmed(status *wire.ClusterStatus) error {
-	caller := dialCaller(r.Endpoints)
-	defer caller.close()
-	return r.waitUntil("all replicas are confirmed", func(context.Context) error {
+	return r.waitUntil("all replicas are confirmed", func(ctx context.Context) error {
 		for _, node := range status.Nodes {
-			report, err := caller.getNodeReport(node.Address)
+			report, err := r.admin.GetNodeReport(ctx, node.Address)
 			if err != nil {
 				return err
 			}
@@ -124,8 +130,7 @@ func (r *run) waitUntilConfirmed(status *wire.ClusterStatus) error {
 				expectedCount++
 			}
 			for _, replica := range report.Replicas {
-				if s := replica.Status; !s.Recovering && s.LeaderNodeId != 0 && s.Role != wire.ReplicaRole_ROLE_LEARNER &&
-					len(s.LearnerNodeIds) == 0 && slices.Contains(s.VoterNodeIds, node.Id) {
+				if clusterstatus.IsConfirmedVoter(replica.Status) && len(replica.Status.LearnerNodeIds) == 0 {
 					confirmedCount++
 				}
 			}

@@ -33,8 +33,6 @@ type storm struct {
 }
 
 func runResolverStorm(r *run) error {
-	caller := dialCaller(r.Endpoints)
-	defer caller.close()
 	var latencies samples
 	var commandCounts []float64
 	for index, end := 0, readClock()+r.Duration; readClock() < end || index <= countedStormCount; index++ {
@@ -47,7 +45,7 @@ func runResolverStorm(r *run) error {
 		}
 		if index >= countedStormCount {
 			latencies = append(latencies, s.race()...)
-		} else if commandCounts, err = s.raceAndCountCommands(caller, commandCounts); err != nil {
+		} else if commandCounts, err = s.raceAndCountCommands(commandCounts); err != nil {
 			return err
 		}
 		if err := s.checkCleanup(); err != nil {
@@ -153,17 +151,17 @@ func (s *storm) requestOutcome(request func() (primakv.Outcome, error)) error {
 
 // raceAndCountCommands appends to counts the Raft commands that each participant applied during the
 // race. They include any lease or watermark that fell into that time.
-func (s *storm) raceAndCountCommands(caller *caller, counts []float64) ([]float64, error) {
-	before, beforeErr := s.getCommandCounts(caller)
+func (s *storm) raceAndCountCommands(counts []float64) ([]float64, error) {
+	before, beforeErr := s.getCommandCounts()
 	s.race()
-	after, afterErr := s.getCommandCounts(caller)
+	after, afterErr := s.getCommandCounts()
 	for index := range before {
 		counts = append(counts, after[index]-before[index])
 	}
 	return counts, errors.Join(beforeErr, afterErr)
 }
 
-func (s *storm) getCommandCounts(caller *caller) ([]float64, error) {
+func (s *storm) getCommandCounts() ([]float64, error) {
 	counts := make([]float64, len(s.keys))
 	status, err := s.getStatus()
 	if err != nil {
@@ -171,7 +169,7 @@ func (s *storm) getCommandCounts(caller *caller) ([]float64, error) {
 	}
 	for index, key := range s.keys {
 		shard := keyspace.LocateKey([]byte(key), s.ShardCount)
-		report, err := caller.getNodeReport(status.Shards[shard-1].LeaderAddress)
+		report, err := s.getNodeReport(status.Shards[shard-1].LeaderAddress)
 		if err != nil {
 			return counts, err
 		}

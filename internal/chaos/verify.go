@@ -169,10 +169,8 @@ func (r *run) checkInvariants() error {
 	if err != nil {
 		return err
 	}
-	caller := dialCaller(r.Endpoints)
-	defer caller.close()
 	for _, node := range status.Nodes {
-		report, reportErr := caller.getNodeReport(node.Address)
+		report, reportErr := r.getNodeReport(node.Address)
 		err = errors.Join(err, reportErr)
 		for _, replica := range report.GetReplicas() {
 			if count := replica.Shard.GetInvariantViolations(); count > 0 {

@@ -88,10 +88,11 @@ func (s *Server) createStore(path string) error {
 }
 
 func (s *Server) openStoreAt(path string, mustExist bool) (*store, error) {
-	log, err := wal.Open(wal.Config{Observer: transport.ProcessFlusher,
+	log, err := wal.Open(wal.Config{
 		Directory: filepath.Join(path, logDirectoryName),
 		MustExist: mustExist,
 		OnFailure: s.haltOnFailure,
+		Observer:  transport.ProcessFlusher,
 	})
 	if err != nil {
 		return nil, err
