@@ -28,7 +28,7 @@ func TestDemo(t *testing.T) {
 		require.Positive(t, figures[name], name)
 	}
 	for _, name := range []string{"failed", "violations", "locks_left"} {
-		require.Equal(t, 0.0, figures[name], name)
+		require.Equal(t, 0.0, figures[name], "%s; standard error:\n%s", name, result.stderr)
 	}
 	requireEmptyDirectory(t, directory)
 }
