@@ -26,6 +26,9 @@ const (
 	// demoRatePerCPU leaves most of a machine idle, although it runs the nodes and the client.
 	demoRatePerCPU = 500
 	demoMaxRate    = 4000
+	// demoMaxInFlight is below the client's lowest admission limit, so that a stall of a busy machine
+	// delays transactions instead of failing them with ErrOverloaded.
+	demoMaxInFlight = 1000
 	// demoTimeout ends a demo that is stuck. A normal run takes a fraction of it.
 	demoTimeout = 2 * time.Minute
 )
@@ -97,6 +100,7 @@ func runJobQueueWithFailure(ctx context.Context, cluster *localcluster.Cluster, 
 	options := bench.Options{
 		Duration: demoDuration,
 		Rate:     min(demoRatePerCPU*float64(runtime.GOMAXPROCS(0)), demoMaxRate),
+		Workers:  demoMaxInFlight,
 		Abandon:  0.01,
 		Backlog:  5000,
 		// Short periods, so that leases expire and finished jobs are deleted within demoDuration.
