@@ -14,11 +14,19 @@ equal checksums and none has counted an invariant violation.
 | commits in every phase | the real coordinator over a router that withholds requests; the runner sends them after the kill | `primakvtest.Abandon`, which leaves no request to deliver late |
 | clock skew | `go build -overlay` adds per-process offsets to `time.Now`, `Since` and `Until` | time namespaces: no wall clock and no jumps. A build tag in the event loop: misses other readers of the clock |
 | full disk | `RLIMIT_FSIZE` on the running node | |
+| failed sync | a seccomp filter, which the node installs on SIGUSR1, makes the kernel return EIO from `fsync` and `fdatasync`; only a build with the tag `syncfault` has that handler | `strace -e inject`: needs the tool and the right to trace a sibling. An overlay of package `syscall`: recompiles every package. `dm-flakey` or FUSE: need root or a mount |
 
 Exercised: wall clocks 50 ms apart and jumps of 1 to 5 minutes in both directions, and forward jumps of
 the monotonic clock, on the nodes and one client. The runner sees a jump in a node's `Date` header
-before it starts. Not exercised: a monotonic clock that runs backward or at another rate, runtime
-timers that fire early after a jump, and a failed fsync as opposed to a failed write.
+before it starts. Not exercised: a monotonic clock that runs backward or at another rate, and runtime
+timers that fire early after a jump.
+
+The case `failed_sync` of `disk-loss` first isolates another replica, so that every commit needs the
+target's sync. Once the filter is in place, the shard must acknowledge no commit, the target must exit
+with the error in its log, and after a restart it must become a voter again. Waiting for the exit alone
+would prove little: a log that ignored the error would still stop at the engine's next flush. With
+that bug put into `wal`, the case failed 3 of 3 runs on the acknowledged commit. Not exercised here:
+a sync that fails once and then succeeds, and the loss of the unsynced pages, which stay in the page cache.
 
 ## Findings
 
@@ -65,6 +73,9 @@ ran at a load average of 50 to 150 on 32 CPUs, so their latencies say little: lo
 disappear. In those runs a damaged node was a voter again after a median of 0.6 to 0.9 s, or 0.7 to
 1.6 s after its peer returned, and `primakv recover` restored service in a median of 0.5 s. One run of
 `random` on 384 nodes and 128 shards passed too.
+
+With `failed_sync`, seeds 1 to 4 and 11 to 16 of `disk-loss` had no violation and took 31 to 38 s on 8
+CPUs, the last six two at a time. The node was a voter again 0.15 to 0.28 s after its restart.
 
 The first four runs of `coordinator-crash` under that load timed out in the runner's own setup, which
 began its 5,000 transactions one after the other. It now begins them concurrently.
