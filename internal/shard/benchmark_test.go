@@ -30,8 +30,8 @@ func (benchmarkPeer) Respond(response *wire.Response) {
 	}
 }
 
-func (benchmarkPeer) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
-	done(keyspace.TimestampStep, nil)
+func (benchmarkPeer) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	done((above/keyspace.TimestampStep+1)*keyspace.TimestampStep, nil)
 }
 
 // BenchmarkWrite measures one key's prewrite and commit on a leader and a follower, with a million

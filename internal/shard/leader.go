@@ -22,6 +22,7 @@ type leader struct {
 	proposals    proposalQueue
 	responses    responseBuffer
 	lease        lease
+	oracle       oracleSync
 	intents      intentTable
 	turns        turnTable
 	reservations reservationTable
@@ -31,7 +32,7 @@ type leader struct {
 	deciding map[keyspace.Timestamp][]request
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
 	unconfirmed      []request
-	waiterCount      int // The requests that wait for a lock, the lease or a turn.
+	waiterCount      int // The requests that wait for a lock, the lease, the oracle or a turn.
 	isSweepScheduled bool
 }
 
@@ -43,14 +44,17 @@ func (s *Shard) StartLeading() {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
 		l.trackTxn(txn, txn.prewrite.StartTs+1)
 	}
-	l.fenceEarlierLeases(s.leaseEnd)
+	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
+	// commit that this leader takes part in.
+	l.lease.limit = s.leaseEnd
+	l.syncOracle(s.leaseEnd)
 }
 
 // StopLeading implements multiraft.StateMachine. It fails every unanswered request.
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys = nil, nil
-	unanswered := slices.Concat(l.lease.waiters, l.intents.waiters, l.unconfirmed)
+	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed)
 	for _, entry := range l.proposals.entries {
 		unanswered = append(unanswered, entry.origins...)
 	}
@@ -76,7 +80,7 @@ func (s *Shard) HandleCall(call rpc.Call) {
 		call.Fail(err)
 		return
 	}
-	s.leader.dispatch(request{call, s.config.Loop.Now() + rpc.MaxWait})
+	s.leader.admitRequest(request{call, s.config.Loop.Now() + rpc.MaxWait})
 }
 
 // newInternalRequest returns a request of the leader itself. Its ID is 0, so it gets no reply.

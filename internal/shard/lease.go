@@ -1,26 +1,22 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-const (
-	// leaseSpan is how far a lease reaches past the highest timestamp seen: 16 million oracle
-	// timestamps. It is renewed when half is used.
-	leaseSpan keyspace.Timestamp = 1 << 32
-
-	oracleTimeout    = time.Second
-	oracleRetryDelay = 20 * time.Millisecond
-)
+// leaseSpan is how far a lease reaches past a timestamp of the oracle: 16 million oracle
+// timestamps. It is renewed when half is used.
+const leaseSpan keyspace.Timestamp = 1 << 32
 
 // lease is the range of timestamps at which this term's leader may serve reads locally.
 type lease struct {
 	appliedEnd  keyspace.Timestamp
 	proposedEnd keyspace.Timestamp
+	// limit is the highest timestamp that a request may carry without a check by the oracle.
+	// Invariant: at least proposedEnd, and at most leaseSpan above a timestamp that the oracle issued.
+	limit keyspace.Timestamp
 	// maxTS is at least every timestamp at which this leader served a read or applied a commit,
 	// and once isFenced, at which any earlier leader did or still can.
 	maxTS    keyspace.Timestamp
@@ -29,33 +25,18 @@ type lease struct {
 	waiters []request
 }
 
-// fenceEarlierLeases moves the oracle past earlierEnd, the end of all earlier terms' leases. A
-// deposed leader that still serves reads then misses no commit that this leader takes part in.
-func (l *leader) fenceEarlierLeases(earlierEnd keyspace.Timestamp) {
-	l.config.Caller.GetTimestamp(earlierEnd, oracleTimeout, func(ts keyspace.Timestamp, err *wire.Error) {
-		switch {
-		case !l.isCurrent():
-		case err != nil:
-			l.config.Loop.After(oracleRetryDelay, func() {
-				if l.isCurrent() {
-					l.fenceEarlierLeases(earlierEnd)
-				}
-			})
-		default:
-			l.lease.isFenced = true
-			l.observeTimestamp(ts)
-			l.extendLease(ts)
-			l.wake(&l.lease.waiters)
-		}
-	})
+// observeTimestamp raises maxTS to ts, and arranges that the oracle passes it.
+func (l *leader) observeTimestamp(ts keyspace.Timestamp) {
+	if ts > l.lease.maxTS {
+		l.lease.maxTS = ts
+		l.scheduleOracleSync()
+	}
 }
 
-func (l *leader) observeTimestamp(ts keyspace.Timestamp) { l.lease.maxTS = max(l.lease.maxTS, ts) }
-
-// extendLease proposes a longer lease if the proposed one does not reach well past ts.
-func (l *leader) extendLease(ts keyspace.Timestamp) {
-	if ts+leaseSpan/2 > l.lease.proposedEnd {
-		l.lease.proposedEnd = ts + leaseSpan
+// extendLease proposes a lease up to the limit, unless it has been proposed.
+func (l *leader) extendLease() {
+	if l.lease.limit > l.lease.proposedEnd {
+		l.lease.proposedEnd = l.lease.limit
 		l.propose(&wire.ShardCommand{LeaseEnd: l.lease.proposedEnd}, newInternalRequest(new(wire.Request)))
 	}
 }
@@ -75,8 +56,8 @@ func (l *leader) admitRead(r request, startTS, ts keyspace.Timestamp) bool {
 		r.Fail(rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d is below safe point %d of shard %d", startTS, safePoint, l.config.Group))
 		return false
 	}
-	l.extendLease(ts)
 	if ts > l.lease.appliedEnd {
+		l.extendLease()
 		l.waitForLease(r)
 		return false
 	}

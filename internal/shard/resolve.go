@@ -59,6 +59,8 @@ func (l *leader) sweep() {
 		l.resolve(txn)
 	}
 	l.expireWaiters(&l.lease.waiters)
+	l.expireWaiters(&l.oracle.checking)
+	l.expireWaiters(&l.oracle.arrived)
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
 	l.reservations.expire(l.config.Loop.Now())

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// Commit timestamps derive from the timestamps in requests, and a commit above the oracle's position
+// is invisible to new transactions. This file bounds how far and for how long a request can put the
+// shard ahead of the oracle. See journal/request-timestamps.md.
+
+const (
+	// oracleSyncInterval is the longest delay between a rise of lease.maxTS and the next sync.
+	oracleSyncInterval = time.Second
+	oracleTimeout      = time.Second
+	oracleRetryDelay   = 20 * time.Millisecond
+)
+
+// oracleSync is the state of the leader's requests to the oracle, of which one is in flight at most.
+type oracleSync struct {
+	isInFlight, isScheduled bool
+	// Both hold requests with a timestamp above lease.limit. Those in checking arrived before the
+	// request in flight was sent, so its reply exceeds every valid timestamp among them.
+	arrived, checking []request
+}
+
+// getRequestTimestamp returns the timestamp in received that can reach a lease or a version, or 0.
+func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
+	switch body := received.Body.(type) {
+	case *wire.Request_Read:
+		return body.Read.Ts
+	case *wire.Request_Scan:
+		return body.Scan.Ts
+	case *wire.Request_Prewrite:
+		return body.Prewrite.StartTs
+	case *wire.Request_Validate:
+		return body.Validate.CommitTs
+	case *wire.Request_Commit:
+		return body.Commit.CommitTs
+	case *wire.Request_Finalize:
+		return body.Finalize.CommitTs
+	}
+	return 0
+}
+
+// admitRequest dispatches r, or parks it until the oracle has checked its timestamp.
+func (l *leader) admitRequest(r request) {
+	if getRequestTimestamp(r.Request) <= l.lease.limit {
+		l.dispatch(r)
+		return
+	}
+	if r.Request.GetCommit() == nil && r.Request.GetFinalize() == nil {
+		l.park(&l.oracle.arrived, len(l.oracle.arrived), r)
+	} else {
+		l.waiterCount++ // A full leader does not refuse a decision.
+		l.oracle.arrived = append(l.oracle.arrived, r)
+		l.scheduleSweep()
+	}
+	l.syncOracle(l.lease.maxTS)
+}
+
+// scheduleOracleSync moves the oracle past lease.maxTS: at once if half of the lease is used, and
+// otherwise within oracleSyncInterval.
+func (l *leader) scheduleOracleSync() {
+	switch {
+	case l.lease.maxTS+leaseSpan/2 > l.lease.limit:
+		l.syncOracle(l.lease.maxTS)
+	case !l.oracle.isScheduled:
+		l.oracle.isScheduled = true
+		l.config.Loop.After(oracleSyncInterval, func() {
+			if l.oracle.isScheduled = false; l.isCurrent() {
+				l.syncOracle(l.lease.maxTS)
+			}
+		})
+	}
+}
+
+// syncOracle moves the oracle past above, unless a sync is in flight, which then starts the next.
+func (l *leader) syncOracle(above keyspace.Timestamp) {
+	if !l.oracle.isInFlight {
+		l.oracle.isInFlight = true
+		l.oracle.checking, l.oracle.arrived = l.oracle.arrived, nil
+		l.requestTimestamp(above)
+	}
+}
+
+func (l *leader) requestTimestamp(above keyspace.Timestamp) {
+	l.config.Caller.GetTimestamp(above, oracleTimeout, func(ts keyspace.Timestamp, err *wire.Error) {
+		switch {
+		case !l.isCurrent():
+		case err != nil:
+			l.config.Loop.After(oracleRetryDelay, func() {
+				if l.isCurrent() {
+					l.requestTimestamp(above)
+				}
+			})
+		default:
+			l.completeOracleSync(ts)
+		}
+	})
+}
+
+func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
+	checked, arrived := l.oracle.checking, l.oracle.arrived
+	l.oracle.checking, l.oracle.arrived = nil, nil
+	l.waiterCount -= len(checked) + len(arrived)
+	if oracleTS+leaseSpan/2 > l.lease.limit {
+		l.lease.limit = oracleTS + leaseSpan
+		l.extendLease()
+	}
+	if !l.lease.isFenced {
+		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
+		l.wake(&l.lease.waiters)
+	}
+	checked = slices.DeleteFunc(checked, func(r request) bool {
+		ts := getRequestTimestamp(r.Request)
+		if ts > oracleTS {
+			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "timestamp %d is above the oracle's position %d", ts, oracleTS))
+		}
+		return ts > oracleTS
+	})
+	for _, r := range slices.Concat(checked, arrived) {
+		l.admitRequest(r)
+	}
+	// Ending the sync only now lets the next one check all of the requests that were parked again.
+	if l.oracle.isInFlight = false; len(l.oracle.arrived) > 0 {
+		l.syncOracle(l.lease.maxTS)
+	} else if l.lease.maxTS > oracleTS {
+		l.scheduleOracleSync()
+	}
+}
