@@ -72,12 +72,12 @@ func decodeEntry(state State, pair primakv.KeyValue, prefixSize int) (Entry, err
 	return Entry{state, decodeTime(suffix), ID(suffix[8:]), string(pair.Value)}, nil
 }
 
-// encodeTime maps the zero time, and any other before 1970, to 0.
+// encodeTime maps the zero time to 0, and clamps any other to the range 1 to math.MaxInt64.
 func encodeTime(t time.Time) uint64 {
-	if t.Unix() < 0 {
+	if t.IsZero() {
 		return 0
 	}
-	return uint64(t.UnixNano())
+	return uint64(max(1, t.Sub(time.Unix(0, 0)))) // Sub saturates, unlike UnixNano.
 }
 
 func decodeTime(data []byte) time.Time {

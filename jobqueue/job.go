@@ -41,7 +41,7 @@ func (s State) String() string {
 	return [...]string{Ready: "ready", Running: "running", Finished: "finished", Dead: "dead"}[s]
 }
 
-// Job is the record of one job.
+// Job is the record of one job. A non-zero time is stored as the nearest one between 1970 and April 2262.
 type Job struct {
 	ID          ID
 	Tenant      string // Not empty, and without braces.

@@ -143,6 +143,9 @@ func TestQueue(t *testing.T) {
 		{"stalled worker", jobqueue.Config{}, testStalledWorker},
 		{"attempt limit", jobqueue.Config{}, testAttemptLimit},
 		{"deadline", jobqueue.Config{}, testDeadline},
+		{"distant deadline", jobqueue.Config{}, testDistantDeadline},
+		{"deadline before 1970", jobqueue.Config{}, testDeadlineBefore1970},
+		{"distant ready time", jobqueue.Config{}, testDistantReadyTime},
 		{"concurrent claims", jobqueue.Config{Partitions: map[string]int{tenant: 3}}, testConcurrentClaims},
 		{"plain concurrent claims", jobqueue.Config{Plain: true}, testConcurrentClaims},
 		{"invalid input", jobqueue.Config{}, testInvalidInput},
@@ -254,6 +257,31 @@ func testDeadline(f fixture) {
 	require.Zero(f, lease)
 	require.Equal(f, jobqueue.Counts{jobqueue.Dead: 1}, f.readCounts())
 	require.Equal(f, []jobqueue.Entry{job.Entry()}, f.listIndex(job.Entry()))
+}
+
+var distantTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
+
+func testDistantDeadline(f fixture) {
+	f.enqueue(jobqueue.Job{Deadline: distantTime})
+	job, _ := f.requireClaim(epoch)
+	require.Equal(f, jobqueue.Running, job.State)
+}
+
+func testDeadlineBefore1970(f fixture) {
+	for _, deadline := range []time.Time{time.Unix(0, 0), time.Unix(-1, 0), time.Time{}.Add(1)} {
+		f.enqueue(jobqueue.Job{Deadline: deadline})
+		job, _ := f.requireClaim(epoch)
+		require.Equal(f, jobqueue.Dead, job.State, "deadline %v", deadline)
+	}
+}
+
+func testDistantReadyTime(f fixture) {
+	f.enqueue(jobqueue.Job{ReadyAt: time.Date(2600, time.January, 1, 0, 0, 0, 0, time.UTC)})
+	f.readCounts()
+	_, _, err := f.claim(0, epoch)
+	require.ErrorIs(f, err, jobqueue.ErrEmpty)
+	job, _ := f.requireClaim(distantTime)
+	require.Equal(f, jobqueue.Running, job.State)
 }
 
 func testConcurrentClaims(f fixture) {
