@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -26,8 +27,12 @@ type turn struct {
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
 func (t *Txn) IsRetryable() bool { return t.state == stateAborted && isRetryable(t.failure) }
 
-// Retry starts the next attempt, as Begin does. It requires IsRetryable.
+// Retry starts the next attempt, as Begin does. It panics unless IsRetryable, since the body
+// could otherwise commit twice.
 func (t *Txn) Retry(done func(error)) *Txn {
+	if !t.IsRetryable() {
+		panic(fmt.Sprintf("txn %v is not retryable: state %d, failure %v", t.ID(), t.state, t.failure))
+	}
 	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, previousSize: t.keys.writeSize, ticket: t.ticket}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {

@@ -79,11 +79,10 @@ func (a *attempt) finish(err error) {
 		a.onEnd(err)
 		return
 	}
-	if !a.sim.isWorkloadStopped && a.record.StartTS != 0 {
+	if !a.sim.isWorkloadStopped && a.record.StartTS != 0 && a.txn.IsRetryable() {
 		next := a.newAttempt(a.body, a.record.IsSnapshot)
-		if next.txn = a.txn.Retry(next.start); next.txn != nil {
-			return
-		}
+		next.txn = a.txn.Retry(next.start)
+		return
 	}
 	a.scheduleTxn()
 }
