@@ -72,7 +72,7 @@ func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
 	for index, report := range reports {
 		status := report.Replicas[3].Status
 		status.Serving, status.LeaderNodeId, status.LastIndex, status.Recovering = false, 0, 9, index > 0
-		status.WaitReason = "no leader: nodes [] have not granted their vote"
+		status.WaitReason = "no leader: of 3 voters, 2 have restarted and may have an old disk"
 	}
 	problem := Assemble(clusterMap, reports).Problems[0]
 	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be old copies", problem.Description)

@@ -132,6 +132,18 @@ func TestVouchEndsTheWaitForADeadNode(t *testing.T) {
 	c.write(0, 1)
 }
 
+func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 10)
+	c.wipe(2, 3)
+	c.start(2, 3)
+	c.requireNoLeader()
+	r := c.getReplica(1, 0)
+	c.waitUntil(time.Minute, func() bool { return len(r.ballots.preVotes) == 3 })
+	require.Equal(t, "no leader: of 3 voters, 0 have restarted and may have an old disk, and 2 have no data; "+
+		"run `primakv recover` on the nodes whose disks are current", r.getStatus().WaitReason)
+}
+
 func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
 	for _, nodeIDs := range [][]uint32{{1, 2}, {1, 2, 3}, {1, 2, 3, 4, 5}} {
 		c := startCluster(t, 1, smallTiming, uint32(len(nodeIDs)), nodeIDs)

@@ -60,6 +60,11 @@ func (r *replica) explainElection() string {
 	if len(ballots) <= result.voterCount/2 {
 		return fmt.Sprintf("no leader: nodes %v have not granted their vote; start them if they are down", listNodes(missing))
 	}
+	if len(missing) == 0 {
+		return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, and %d have no data; "+
+			"run `primakv recover` on the nodes whose disks are current",
+			result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount)
+	}
 	return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, %d have no data, and nodes %v have not granted "+
 		"their vote; start those nodes, or run `primakv recover` on the restarted nodes whose disks are current",
 		result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount, listNodes(missing))
