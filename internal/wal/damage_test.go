@@ -128,6 +128,9 @@ func TestDiskFailureIsNeverAcknowledged(t *testing.T) {
 		log.Sync(func() { isAcknowledged.Store(true) })
 		err := <-failures
 		require.ErrorIs(t, err, cause)
+		if kind == errorfs.OpFileSyncData {
+			require.ErrorContains(t, err, "sync segment "+formatSegmentName(log.segments[0].start))
+		}
 		require.NotErrorIs(t, err, ErrCorrupt)
 		require.False(t, isAcknowledged.Load())
 	}

@@ -57,5 +57,7 @@ func (l *FileLog) updateManifest(update func(*manifest)) {
 	update(&l.manifest)
 	_, err := l.manifestFile.WriteAt(l.manifest.encode(), 0)
 	l.check(err)
-	l.check(l.manifestFile.SyncData())
+	if err := l.manifestFile.SyncData(); err != nil {
+		l.check(fmt.Errorf("sync manifest: %w", err))
+	}
 }

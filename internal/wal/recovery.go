@@ -156,7 +156,7 @@ func (l *FileLog) recoverTail(last *segment) error {
 		return err
 	}
 	l.end, l.recordEnd, l.durable = end, end, end
-	return last.file.SyncData()
+	return last.sync()
 }
 
 func (l *FileLog) removeSegments(starts []Position) error {

@@ -75,6 +75,13 @@ func (s *segment) write(data []byte, position Position) error {
 	return err
 }
 
+func (s *segment) sync() error {
+	if err := s.file.SyncData(); err != nil {
+		return fmt.Errorf("sync segment %s: %w", formatSegmentName(s.start), err)
+	}
+	return nil
+}
+
 func (s *segment) read(position Position, size int) ([]byte, error) {
 	data := make([]byte, size)
 	count, err := s.file.ReadAt(data, int64(position-s.start))

@@ -56,7 +56,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 	end := group.start + Position(len(group.frames))
 	isSegmentFull := end-group.segment.start >= l.config.segmentSize
 	if group.needsSync || isSegmentFull {
-		l.check(group.segment.file.SyncData())
+		l.check(group.segment.sync())
 		l.markDurable(end)
 	}
 	if len(group.waiters) > 0 {
