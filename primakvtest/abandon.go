@@ -4,11 +4,9 @@ package primakvtest
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/abandon"
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
@@ -29,9 +27,5 @@ const (
 // to the cluster. If the commit fails before phase, Abandon cleans up and returns what Commit would.
 // After a successful Abandon, Commit and Rollback of txn send nothing.
 func Abandon(ctx context.Context, txn *primakv.Txn, phase Phase) error {
-	err := (*client.Txn)(txn).Abandon(ctx, coordinator.Phase(phase))
-	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
-		return fmt.Errorf("%w: %w", &primakv.OutcomeUnknownError{ID: primakv.TxnID(unknown.ID)}, unknown.Cause)
-	}
-	return err
+	return abandon.CommitUntil(ctx, txn, coordinator.Phase(phase))
 }

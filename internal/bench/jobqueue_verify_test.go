@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/jobqueue"
 	"github.com/primakv/primakv/primakvtest"
 )
@@ -184,7 +185,7 @@ func TestSettleTxnReportsEitherOutcome(t *testing.T) {
 		}, phase))
 		isCommitted, err := settleTxn(t.Context(), client, id)
 		require.NoError(t, err)
-		require.Equal(t, phase == primakvtest.AfterPrimaryCommit, isCommitted)
+		require.Equal(t, phase == coordinator.AfterPrimaryCommit, isCommitted)
 		values, err := readKeys(t.Context(), client, [][]byte{key})
 		require.NoError(t, err)
 		require.Equal(t, isCommitted, values[0] != nil)

@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/primakvtest"
+	"github.com/primakv/primakv/internal/abandon"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 	pollInterval       = 100 * time.Millisecond
 )
 
-var abandonPhases = [...]primakvtest.Phase{
-	primakvtest.AfterPartialPrewrite, primakvtest.AfterFullPrewrite, primakvtest.AfterPrimaryCommit,
+var abandonPhases = [...]coordinator.Phase{
+	coordinator.AfterPartialPrewrite, coordinator.AfterFullPrewrite, coordinator.AfterPrimaryCommit,
 }
 
 // txnResult is the settled outcome of a transaction, with all of its attempts.
@@ -46,7 +47,7 @@ func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (
 		phase := abandonPhases[w.random.IntN(len(abandonPhases))]
 		result.err = abandonTxn(w.ctx, client, countedBody, phase)
 		result.isAbandoned = result.err == nil
-		result.isCommitted = result.isAbandoned && phase == primakvtest.AfterPrimaryCommit
+		result.isCommitted = result.isAbandoned && phase == coordinator.AfterPrimaryCommit
 	}
 	if !result.isAbandoned && (result.err == nil || isRetryable(result.err)) {
 		result.err = client.Update(w.ctx, countedBody)
@@ -70,7 +71,7 @@ func (w *worker) newSample(kind operation, tenant int, result txnResult) sample 
 	return sample{kind, result.attemptCount, tenant == busiestTenant}
 }
 
-func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.Txn) error, phase primakvtest.Phase) error {
+func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.Txn) error, phase coordinator.Phase) error {
 	txn, err := client.Begin(ctx)
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.
 		_ = txn.Rollback(ctx) // No lock exists before the commit.
 		return err
 	}
-	return primakvtest.Abandon(ctx, txn, phase)
+	return abandon.CommitUntil(ctx, txn, phase)
 }
 
 // isRetryable reports whether err means that the attempt cannot commit and that another might.
