@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 const (
@@ -117,7 +118,7 @@ func countRemainingLocks(ctx context.Context, client *primakv.Client, timeout ti
 	defer cancel()
 	for {
 		lockCount, err := countLocks(ctx, client, isOwn)
-		if err != nil && (!isRetryable(err) || ctx.Err() != nil) {
+		if err != nil && (!coordinator.IsRetryable(err) || ctx.Err() != nil) {
 			return 0, fmt.Errorf("list locks: %w", err)
 		}
 		if err == nil && (lockCount == 0 || time.Now().After(deadline)) {

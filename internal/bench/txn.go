@@ -49,7 +49,7 @@ func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (
 		result.isAbandoned = result.err == nil
 		result.isCommitted = result.isAbandoned && phase == coordinator.AfterPrimaryCommit
 	}
-	if !result.isAbandoned && (result.err == nil || isRetryable(result.err)) {
+	if !result.isAbandoned && (result.err == nil || coordinator.IsRetryable(result.err)) {
 		result.err = client.Update(w.ctx, countedBody)
 		result.isCommitted = result.err == nil
 	}
@@ -81,13 +81,6 @@ func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.
 		return err
 	}
 	return abandon.CommitUntil(ctx, txn, phase)
-}
-
-// isRetryable reports whether err means that the attempt cannot commit and that another might.
-func isRetryable(err error) bool {
-	return !errors.Is(err, primakv.ErrOutcomeUnknown) &&
-		(errors.Is(err, primakv.ErrConflict) || errors.Is(err, primakv.ErrTxnAborted) ||
-			errors.Is(err, primakv.ErrOverloaded) || errors.Is(err, primakv.ErrUnavailable))
 }
 
 // settleTxn aborts the transaction id unless it has committed.

@@ -129,7 +129,7 @@ func TestUndecidedCommitResponseIsNeverAnAbort(t *testing.T) {
 		txn, committed, _ := h.reachCommit()
 		h.answer(newFailure(code), "commit@1")
 		committed.expect(ErrOutcomeUnknown, expected)
-		require.False(t, isRetryable(committed.err))
+		require.False(t, IsRetryable(committed.err))
 		txn.Discard(ErrConflict)
 		require.False(t, txn.IsRetryable())
 		h.expectSent()

@@ -81,8 +81,8 @@ func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	return fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
 }
 
-// isRetryable reports whether a new attempt may succeed after one that ended with err.
-func isRetryable(err error) bool {
+// IsRetryable reports whether a new attempt may succeed after one that ended with err.
+func IsRetryable(err error) bool {
 	return errors.Is(err, ErrConflict) || errors.Is(err, ErrTxnAborted) ||
 		errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
 }
@@ -90,7 +90,7 @@ func isRetryable(err error) bool {
 // hideRetryable reduces a retryable cause to its message, for an error about a transaction that may
 // have committed. Matching cause would tell the caller that it did not.
 func hideRetryable(cause error) error {
-	if isRetryable(cause) {
+	if IsRetryable(cause) {
 		return errors.New(cause.Error())
 	}
 	return cause

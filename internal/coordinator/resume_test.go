@@ -32,7 +32,7 @@ func TestMismatchingCommitLeavesOriginalAlone(t *testing.T) {
 		committed, _ := h.commit(h.put(h.resume(ReadSet{}), key1, key2))
 		h.answer(newFailure(code), "prewrite@1")
 		committed.expect(expected)
-		require.False(t, isRetryable(committed.err))
+		require.False(t, IsRetryable(committed.err))
 		h.expectSent("prewrite@1")
 	}
 }
@@ -88,7 +88,7 @@ func TestResumedFailureTakesOutcomeFromPrimary(t *testing.T) {
 
 			h.answer(test.abortResponse, "abort@1")
 			committed.expect(test.expectedErr...)
-			require.Equal(t, name == "aborted", isRetryable(committed.err))
+			require.Equal(t, name == "aborted", IsRetryable(committed.err))
 			h.expectSent(test.expectedSent...)
 		})
 	}

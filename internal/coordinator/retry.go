@@ -25,7 +25,7 @@ type turn struct {
 }
 
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
-func (t *Txn) IsRetryable() bool { return t.state == stateAborted && isRetryable(t.failure) }
+func (t *Txn) IsRetryable() bool { return t.state == stateAborted && IsRetryable(t.failure) }
 
 // Retry starts the next attempt, as Begin does. It panics unless IsRetryable, since the body
 // could otherwise commit twice.
