@@ -12,11 +12,11 @@ import (
 
 // Limits. Exceeding a size fails with ErrTooLarge and leaves the transaction unchanged.
 const (
-	MaxKeySize   = keyspace.MaxKeySize    // 8 KiB.
-	MaxValueSize = keyspace.MaxValueSize  // 1 MiB.
-	MaxTxnSize   = keyspace.MaxTxnSize    // 10 MiB of written keys and values.
-	MaxTxnKeys   = keyspace.MaxTxnKeys    // 100,000 written keys.
-	MaxLockTTL   = coordinator.MaxLockTTL // 10 minutes.
+	MaxKeySize   = keyspace.MaxKeySize   // 8 KiB.
+	MaxValueSize = keyspace.MaxValueSize // 1 MiB.
+	MaxTxnSize   = keyspace.MaxTxnSize   // 10 MiB of written keys and values.
+	MaxTxnKeys   = keyspace.MaxTxnKeys   // 100,000 written keys.
+	MaxLockTTL   = keyspace.MaxLockTTL   // 10 minutes.
 )
 
 // Txn is a transaction. It reads one snapshot, overlaid with its own writes, which it buffers until

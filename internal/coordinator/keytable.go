@@ -10,9 +10,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// counterSize is the length of the values that Add reads and writes.
-const counterSize = 8
-
 // keyUse is what a transaction has done with one key.
 type keyUse struct {
 	mutation  *wire.Mutation // Nil if the key is not written. Immutable: a later write replaces it.
@@ -79,7 +76,7 @@ func (t *Txn) Delete(key []byte) error { return t.write(wire.Operation_DELETE, k
 
 // Add buffers an addition of delta to the little-endian integer at key.
 func (t *Txn) Add(key []byte, delta int64) error {
-	return t.write(wire.Operation_ADD, key, binary.LittleEndian.AppendUint64(make([]byte, 0, counterSize), uint64(delta)))
+	return t.write(wire.Operation_ADD, key, binary.LittleEndian.AppendUint64(make([]byte, 0, keyspace.CounterSize), uint64(delta)))
 }
 
 // write changes nothing if it fails.
@@ -143,7 +140,7 @@ func applyMutation(mutation *wire.Mutation, value []byte, isFound bool) (result 
 		return value, isFound, nil
 	case mutation.Operation != wire.Operation_ADD || !isFound:
 		return mutation.Value, mutation.Operation != wire.Operation_DELETE, nil
-	case len(value) != counterSize:
+	case len(value) != keyspace.CounterSize:
 		return nil, false, fmt.Errorf("cannot add to key %q: %w: it has %d bytes", mutation.Key, ErrNotInteger, len(value))
 	}
 	sum := binary.LittleEndian.Uint64(value) + binary.LittleEndian.Uint64(mutation.Value)

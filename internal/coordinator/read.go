@@ -13,7 +13,7 @@ import (
 const maxRequestKeyCount = 512
 
 // cancelReads ends the requests whose caller has stopped waiting, which could otherwise stay behind
-// a lock for up to MaxLockTTL.
+// a lock for up to keyspace.MaxLockTTL.
 func (t *Txn) cancelReads() {
 	for request := range t.pendingReads.iterate {
 		t.coordinator.router.Cancel(request)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func TestResumedCommitValidatesSuppliedReadsAndHasNoPin(t *testing.T) {
@@ -44,7 +45,7 @@ func TestDigestCoversEveryMutation(t *testing.T) {
 		func(txn *Txn) error { return txn.Put(key2, nil) },
 		func(txn *Txn) error { return txn.Delete(key2) },
 		func(txn *Txn) error { return txn.Delete(key3) },
-		func(txn *Txn) error { return txn.Put(key2, make([]byte, counterSize)) },
+		func(txn *Txn) error { return txn.Put(key2, make([]byte, keyspace.CounterSize)) },
 		func(txn *Txn) error { return txn.Add(key2, 0) },
 	} {
 		h := newHarness(t)

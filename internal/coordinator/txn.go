@@ -10,9 +10,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// MaxLockTTL is the highest Options.LockTTL.
-const MaxLockTTL = 10 * time.Minute
-
 // Options configure a transaction. The zero value is a serializable read-write transaction.
 type Options struct {
 	SnapshotIsolation bool          // Skips the validation of reads.
@@ -23,8 +20,8 @@ type Options struct {
 }
 
 func (o *Options) check() error {
-	if o.LockTTL < 0 || o.LockTTL > MaxLockTTL {
-		return fmt.Errorf("%w: lock TTL is %v, expected 0 to %v", ErrInvalidArgument, o.LockTTL, MaxLockTTL)
+	if o.LockTTL < 0 || o.LockTTL > keyspace.MaxLockTTL {
+		return fmt.Errorf("%w: lock TTL is %v, expected 0 to %v", ErrInvalidArgument, o.LockTTL, keyspace.MaxLockTTL)
 	}
 	if o.Primary != nil {
 		return checkKey(o.Primary)

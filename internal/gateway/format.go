@@ -5,10 +5,8 @@ import (
 	"unicode/utf8"
 
 	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/keyspace"
 )
-
-// integerSize is the length of the values that an add mutation reads and writes.
-const integerSize = 8
 
 // selectBytes returns the one that is set of the fields name and name_bytes, or nil.
 func selectBytes(name, text string, data []byte) ([]byte, error) {
@@ -33,7 +31,7 @@ func newEntry(format api.Format, key, value []byte) *api.Entry {
 	}
 	switch {
 	case value == nil:
-	case format == api.Format_INTEGER && len(value) == integerSize:
+	case format == api.Format_INTEGER && len(value) == keyspace.CounterSize:
 		entry.ValueFormat = &api.Entry_Integer{Integer: int64(binary.LittleEndian.Uint64(value))}
 	case isText(format, value):
 		entry.ValueFormat = &api.Entry_Value{Value: string(value)}

@@ -4,6 +4,7 @@ package keyspace
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -28,6 +29,12 @@ const (
 	MaxTxnSize   = 10 << 20 // The sum of the written keys and values.
 	MaxTxnKeys   = 100_000
 )
+
+// CounterSize is the length of the values that an add reads and writes.
+const CounterSize = 8
+
+// MaxLockTTL is the highest TTL of a lock.
+const MaxLockTTL = 10 * time.Minute
 
 // LocateKey returns the shard of key: a hash of its first non-empty {tag}, or of the whole key.
 func LocateKey(key []byte, shardCount int) GroupID {

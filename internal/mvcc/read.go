@@ -1,8 +1,10 @@
 package mvcc
 
-import "encoding/binary"
+import (
+	"encoding/binary"
 
-const counterSize = 8
+	"github.com/primakv/primakv/internal/keyspace"
+)
 
 // Version is the state of a key at a timestamp.
 type Version struct {
@@ -125,7 +127,7 @@ func (s *Store) readBlindBase(key []byte, address undoAddress) keyState {
 }
 
 func decodeCounter(value []byte) uint64 {
-	if len(value) != counterSize {
+	if len(value) != keyspace.CounterSize {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(value)

@@ -49,7 +49,7 @@ type Store struct {
 
 	sweptItems              []*item
 	keyBuffer, recordBuffer []byte
-	counterBuffer           [counterSize]byte
+	counterBuffer           [keyspace.CounterSize]byte
 }
 
 // Open returns the store that the last checkpoint left in space and the state that was passed to
@@ -100,7 +100,7 @@ func (s *Store) Delete(key []byte, commitTS Timestamp) {
 // An absent key, or a value of another length, counts as 0.
 func (s *Store) Add(key []byte, delta int64, commitTS Timestamp) {
 	current := s.loadItem(key)
-	var total [counterSize]byte
+	var total [keyspace.CounterSize]byte
 	binary.LittleEndian.PutUint64(total[:], decodeCounter(current.value())+uint64(delta))
 	next := keyState{commitTS: max(commitTS, current.commitTS), isLive: true, value: total[:]}
 	s.updateItem(current, next, undoRecord{commitTS: commitTS, isDelta: true, delta: uint64(delta)})

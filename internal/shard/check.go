@@ -4,18 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-const (
-	maxLockTTL = 10 * time.Minute
-	// maxTimestamp leaves room for lease arithmetic.
-	maxTimestamp keyspace.Timestamp = 1 << 62
-)
+// maxTimestamp leaves room for lease arithmetic.
+const maxTimestamp keyspace.Timestamp = 1 << 62
 
 // checkRequest refuses a malformed request before it can enter the log, which Apply then trusts.
 func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
@@ -103,8 +99,8 @@ func (s *Shard) checkPrewrite(prewrite *wire.PrewriteRequest) *wire.Error {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "participants %v omit shard %d", prewrite.Participants, s.config.Group)
 	case prewrite.OnePhase && (len(prewrite.Participants) > 1 || !s.holdsKey(prewrite.Primary)):
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "one_phase needs the primary's shard as the only participant, not %v", prewrite.Participants)
-	case int64(prewrite.TtlMs) > maxLockTTL.Milliseconds():
-		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "ttl_ms is %d, the limit is %v", prewrite.TtlMs, maxLockTTL)
+	case int64(prewrite.TtlMs) > keyspace.MaxLockTTL.Milliseconds():
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "ttl_ms is %d, the limit is %v", prewrite.TtlMs, keyspace.MaxLockTTL)
 	case len(prewrite.Mutations) > keyspace.MaxTxnKeys:
 		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "prewrite has %d keys, the limit is %d", len(prewrite.Mutations), keyspace.MaxTxnKeys)
 	}
@@ -130,7 +126,7 @@ func checkMutation(mutation *wire.Mutation) *wire.Error {
 	switch operation, size := mutation.Operation, len(mutation.Value); {
 	case size > keyspace.MaxValueSize:
 		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "value of key %q has %d bytes, the limit is %d", mutation.Key, size, keyspace.MaxValueSize)
-	case operation == wire.Operation_PUT, operation == wire.Operation_DELETE && size == 0, operation == wire.Operation_ADD && size == counterSize:
+	case operation == wire.Operation_PUT, operation == wire.Operation_DELETE && size == 0, operation == wire.Operation_ADD && size == keyspace.CounterSize:
 		return nil
 	default:
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "operation %v on key %q cannot have a value of %d bytes", operation, mutation.Key, size)

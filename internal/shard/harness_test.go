@@ -308,7 +308,7 @@ func describeResponse(response *wire.Response) string {
 }
 
 func describeValue(value []byte) string {
-	if len(value) == counterSize {
+	if len(value) == keyspace.CounterSize {
 		return fmt.Sprint(binary.LittleEndian.Uint64(value))
 	}
 	return string(value)

@@ -18,9 +18,6 @@ const (
 	maxLockedBytes        = 64 << 20
 )
 
-// counterSize is the length of a value that ADD accepts.
-const counterSize = 8
-
 type prewriteResult struct {
 	record   txnstate.Record
 	err      *wire.Error
@@ -101,9 +98,9 @@ func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mut
 		}
 		return nil
 	}
-	if latest := s.store.Get(mutation.Key, math.MaxUint64); latest.Found && len(latest.Value) != counterSize {
+	if latest := s.store.Get(mutation.Key, math.MaxUint64); latest.Found && len(latest.Value) != keyspace.CounterSize {
 		err := rpc.Errorf(wire.ErrorCode_NOT_INTEGER, "cannot add to key %q: its value has %d bytes, expected %d",
-			mutation.Key, len(latest.Value), counterSize)
+			mutation.Key, len(latest.Value), keyspace.CounterSize)
 		err.Key = mutation.Key
 		return err
 	}
