@@ -60,12 +60,6 @@ func addReplicas(groups []*wire.GroupStatus, node *wire.Node, report *wire.NodeR
 	}
 }
 
-// GetNodeID returns the node that holds replica.
-func GetNodeID(replica *wire.ReplicaStatus) uint32 {
-	const nodeIDBits = 20
-	return uint32(replica.ReplicaId & (1<<nodeIDBits - 1))
-}
-
 // GetLeader returns the serving leader of group, or nil.
 func GetLeader(group *wire.GroupStatus) *wire.ReplicaStatus {
 	return findReplica(group, group.LeaderNodeId)
@@ -78,7 +72,7 @@ func ListGroups(status *wire.ClusterStatus) []*wire.GroupStatus {
 
 func findReplica(group *wire.GroupStatus, nodeID uint32) *wire.ReplicaStatus {
 	for _, replica := range group.Replicas {
-		if nodeID != 0 && GetNodeID(replica) == nodeID {
+		if nodeID != 0 && keyspace.GetNodeID(replica.ReplicaId) == nodeID {
 			return replica
 		}
 	}
@@ -88,7 +82,7 @@ func findReplica(group *wire.GroupStatus, nodeID uint32) *wire.ReplicaStatus {
 // IsConfirmedVoter reports whether replica, which may be nil, knows a leader and counts toward its
 // quorum.
 func IsConfirmedVoter(replica *wire.ReplicaStatus) bool {
-	return replica != nil && !replica.Recovering && replica.LeaderNodeId != 0 && slices.Contains(replica.VoterNodeIds, GetNodeID(replica)) &&
+	return replica != nil && !replica.Recovering && replica.LeaderNodeId != 0 && slices.Contains(replica.VoterNodeIds, keyspace.GetNodeID(replica.ReplicaId)) &&
 		replica.Role != wire.ReplicaRole_ROLE_LEARNER
 }
 

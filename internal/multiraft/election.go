@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // startupElectionTicks is the election timeout of the preferred node until it sees an election or
@@ -63,7 +64,7 @@ func (r *replica) campaign() {
 }
 
 func (r *replica) campaignAtStartup() {
-	if slices.Index(r.getDesiredNodes(), nodeOf(r.id)) == 0 || len(r.applied.Voters) == 1 {
+	if slices.Index(r.getDesiredNodes(), keyspace.GetNodeID(r.id)) == 0 || len(r.applied.Voters) == 1 {
 		r.timer.isStarting = true
 		r.campaign()
 	}
@@ -77,7 +78,7 @@ func (r *replica) campaignSoon() {
 	}
 	r.timer.isCampaignScheduled = true
 	desired := r.getDesiredNodes()
-	rank := slices.Index(desired, nodeOf(r.id))
+	rank := slices.Index(desired, keyspace.GetNodeID(r.id))
 	if rank < 0 {
 		rank = len(desired)
 	}

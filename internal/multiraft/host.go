@@ -38,9 +38,9 @@ type Host struct {
 
 // Open recovers the stored replicas and starts them on config.Loops.
 func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
-	if config.NodeID == 0 || config.NodeID > maxNodeID || len(config.Loops) == 0 {
+	if config.NodeID == 0 || config.NodeID > keyspace.MaxNodeID || len(config.Loops) == 0 {
 		return nil, fmt.Errorf("open replicas with node ID %d and %d loops: expected an ID from 1 to %d and at least 1 loop",
-			config.NodeID, len(config.Loops), maxNodeID)
+			config.NodeID, len(config.Loops), keyspace.MaxNodeID)
 	}
 	config = config.withDefaults()
 	stores, lastSpace, err := loadStores(&config)

@@ -28,11 +28,11 @@ func Bootstrap(_ wal.Log, storage engine.Engine, nodeID uint32, clusterMap *wire
 		}
 		// No log has entry 1, so a replica that is added later starts from a snapshot.
 		state := &wire.ReplicaState{
-			FormatVersion: formatVersion, Group: keyspace.GroupID(group), ReplicaId: makeReplicaID(0, nodeID),
+			FormatVersion: formatVersion, Group: keyspace.GroupID(group), ReplicaId: keyspace.MakeReplicaID(0, nodeID),
 			AppliedIndex: 1, AppliedTerm: 1, Term: 1, MapVersion: clusterMap.Version,
 		}
 		for _, voter := range slices.Sorted(slices.Values(placement.NodeIds)) {
-			state.Voters = append(state.Voters, makeReplicaID(0, voter))
+			state.Voters = append(state.Voters, keyspace.MakeReplicaID(0, voter))
 		}
 		commitState(space.NewBatch(), state)
 	}
@@ -93,7 +93,7 @@ func loadCheckpoints(config *Config, spaces []engine.SpaceID) (map[engine.SpaceI
 		if err != nil {
 			return nil, fmt.Errorf("read replica state in space %d: %w", space, err)
 		}
-		if owner := nodeOf(state.ReplicaId); owner != config.NodeID {
+		if owner := keyspace.GetNodeID(state.ReplicaId); owner != config.NodeID {
 			return nil, fmt.Errorf("replica of group %d in space %d belongs to node %d", state.Group, space, owner)
 		}
 		if !isLoaded[state.Group] {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // raftTypes is indexed by the wire types that stand for a message of the Raft library.
@@ -68,7 +69,7 @@ func decodeEntries(firstIndex uint64, encoded []*wire.RaftEntry) []*raftpb.Entry
 
 // isWellFormed reports whether message has the fields that its handler relies on.
 func isWellFormed(message *wire.RaftMessage) bool {
-	if nodeOf(message.From) == 0 || nodeOf(message.From) == nodeOf(message.To) {
+	if keyspace.GetNodeID(message.From) == 0 || keyspace.GetNodeID(message.From) == keyspace.GetNodeID(message.To) {
 		return false
 	}
 	switch message.Type {

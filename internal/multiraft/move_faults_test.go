@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 var moveSeedCount = flag.Uint64("move-seeds", 40, "the number of seeds of TestMovesUnderRandomFaults")
@@ -21,7 +22,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 			c := startCluster(t, seed, smallTiming, 5, threeNodes)
 			faults := &moveFaults{testCluster: c, restores: []func(){func() { c.wipe(1) }}}
 			c.filter = func(message *wire.RaftMessage) bool {
-				return faults.cutLinks>>(nodeOf(message.From)*8+nodeOf(message.To))&1 == 0
+				return faults.cutLinks>>(keyspace.GetNodeID(message.From)*8+keyspace.GetNodeID(message.To))&1 == 0
 			}
 			for range 150 {
 				faults.injectFault()

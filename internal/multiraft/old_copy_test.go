@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func TestVoteFromAnotherRestartThanThePreVoteDoesNotCount(t *testing.T) {
@@ -68,7 +69,7 @@ func TestForgottenVoteDoesNotElectACandidate(t *testing.T) {
 	restore := c.copyDisk(3)
 	leader, candidate := c.getReplica(1, 0), c.getReplica(2, 0)
 	involves := func(message *wire.RaftMessage, id uint32) bool {
-		return nodeOf(message.From) == id || nodeOf(message.To) == id
+		return keyspace.GetNodeID(message.From) == id || keyspace.GetNodeID(message.To) == id
 	}
 	var delayedRequest *wire.RaftMessage
 	c.filter = func(message *wire.RaftMessage) bool {

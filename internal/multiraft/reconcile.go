@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // reconcile takes at most one step from the applied configuration toward the cluster map.
@@ -23,7 +25,7 @@ func (r *replica) reconcile() {
 	}
 	timing := r.worker.config.Timing
 	for _, p := range l.peers {
-		if nodeOf(p.id) == desired[0] && r.isVoter(p.id) && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
+		if keyspace.GetNodeID(p.id) == desired[0] && r.isVoter(p.id) && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
 			r.transferLeadership(p)
 		}
 	}
@@ -38,8 +40,8 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		}
 	}
 	for _, nodeID := range desired {
-		if nodeID != nodeOf(r.id) && !slices.ContainsFunc(peers, func(p *peer) bool { return nodeOf(p.id) == nodeID }) {
-			return raftpb.ConfChangeAddLearnerNode, makeReplicaID(r.store.lastIndex()+1, nodeID)
+		if nodeID != keyspace.GetNodeID(r.id) && !slices.ContainsFunc(peers, func(p *peer) bool { return keyspace.GetNodeID(p.id) == nodeID }) {
+			return raftpb.ConfChangeAddLearnerNode, keyspace.MakeReplicaID(r.store.lastIndex()+1, nodeID)
 		}
 	}
 	for _, p := range peers {
@@ -69,7 +71,7 @@ func (r *replica) proposeChange(kind raftpb.ConfChangeType, id uint64) {
 	change := &raftpb.ConfChange{Type: &kind, NodeId: &id, Id: new(r.worker.topology.version)}
 	// The proposal is dropped if this tick has ended the leadership.
 	if r.raft.ProposeConfChange(change) == nil {
-		r.logger.Info("changing configuration", "change", kind.String(), "node", nodeOf(id))
+		r.logger.Info("changing configuration", "change", kind.String(), "node", keyspace.GetNodeID(id))
 		r.leadership.changeIndex = r.store.lastIndex() + 1
 	}
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // recovery tracks a replica from its start, when its disk may be an old copy, until it is trusted.
@@ -92,7 +93,7 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 		r.admitPeer(p, nonce)
 	case nonce == p.pendingNonce:
 	case r.hasLostState(p.id, request.Rejoin, isElector):
-		r.logger.Warn("replacing a replica that lost state", "node", nodeOf(p.id), "last_index", request.Rejoin.LastIndex)
+		r.logger.Warn("replacing a replica that lost state", "node", keyspace.GetNodeID(p.id), "last_index", request.Rejoin.LastIndex)
 		p.hasLostState = true
 	case isElector:
 		r.admitPeer(p, nonce)

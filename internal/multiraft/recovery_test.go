@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // runWithEachLoss runs test for each way in which node 3 can lose all that test writes.
@@ -27,7 +28,7 @@ func TestReplicaThatLostStateGetsANewID(t *testing.T) {
 		loseState()
 		c.start(3)
 		c.waitUntilConverged()
-		require.NotZero(t, incarnationOf(c.getReplica(3, 0).id))
+		require.NotZero(t, keyspace.GetIncarnation(c.getReplica(3, 0).id))
 	})
 }
 
@@ -49,7 +50,9 @@ func TestGroupWaitsForTheOnlyCompleteReplica(t *testing.T) {
 
 func TestDeposedLeaderCannotAdmitAReplica(t *testing.T) {
 	runWithEachLoss(t, func(t *testing.T, c *testCluster, loseState func()) {
-		c.filter = func(message *wire.RaftMessage) bool { return nodeOf(message.From) != 1 && nodeOf(message.To) != 1 }
+		c.filter = func(message *wire.RaftMessage) bool {
+			return keyspace.GetNodeID(message.From) != 1 && keyspace.GetNodeID(message.To) != 1
+		}
 		c.getNode(2).process.host.HandleDisconnect("1")
 		c.getNode(3).process.host.HandleDisconnect("1")
 		c.waitUntil(time.Second, func() bool { return c.findLeader(0) == 2 })

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // A voter that has not learned that a removal is committed still counts the removed replica in its
@@ -14,7 +15,7 @@ import (
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
-	return !r.store.isEmpty() && r.applied.AppliedIndex >= incarnationOf(id) && !r.isVoter(id) && !r.isLearner(id)
+	return !r.store.isEmpty() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isVoter(id) && !r.isLearner(id)
 }
 
 // checkRemoval looks for proof that a replica that hears no leader has been removed. If its node is
@@ -24,7 +25,7 @@ func (r *replica) checkRemoval() {
 		return
 	}
 	for _, nodeID := range r.getDesiredNodes() {
-		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: makeReplicaID(0, nodeID)})
+		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: keyspace.MakeReplicaID(0, nodeID)})
 	}
 }
 
@@ -35,7 +36,7 @@ func (r *replica) receiveRemovalQuery(query *wire.RaftMessage) {
 }
 
 func (r *replica) receiveRemovalProof(proof *wire.RaftMessage) {
-	if nodeID := nodeOf(proof.From); r.isDesired(proof.From) && !slices.Contains(r.removalWitnesses, nodeID) {
+	if nodeID := keyspace.GetNodeID(proof.From); r.isDesired(proof.From) && !slices.Contains(r.removalWitnesses, nodeID) {
 		r.removalWitnesses = append(r.removalWitnesses, nodeID)
 		r.destroyIfUnneeded()
 	}

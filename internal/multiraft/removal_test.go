@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // The leader loses its disk when only it and the removed node 2 know that the removal is committed,
@@ -88,7 +89,9 @@ func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 			leader := c.getReplica(1, 0)
 			c.waitUntil(time.Minute, func() bool { return test.isDue(leader) })
 			restore, index := c.copyDisk(1), leader.store.lastIndex()+1
-			c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || nodeOf(message.To) == 4 }
+			c.filter = func(message *wire.RaftMessage) bool {
+				return message.Commit < index || keyspace.GetNodeID(message.To) == 4
+			}
 			c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 			c.write(0, 10)
 			c.crash(4)

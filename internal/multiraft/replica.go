@@ -199,4 +199,6 @@ func (r *replica) isLearner(id uint64) bool { return slices.Contains(r.applied.L
 func (r *replica) getDesiredNodes() []uint32 { return r.worker.topology.getDesiredNodes(r.group) }
 
 // isDesired reports whether the cluster map assigns the group to the node of the replica id.
-func (r *replica) isDesired(id uint64) bool { return slices.Contains(r.getDesiredNodes(), nodeOf(id)) }
+func (r *replica) isDesired(id uint64) bool {
+	return slices.Contains(r.getDesiredNodes(), keyspace.GetNodeID(id))
+}

@@ -7,11 +7,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func (r *replica) getStatus() *wire.ReplicaStatus {
 	return &wire.ReplicaStatus{
-		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: nodeOf(r.leaderID),
+		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: keyspace.GetNodeID(r.leaderID),
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.isTrusted(), Serving: r.isServing(),
 		VoterNodeIds: listNodes(r.applied.Voters), LearnerNodeIds: listNodes(r.applied.Learners),
@@ -44,9 +45,9 @@ func (r *replica) explainWait() string {
 	case r.recovery.isTrusted():
 		return ""
 	case r.recovery.admittedTerm == 0:
-		return fmt.Sprintf("waiting for the leader on node %d to confirm its leadership without this replica", nodeOf(r.leaderID))
+		return fmt.Sprintf("waiting for the leader on node %d to confirm its leadership without this replica", keyspace.GetNodeID(r.leaderID))
 	}
-	return fmt.Sprintf("catching up with the leader on node %d", nodeOf(r.leaderID))
+	return fmt.Sprintf("catching up with the leader on node %d", keyspace.GetNodeID(r.leaderID))
 }
 
 func (r *replica) explainElection() string {

@@ -7,26 +7,11 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// A replica ID is incarnation<<nodeIDBits | node ID. The incarnation is the index of the entry that
-// added the replica, or 0 for a first voter, so a group never uses an ID twice.
-const (
-	nodeIDBits = 20
-	maxNodeID  = 1<<nodeIDBits - 1
-)
-
-func makeReplicaID(incarnation uint64, nodeID uint32) uint64 {
-	return incarnation<<nodeIDBits | uint64(nodeID)
-}
-
-func nodeOf(replicaID uint64) uint32 { return uint32(replicaID & maxNodeID) }
-
-func incarnationOf(replicaID uint64) uint64 { return replicaID >> nodeIDBits }
-
 // listNodes returns the node IDs of replicaIDs in ascending order.
 func listNodes(replicaIDs []uint64) []uint32 {
 	var nodeIDs []uint32
 	for _, id := range replicaIDs {
-		nodeIDs = append(nodeIDs, nodeOf(id))
+		nodeIDs = append(nodeIDs, keyspace.GetNodeID(id))
 	}
 	slices.Sort(nodeIDs)
 	return nodeIDs

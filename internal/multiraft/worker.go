@@ -141,7 +141,7 @@ func (w *worker) routeCall(call rpc.Call) {
 	case r != nil && r.isServing():
 		r.machine.HandleCall(call)
 	case r != nil:
-		w.redirect(call, nodeOf(r.leaderID))
+		w.redirect(call, keyspace.GetNodeID(r.leaderID))
 	case w.topology.hasGroup(group):
 		w.redirect(call, w.topology.guessLeader(group))
 	default:
@@ -158,7 +158,7 @@ func (w *worker) redirect(call rpc.Call, leaderNodeID uint32) {
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
-	if nodeOf(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
+	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
 		return
 	}
 	r := w.replicasByGroup[message.Group]
@@ -179,13 +179,13 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 }
 
 func (w *worker) send(message *wire.RaftMessage) {
-	if address, ok := w.topology.addresses[nodeOf(message.To)]; ok {
+	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok {
 		w.config.Sender.SendRaft(address, message)
 	}
 }
 
 func (w *worker) handleDisconnect(address string) {
-	isAtAddress := func(replicaID uint64) bool { return w.topology.addresses[nodeOf(replicaID)] == address }
+	isAtAddress := func(replicaID uint64) bool { return w.topology.addresses[keyspace.GetNodeID(replicaID)] == address }
 	for _, r := range w.replicas {
 		if r.leadership != nil {
 			for _, p := range r.leadership.peers {
