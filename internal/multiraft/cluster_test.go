@@ -123,7 +123,7 @@ func startCluster(t *testing.T, seed uint64, timing Timing, nodeCount uint32, pl
 	}
 	for _, node := range c.nodes {
 		c.wipe(node.id)
-		Bootstrap(node.log, node.engine, node.id, c.clusterMap)
+		Bootstrap(node.engine, node.id, c.clusterMap)
 		c.start(node.id)
 	}
 	c.waitUntilConverged()

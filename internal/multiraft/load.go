@@ -20,7 +20,7 @@ const stateKey = "\x00replica"
 
 // Bootstrap durably creates the first voters that clusterMap assigns to nodeID. It must precede the
 // first Open, and may be repeated until then. It leaves existing replicas unchanged.
-func Bootstrap(_ wal.Log, storage engine.Engine, nodeID uint32, clusterMap *wire.ClusterMap) {
+func Bootstrap(storage engine.Engine, nodeID uint32, clusterMap *wire.ClusterMap) {
 	for group, placement := range clusterMap.GetGroups() {
 		space := storage.Space(engine.NodeSpace + 1 + engine.SpaceID(group))
 		if _, exists := space.Get([]byte(stateKey), nil); exists || !slices.Contains(placement.GetNodeIds(), nodeID) {

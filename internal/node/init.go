@@ -56,7 +56,7 @@ func (n *Node) activate() {
 // they are opened only once PHASE_INITIALIZED is durable.
 func (n *Node) bootstrap() {
 	record := n.identity.record
-	n.loop.Go(func() { multiraft.Bootstrap(n.config.Log, n.config.Engine, record.NodeId, record.ClusterMap) },
+	n.loop.Go(func() { multiraft.Bootstrap(n.config.Engine, record.NodeId, record.ClusterMap) },
 		func() { n.initialize(record.NodeId, record.ClusterMap) })
 }
 
