@@ -83,7 +83,7 @@ func parseFlags() (*config, error) {
 	flag.StringVar(&c.serverCPUs, "server-cpus", "0-11", "CPU list of the servers, as for taskset")
 	flag.StringVar(&c.clientCPUs, "client-cpus", "12-15", "CPU list of the client")
 	flag.StringVar(&c.dataDirectory, "data-dir", os.TempDir(), "directory, on a real disk, in which each store gets a temporary one")
-	flag.IntVar(&c.basePort, "base-port", 23000, fmt.Sprintf("first of %d consecutive free ports", portCount))
+	flag.IntVar(&c.basePort, "base-port", 8700, fmt.Sprintf("first of %d consecutive free ports, below the ephemeral range", portCount))
 	flag.StringVar(&c.primakvPath, "primakv", "", "primakv binary (default: build it from this checkout)")
 	flag.IntVar(&c.shardCount, "shards", 16, "number of PrimaKV shards")
 	flag.BoolVar(&c.asJSON, "json", false, "print one JSON object per measurement instead of the table")
