@@ -127,8 +127,8 @@ Two test edits were reviewed:
 - Finding 4: `primakv status` asks every node before it reports a ready cluster. Seeds 9001 and 9004 then passed,
   with 601,626 attempts and 81 faults, the sequence "revert one disk, wipe one disk" included. The status page and
   `/readyz` still use reports that may be seconds old.
-- Finding 5: the advice names `recover` when two replicas of a group without a leader are recovering. The empty
-  list in "nodes [] have not granted their vote" remains.
+- Finding 5: the advice names `recover` when two replicas of a group without a leader are recovering. The wait
+  reason no longer prints an empty list of nodes.
 - Finding 6: the page is committed.
 
 One run of the suite then showed a node that did not refuse `--join` addresses of another cluster. It had sent its

@@ -48,3 +48,27 @@ The first three tests were run, and failed, before their fixes.
   Nothing reads cold tables in the background, so their damage is found only on use.
 - A checksum cannot tell damage from a torn tail in the last synced records if a power loss also drops
   their sync marker. The replica then restarts as an old copy, which the recovery rules tolerate once.
+
+## Second review
+
+Since the first, `wal` and `engine` changed in no behaviour but the text of a sync error, and `multiraft`
+only in the assignment of groups to loops and the move of `logReleaser` to its own file. No mismatch was
+found. All of the following was checked by reading; elections, snapshots and the log's recovery were
+not read again.
+
+- **Loop assignment.** It is fixed in `Open`, so each `RawNode`, which is not safe for concurrent use,
+  stays on one loop. No stored record names a loop, so a restart may assign differently. A loop without
+  replicas still reports the log's end on each tick, and so does not hold back a release.
+- **`AsyncStorageWrites`.** Raft requires that the messages to one local thread are processed in order,
+  and that a `MsgStorageAppend` is durable before its responses. Sync batches complete in order, and a
+  message without new records still waits for the replica's last one. `pendingApplies` is a FIFO, and a
+  message's responses are stepped only once all of its entries are applied.
+- **Configuration changes** reach `ApplyConfChange` in log order, each followed by a record with the
+  commit index.
+- **Pebble without its WAL.** `DB.Flush` waits for the newest queued memtable, which covers every batch
+  committed before the call. A replica's log position advances only after its checkpoint's commit, and
+  the release follows the log's sync and that flush.
+- **Reused batches.** Pebble keeps the buffer of a large batch and clears `Batch.data`, so `Reset` after
+  `Commit` cannot overwrite an unflushed batch.
+- **Errors.** A failed commit reaches `Logger.Fatalf`, which the engine turns into `OnFailure`. That
+  does not return, as Pebble requires.
