@@ -53,8 +53,7 @@ The first three tests were run, and failed, before their fixes.
 
 Since the first, `wal` and `engine` changed in no behaviour but the text of a sync error, and `multiraft`
 only in the assignment of groups to loops and the move of `logReleaser` to its own file. No mismatch was
-found. All of the following was checked by reading; elections, snapshots and the log's recovery were
-not read again.
+found. All of the following was checked by reading.
 
 - **Loop assignment.** It is fixed in `Open`, so each `RawNode`, which is not safe for concurrent use,
   stays on one loop. No stored record names a loop, so a restart may assign differently. A loop without
@@ -65,6 +64,8 @@ not read again.
   message's responses are stepped only once all of its entries are applied.
 - **Configuration changes** reach `ApplyConfChange` in log order, each followed by a record with the
   commit index.
+- **Snapshots.** Every end of a transfer calls `ReportSnapshot`, without which Raft would keep the peer
+  paused. The receiver acknowledges an installation after the engine's flush.
 - **Pebble without its WAL.** `DB.Flush` waits for the newest queued memtable, which covers every batch
   committed before the call. A replica's log position advances only after its checkpoint's commit, and
   the release follows the log's sync and that flush.
