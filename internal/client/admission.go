@@ -5,148 +5,175 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-// See journal/fault-scenarios.md for the measurements behind admission.
+// See journal/overload.md for the measurements behind admission.
 const (
-	// minAdmissionLimit fills the batches of one client. A lower limit costs throughput.
-	minAdmissionLimit = 1024
 	admissionInterval = 50 * time.Millisecond
-	burstDuration     = 4 * admissionInterval
-	// A latency is high if it exceeds maxQueueingDelay plus lowestLatencyFactor times the lowest one.
-	maxQueueingDelay    = 250 * time.Millisecond
-	lowestLatencyFactor = 4
+	// A caller may wait for this part of the time until its deadline. Under a lasting overload a long
+	// queue admits no more than a short one, and its goroutines slow the whole process.
+	normalWaitDivisor   = 2
+	sheddingWaitDivisor = 32
+	// sufficientRunTime is enough time for a transaction to finish, however long it has waited.
+	sufficientRunTime = time.Second
+	// sheddingRatio is the number of successful transactions per refusal below which an overload is lasting.
+	sheddingRatio = 4
+	// sheddingDuration bridges the intervals in which a stall of the process keeps callers away.
+	sheddingDuration = 500 * time.Millisecond
 )
 
-// admission limits the calls of Run in progress. Without it, an overload slows every transaction
-// until all of them time out half done.
+// admission limits a set of transactions in progress, and queues or refuses the others. Without it,
+// an overload slows every transaction until all of them time out half done.
 //
-// The limit falls while most successful transactions are slow, and otherwise rises ahead of demand.
-// So transactions that are blocked, by an outage or by their own code, keep no others waiting for long.
+// Nothing allocates under its mutex, since the garbage collector would stall all callers.
 type admission struct {
-	mutex       sync.Mutex
-	limit       int // Invariant: activeCount >= limit if queue is not empty.
-	activeCount int
-	queue       []*admissionWaiter // In order of arrival.
-	isTicking   bool
+	// These let an overloaded process refuse a caller without the mutex.
+	predictedWait atomic.Int64 // A time.Duration.
+	isShedding    atomic.Bool
+	refusalCount  atomic.Int64 // Since the last tick.
 
-	lowestLatency        time.Duration
-	fastCount, slowCount int // Since the last tick.
-	dequeueCount         int // The waiters admitted since the last tick.
-	averageDequeueCount  int
+	mutex       sync.Mutex
+	control     limitController
+	activeCount int // Invariant: at least control.limit if waiterCount is positive.
+	first, last *admissionWaiter
+	waiterCount int
+	isTicking   bool
+	tickedAt    time.Time
+	sheddingEnd time.Time
+}
+
+func newAdmission(minLimit int) *admission {
+	return &admission{control: limitController{minLimit: minLimit, limit: minLimit}}
 }
 
 type admissionWaiter struct {
-	ctx       context.Context
-	arrivedAt time.Time
-	admitted  chan struct{}
+	admitted chan struct{}
+	// latestStart is the time after which it might no longer finish. Zero without a deadline.
+	latestStart time.Time
+	isCancelled bool
+	next        *admissionWaiter
 }
 
 var errNotAdmitted = fmt.Errorf("%w: too many transactions are running for this one to start in time", coordinator.ErrOverloaded)
 
 // acquire waits for a slot, which the caller must release.
 func (a *admission) acquire(ctx context.Context) error {
-	waiter, err := a.admitOrEnqueue(ctx)
-	if waiter == nil {
-		return err
+	predictedWait := time.Duration(a.predictedWait.Load())
+	if predictedWait == 0 && a.admitOrEnqueue(nil) {
+		return nil
+	}
+	var latestStart time.Time
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline)
+		if predictedWait > remaining/normalWaitDivisor || a.isShedding.Load() && predictedWait > remaining/sheddingWaitDivisor {
+			a.refusalCount.Add(1)
+			return errNotAdmitted
+		}
+		latestStart = deadline.Add(-min(remaining/normalWaitDivisor, sufficientRunTime))
+	}
+	waiter := &admissionWaiter{admitted: make(chan struct{}), latestStart: latestStart}
+	if a.admitOrEnqueue(waiter) {
+		return nil
 	}
 	select {
 	case <-waiter.admitted:
-		return nil
 	case <-ctx.Done():
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	select {
-	case <-waiter.admitted:
-		return nil
-	default: // admitWaiters skips the waiter, since its context has ended.
-		return errors.Join(ctx.Err(), errNotAdmitted)
-	}
+	return a.endWait(ctx, waiter)
 }
 
-func (a *admission) admitOrEnqueue(ctx context.Context) (*admissionWaiter, error) {
+// admitOrEnqueue takes a free slot. If there is none, it enqueues waiter unless that is nil.
+func (a *admission) admitOrEnqueue(waiter *admissionWaiter) (isAdmitted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.isTicking && a.activeCount >= minAdmissionLimit/2 {
-		a.isTicking, a.fastCount, a.slowCount = true, 0, 0
+	if !a.isTicking && a.control.isNeeded(a.activeCount) {
+		a.isTicking, a.tickedAt = true, time.Now()
+		a.control.discardSamples()
 		time.AfterFunc(admissionInterval, a.tick)
 	}
-	if a.activeCount < a.limit {
+	switch {
+	case a.activeCount < a.control.limit:
 		a.activeCount++
-		return nil, nil
+		return true
+	case waiter == nil:
+		return false
+	case a.first == nil:
+		a.first = waiter
+	default:
+		a.last.next = waiter
 	}
-	now := time.Now()
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && a.predictWait(now) > deadline.Sub(now)/2 {
-		// A waiting goroutine is not free: a few hundred thousand slow the whole process.
-		return nil, errNotAdmitted
-	}
-	waiter := &admissionWaiter{ctx: ctx, arrivedAt: now, admitted: make(chan struct{})}
-	a.queue = append(a.queue, waiter)
-	return waiter, nil
+	a.last = waiter
+	a.addWaiterCount(+1)
+	return false
 }
 
-// predictWait returns 0 for a burst, whose rate of admission is not yet known.
-func (a *admission) predictWait(now time.Time) time.Duration {
-	if len(a.queue) == 0 || now.Sub(a.queue[0].arrivedAt) < burstDuration {
-		return 0
-	}
-	return admissionInterval * time.Duration(len(a.queue)) / time.Duration(max(a.averageDequeueCount, 1))
+func (a *admission) addWaiterCount(delta int) {
+	a.waiterCount += delta
+	a.predictedWait.Store(int64(a.control.predictWait(a.waiterCount)))
 }
 
-// release frees a slot. latency is the time that a successful first attempt waited for its start
-// timestamp and its commit, and 0 for any other transaction.
-func (a *admission) release(latency time.Duration) {
+// endWait returns nil if waiter has a slot.
+func (a *admission) endWait(ctx context.Context, waiter *admissionWaiter) error {
+	if ctx.Err() != nil {
+		a.mutex.Lock()
+		select {
+		case <-waiter.admitted:
+		default:
+			waiter.isCancelled = true
+		}
+		a.mutex.Unlock()
+	}
+	if waiter.isCancelled {
+		return errors.Join(ctx.Err(), errNotAdmitted)
+	}
+	return nil
+}
+
+// release frees a slot. sample is zero unless the first attempt in that slot succeeded.
+func (a *admission) release(sample latencySample) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if latency > 0 {
-		if a.lowestLatency == 0 || latency < a.lowestLatency {
-			a.lowestLatency = latency
-		}
-		if latency > maxQueueingDelay+lowestLatencyFactor*a.lowestLatency {
-			a.slowCount++
-		} else {
-			a.fastCount++
-		}
-	}
+	a.control.recordSample(sample)
 	a.activeCount--
 	a.admitWaiters()
 }
 
-// admitWaiters drops those that have used more than half of their time, which might not finish.
+// admitWaiters fills the free slots in order of arrival, and refuses the waiters that are too late.
 func (a *admission) admitWaiters() {
-	for len(a.queue) > 0 && a.activeCount < a.limit {
-		waiter := a.queue[0]
-		a.queue[0], a.queue = nil, a.queue[1:]
-		deadline, hasDeadline := waiter.ctx.Deadline()
-		if waiter.ctx.Err() == nil && (!hasDeadline || time.Until(deadline) >= time.Since(waiter.arrivedAt)) {
+	for waiter := a.first; waiter != nil; waiter = a.first {
+		switch {
+		case waiter.isCancelled:
+		case !waiter.latestStart.IsZero() && time.Until(waiter.latestStart) < 0:
+			waiter.isCancelled = true
+			a.refusalCount.Add(1)
+		case a.activeCount < a.control.limit:
 			a.activeCount++
-			a.dequeueCount++
-			close(waiter.admitted)
+		default:
+			return
 		}
+		a.first, waiter.next = waiter.next, nil
+		a.addWaiterCount(-1)
+		close(waiter.admitted)
 	}
 }
 
 func (a *admission) tick() {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.adjustLimit()
-	if a.isTicking = a.activeCount >= minAdmissionLimit/2; a.isTicking {
+	now := time.Now()
+	if int(a.refusalCount.Swap(0))*sheddingRatio > a.control.countSamples() {
+		a.sheddingEnd = now.Add(sheddingDuration)
+	}
+	a.control.adjust(a.activeCount, now.Sub(a.tickedAt))
+	a.admitWaiters()
+	isTicking := a.control.isNeeded(a.activeCount)
+	a.isTicking, a.tickedAt = isTicking, now
+	a.isShedding.Store(isTicking && now.Before(a.sheddingEnd))
+	a.mutex.Unlock()
+	if isTicking {
 		time.AfterFunc(admissionInterval, a.tick)
 	}
-}
-
-func (a *admission) adjustLimit() {
-	switch {
-	case a.slowCount > a.fastCount:
-		a.limit = max(min(a.limit, a.activeCount)*7/8, minAdmissionLimit)
-	case a.activeCount > a.limit/2:
-		a.limit += a.limit / 4
-	}
-	a.averageDequeueCount += (a.dequeueCount - a.averageDequeueCount) / 4
-	a.fastCount, a.slowCount, a.dequeueCount = 0, 0, 0
-	a.admitWaiters()
 }

@@ -11,79 +11,77 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-// newFullAdmission returns an admission without a free slot, whose limit changes only on adjustLimit.
+// newFullAdmission returns an admission without a free slot, which does not tick by itself.
 func newFullAdmission() *admission {
-	return &admission{limit: minAdmissionLimit, activeCount: minAdmissionLimit, isTicking: true}
+	a := newAdmission(minClientLimit)
+	a.activeCount, a.isTicking, a.tickedAt = minClientLimit, true, time.Now()
+	return a
 }
 
-func TestAdmissionLimitFollowsLatency(t *testing.T) {
-	a := newFullAdmission()
-	runInterval := func(latencies ...time.Duration) {
-		for _, latency := range latencies {
-			a.release(latency)
-		}
-		a.activeCount = a.limit
-		a.adjustLimit()
-	}
-	runInterval(time.Millisecond, time.Millisecond, time.Second)
-	require.Greater(t, a.limit, minAdmissionLimit)
-	for range 100 {
-		runInterval(time.Millisecond, time.Second, time.Second)
-	}
-	require.Equal(t, minAdmissionLimit, a.limit)
+// startAcquire returns the channel for the result of a call of acquire, once that has ended or waits.
+func startAcquire(t *testing.T, a *admission, timeout time.Duration) <-chan error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	result := make(chan error, 1)
+	go func() {
+		defer cancel()
+		result <- a.acquire(ctx)
+	}()
+	synctest.Wait()
+	return result
 }
 
-func TestAdmissionSkipsWaitersThatCannotFinish(t *testing.T) {
+func TestAdmissionRefusesWaitersThatCannotFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newFullAdmission()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		early, late := make(chan error, 1), make(chan error, 1)
-		go func() { early <- a.acquire(ctx) }()
+		expired, late, timely := startAcquire(t, a, 100*time.Millisecond), startAcquire(t, a, time.Second), startAcquire(t, a, time.Minute)
 		time.Sleep(600 * time.Millisecond)
-		go func() { late <- a.acquire(t.Context()) }()
-		synctest.Wait()
+		require.ErrorIs(t, <-expired, context.DeadlineExceeded)
 
-		a.release(0)
-		require.NoError(t, <-late)
-		err := <-early
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.ErrorIs(t, err, coordinator.ErrOverloaded)
-		require.Equal(t, minAdmissionLimit, a.activeCount)
+		a.release(latencySample{})
+		require.ErrorIs(t, <-late, coordinator.ErrOverloaded)
+		require.NoError(t, <-timely)
+		require.Equal(t, minClientLimit, a.activeCount)
+		require.Zero(t, a.waiterCount)
 	})
 }
 
 func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const blockedCount = 10 * minAdmissionLimit
-		a := &admission{limit: minAdmissionLimit}
+		const blockedCount = 10 * minClientLimit
+		a := newAdmission(minClientLimit)
 		for range blockedCount {
 			require.NoError(t, a.acquire(t.Context()))
 		}
 		for range blockedCount {
-			a.release(0)
+			a.release(latencySample{})
 		}
 		time.Sleep(2 * admissionInterval)
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		require.False(t, a.isTicking)
+		require.Equal(t, minClientLimit, a.control.limit)
 	})
 }
 
-func TestAdmissionRefusesAtOnceIfTheQueueOutlastsTheDeadline(t *testing.T) {
+func TestLastingOverloadShortensTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newFullAdmission()
-		a.averageDequeueCount = 10
-		for range 1000 { // They take 100 intervals.
-			_, err := a.admitOrEnqueue(t.Context())
-			require.NoError(t, err)
+		for range minPredictedRate { // They take a second.
+			a.admitOrEnqueue(&admissionWaiter{admitted: make(chan struct{})})
 		}
-		time.Sleep(burstDuration)
-		for timeout, expected := range map[time.Duration]error{100 * admissionInterval: errNotAdmitted, 300 * admissionInterval: nil} {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			_, err := a.admitOrEnqueue(ctx)
-			cancel()
-			require.Equal(t, expected, err)
+		require.Empty(t, startAcquire(t, a, 3*time.Second))
+		require.Equal(t, errNotAdmitted, <-startAcquire(t, a, time.Second))
+
+		time.Sleep(admissionInterval)
+		a.tick()
+		require.Equal(t, errNotAdmitted, <-startAcquire(t, a, 3*time.Second))
+		require.Empty(t, startAcquire(t, a, time.Minute))
+
+		time.Sleep(2 * sheddingDuration)
+		require.Empty(t, startAcquire(t, a, 3*time.Second))
+		for range 2 * minPredictedRate { // Ends the ticks.
+			a.release(latencySample{})
 		}
+		time.Sleep(admissionInterval)
 	})
 }

@@ -24,14 +24,17 @@ const drainTimeout = 2 * time.Second
 
 // Client is safe for concurrent use.
 type Client struct {
-	pool      *transport.Pool
-	lanes     []lane
-	load      *loadController
-	admission admission
-	waiters   sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
+	pool    *transport.Pool
+	lanes   []lane
+	load    *loadController
+	waiters sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
 
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
+
+	// admissions limit the calls of Run. A call starts in the first, and moves to the one with the
+	// index of a shard that it finds congested, where it delays no other shard's transactions.
+	admissions []*admission
 	// lifetime ends once the loops have stopped, so no callback can follow.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -43,7 +46,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{admission: admission{limit: minAdmissionLimit}}
+	c := new(Client)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
@@ -54,6 +57,10 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
+	c.admissions = []*admission{newAdmission(minClientLimit)}
+	for range clusterMap.Groups[1:] {
+		c.admissions = append(c.admissions, newAdmission(minShardLimit))
+	}
 	for index := range c.lanes {
 		l := &c.lanes[index]
 		l.coordinator = coordinator.New(coordinator.Config{Loop: l.loop, Router: l.router, ShardCount: len(clusterMap.Groups) - 1})

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -17,6 +16,8 @@ type Txn struct {
 	client *Client
 	mutex  sync.Mutex
 	txn    *coordinator.Txn // Guarded by mutex.
+	// longestWait is the longest time that one read has taken. Guarded by mutex.
+	longestWait time.Duration
 }
 
 // Begin implements primakv.Client.Begin.
@@ -47,73 +48,6 @@ func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordin
 		return nil, err
 	}
 	return &Txn{client: c, txn: txn}, nil
-}
-
-// Run calls body and commits, in as many attempts as the coordinator grants before ctx ends.
-func (c *Client) Run(ctx context.Context, options coordinator.Options, body func(*Txn) error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	if err := c.admission.acquire(ctx); err != nil {
-		return err
-	}
-	var latency time.Duration
-	defer func() { c.admission.release(latency) }()
-	options.UsesRetry = true
-	w, startedAt := c.newWaiter(), time.Now()
-	txn := c.chooseCoordinator().Begin(options, w.done)
-	var previousErr error
-	for {
-		isDone, err := c.waitForBegin(ctx, w, txn)
-		if !isDone {
-			return addPreviousError(err, previousErr)
-		}
-		if err == nil {
-			var bodyDuration time.Duration
-			if bodyDuration, err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
-				if previousErr == nil {
-					latency = time.Since(startedAt) - bodyDuration
-				}
-				return nil
-			}
-		}
-		if !txn.IsRetryable() {
-			if errors.Is(err, ctx.Err()) && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
-				return addPreviousError(err, previousErr)
-			}
-			return err
-		}
-		if ctx.Err() != nil {
-			return addPreviousError(ctx.Err(), err)
-		}
-		w, previousErr = c.newWaiter(), err
-		txn = txn.Retry(w.done)
-	}
-}
-
-// addPreviousError explains an interruption with the failure that made the retry necessary, if any.
-func addPreviousError(interruption, previousErr error) error {
-	if previousErr == nil {
-		return interruption
-	}
-	return fmt.Errorf("%w; the previous attempt failed: %w", interruption, previousErr)
-}
-
-var errPanicked = errors.New("the transaction function did not return")
-
-func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (bodyDuration time.Duration, err error) {
-	err = errPanicked
-	defer func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.txn.Discard(err)
-	}()
-	startedAt := time.Now()
-	if err = body(t); err != nil {
-		return 0, err
-	}
-	bodyDuration = time.Since(startedAt)
-	return bodyDuration, t.Commit(ctx)
 }
 
 // ID implements primakv.Txn.ID.
@@ -148,7 +82,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.client.fetch(ctx, read); err != nil {
+	if err := t.fetch(ctx, read); err != nil {
 		return nil, err
 	}
 	return read.TakeValues()
@@ -201,10 +135,18 @@ func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator
 		if progress != coordinator.NeedsFetch {
 			return entry, err
 		}
-		if err := t.client.fetch(ctx, scan); err != nil {
+		if err := t.fetch(ctx, scan); err != nil {
 			return coordinator.KeyValue{}, err
 		}
 	}
+}
+
+// fetch requires t.mutex.
+func (t *Txn) fetch(ctx context.Context, read fetcher) error {
+	startedAt := time.Now()
+	err := t.client.fetch(ctx, read)
+	t.longestWait = max(t.longestWait, time.Since(startedAt))
+	return err
 }
 
 // Put implements primakv.Txn.Put.

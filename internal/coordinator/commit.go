@@ -35,12 +35,18 @@ type commit struct {
 	nextHeartbeatAt time.Duration
 }
 
-// start waits for an answer from each participant that seems unreachable, so that an outage of one
-// shard does not leave locks on the others.
+// start fails if a participant is congested, and waits for an answer from each one that seems
+// unreachable, so that a problem of one shard does not leave locks on the others.
 func (m *commit) start() {
 	if m.isClosed {
 		m.cancel(ErrClosed)
 		return
+	}
+	for _, shard := range m.prepared.Participants {
+		if refusal := m.txn.checkCongestion(shard); refusal != nil {
+			m.fail(convertError(shard, refusal))
+			return
+		}
 	}
 	m.trackCommit(m)
 	for _, shard := range m.prepared.Participants {

@@ -31,6 +31,8 @@ type Router interface {
 	Cancel(request *wire.Request)
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
+	// CheckCongestion returns an error if a new request to group would only lengthen a queue.
+	CheckCongestion(group keyspace.GroupID) *wire.Error
 }
 
 // Config holds the dependencies of a Coordinator.

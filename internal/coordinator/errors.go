@@ -63,6 +63,14 @@ func (e *conflictError) Error() string {
 
 func (e *conflictError) Unwrap() error { return ErrConflict }
 
+// congestionError is an ErrOverloaded or an ErrUnavailable that carries its shard.
+type congestionError struct {
+	error
+	shard keyspace.GroupID
+}
+
+func (e *congestionError) Unwrap() error { return e.error }
+
 // convertError returns the error for a failure that group reported, or nil if failure is nil.
 func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	if failure == nil {
@@ -78,7 +86,11 @@ func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	if group == keyspace.MetadataGroup {
 		return fmt.Errorf("timestamp oracle: %w: %s", sentinel, failure.Message)
 	}
-	return fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
+	err := fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
+	if failure.Code == wire.ErrorCode_OVERLOADED || failure.Code == wire.ErrorCode_UNAVAILABLE {
+		return &congestionError{err, group}
+	}
+	return err
 }
 
 // IsRetryable reports whether a new attempt may succeed after one that ended with err.

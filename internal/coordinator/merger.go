@@ -101,7 +101,7 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 	if !m.options.SkipLocked { // Otherwise the response is needed to release the reservations.
 		m.txn.pendingReads.pushBack(node, request)
 	}
-	m.txn.coordinator.call(request, func(response *wire.Response) {
+	m.txn.callUnlessCongested(request, func(response *wire.Response) {
 		m.txn.pendingReads.remove(node)
 		cursor.entries, cursor.remainder = response.GetScan().GetEntries(), response.GetScan().GetRemainder()
 		if m.options.SkipLocked {

@@ -102,7 +102,7 @@ func (r *Read) Fetch(done func(error)) {
 // fetchShard sends as many requests as the shard needs to return all values.
 func (r *Read) fetchShard(s *shardRead) {
 	r.txn.pendingReads.pushBack(&s.node, &s.request)
-	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
+	r.txn.callUnlessCongested(&s.request, func(response *wire.Response) {
 		r.txn.pendingReads.remove(&s.node)
 		if err := r.storeValues(s, response); err != nil || len(s.slots) == 0 {
 			r.join.complete(err)

@@ -33,7 +33,10 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	if !t.IsRetryable() {
 		panic(fmt.Sprintf("txn %v is not retryable: state %d, failure %v", t.ID(), t.state, t.failure))
 	}
-	next := &Txn{coordinator: t.coordinator, options: t.options, attempt: t.attempt + 1, previousSize: t.keys.writeSize, ticket: t.ticket}
+	next := &Txn{
+		coordinator: t.coordinator, options: t.options, ticket: t.ticket,
+		attempt: t.attempt + 1, previousSize: t.keys.writeSize, diversion: t.getNextDiversion(),
+	}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {
 		t.coordinator.loop.Post(func() { next.startAfterBackoff(done) })

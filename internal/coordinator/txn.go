@@ -46,6 +46,7 @@ type Txn struct {
 	isResumed    bool // Another coordinator may commit the same TxnID.
 	attempt      int  // The number of earlier attempts.
 	previousSize int  // The bytes that the previous attempt wrote.
+	diversion    diversion
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/router"
+)
+
+// See journal/overload.md for the measurements behind these values.
+const (
+	// minClientLimit fills the batches of one client. A lower limit costs throughput.
+	minClientLimit = 1024
+	// minShardLimit is small because all clients of a congested shard add up.
+	minShardLimit = 16
+	// blockedGrowthIntervals is the number of intervals in which a limit grows by its minimum although
+	// no transaction ends.
+	blockedGrowthIntervals = 16
+
+	// The time constants, in intervals, of the average rate and of the decay of its peak.
+	averageRateIntervals = 4
+	peakRateIntervals    = 64
+	// minPredictedRate, per second, keeps a burst from being refused for lack of samples.
+	minPredictedRate = 10_000
+)
+
+// latencySample describes a successful attempt. It leaves out the time in the caller's own code.
+type latencySample struct {
+	roundTrip time.Duration // The wait for the start timestamp.
+	longest   time.Duration // The longest of that, the reads and the commit.
+}
+
+// limitController chooses the number of transactions that an admission lets run.
+//
+// The limit falls while most successful transactions are slow. Otherwise it rises ahead of demand, by
+// at most one for each fast transaction, so that a stall cannot open it to the whole backlog. It also
+// rises slowly without any, so that transactions that are blocked by their own code stop no others.
+type limitController struct {
+	minLimit, limit int
+
+	lowestRoundTrip      time.Duration
+	fastCount, slowCount int // In the current interval.
+	// Successful transactions per second. peakRate decays slowly, so that a failover is not taken for
+	// an overload.
+	averageRate, peakRate float64
+}
+
+// isNeeded reports whether activeCount is high enough for adjust to be called at intervals.
+func (l *limitController) isNeeded(activeCount int) bool { return activeCount >= l.minLimit/2 }
+
+func (l *limitController) recordSample(sample latencySample) {
+	if sample.roundTrip == 0 {
+		return
+	}
+	if l.lowestRoundTrip == 0 || sample.roundTrip < l.lowestRoundTrip {
+		l.lowestRoundTrip = sample.roundTrip
+	}
+	if sample.longest > router.GetSlowLatency(l.lowestRoundTrip) {
+		l.slowCount++
+	} else {
+		l.fastCount++
+	}
+}
+
+func (l *limitController) countSamples() int { return l.fastCount + l.slowCount }
+
+func (l *limitController) discardSamples() { l.fastCount, l.slowCount = 0, 0 }
+
+// adjust ends an interval that lasted for elapsed.
+func (l *limitController) adjust(activeCount int, elapsed time.Duration) {
+	switch {
+	case !l.isNeeded(activeCount):
+		l.limit = l.minLimit
+	case l.slowCount > l.fastCount:
+		l.limit = max(min(l.limit, activeCount)*7/8, l.minLimit)
+	case activeCount > l.limit/2:
+		l.limit += min(l.limit/4, l.fastCount) + l.minLimit/blockedGrowthIntervals
+	}
+	l.averageRate += (float64(l.countSamples())/elapsed.Seconds() - l.averageRate) / averageRateIntervals
+	l.peakRate = max(l.peakRate-l.peakRate/peakRateIntervals, l.averageRate)
+	l.discardSamples()
+}
+
+// predictWait returns the time in which waiterCount transactions will be admitted.
+func (l *limitController) predictWait(waiterCount int) time.Duration {
+	return time.Duration(float64(waiterCount) / max(l.peakRate, minPredictedRate) * float64(time.Second))
+}
