@@ -61,7 +61,7 @@ func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxS
 func (r *replica) isServing() bool { return r.leadership != nil && r.leadership.isServing }
 
 func (r *replica) beginLeadership() {
-	r.logger.Debug("elected leader", "term", r.store.term)
+	r.logger.Info("elected leader", "term", r.store.term)
 	r.recovery.nonce = 0
 	r.leadership = &leadership{}
 	r.updatePeers()

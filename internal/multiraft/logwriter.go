@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"log/slog"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
@@ -15,6 +16,7 @@ const maxRetainedBufferSize = 1 << 20
 type logWriter struct {
 	log    wal.Log
 	loop   eventloop.Loop
+	logger *slog.Logger
 	buffer []byte
 	open   *syncBatch // The batch whose Sync has not started, or nil.
 }
@@ -45,7 +47,12 @@ func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
 func (l *logWriter) startSync() {
 	if batch := l.open; batch != nil {
 		l.open = nil
-		l.log.Sync(func() { l.loop.Dispatch(batch.complete) })
+		start := l.loop.Now()
+		complete := func() {
+			logStall(l.logger, "a sync of the log was slow", start, l.loop.Now())
+			batch.complete()
+		}
+		l.log.Sync(func() { l.loop.Dispatch(complete) })
 	}
 }
 

@@ -135,6 +135,7 @@ func (r *replica) applyCommitted() bool {
 		r.pendingApplies[0], r.pendingApplies = nil, r.pendingApplies[1:]
 	}
 	r.applyBatch.size, r.applyBatch.isDue = 0, len(r.pendingApplies) > 0
+	r.trackMemoryStall(len(r.pendingApplies) > 0)
 	hasApplied := r.applied.AppliedIndex > previousIndex
 	if hasApplied || len(r.pendingApplies) > 0 {
 		retainedSize := 0

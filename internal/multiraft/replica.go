@@ -3,6 +3,7 @@ package multiraft
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -52,8 +53,12 @@ type replica struct {
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
 	isCheckpointing bool
-	isDirty         bool
-	isClosed        bool
+
+	isWaitingForMemory bool
+	memoryWaitStart    time.Duration
+
+	isDirty  bool
+	isClosed bool
 }
 
 func newReplica(w *worker, s *store, recovery recovery) *replica {

@@ -25,6 +25,7 @@ type worker struct {
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
 
+	nextTickAt      time.Duration
 	checkpointCount int // The checkpoints in progress.
 	isShuttingDown  bool
 }
@@ -33,7 +34,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 	return &worker{
 		host: host, config: &host.config, index: index, loop: loop, topology: topology,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
-		writer:          logWriter{log: host.config.Log, loop: loop},
+		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger},
 		removedIDs:      loadTombstones(host.config.Engine),
 	}
 }
@@ -47,7 +48,12 @@ func (w *worker) start(stores []*store) {
 			w.addReplica(s, newRecovery(w.loop)).campaignAtStartup()
 		}
 	}
-	w.loop.After(w.drawDuration(w.config.Timing.HeartbeatInterval), w.tick)
+	w.scheduleTick(w.drawDuration(w.config.Timing.HeartbeatInterval))
+}
+
+func (w *worker) scheduleTick(delay time.Duration) {
+	w.nextTickAt = w.loop.Now() + delay
+	w.loop.After(delay, w.tick)
 }
 
 func (w *worker) drawDuration(limit time.Duration) time.Duration {
@@ -55,7 +61,8 @@ func (w *worker) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (w *worker) tick() {
-	w.loop.After(w.config.Timing.HeartbeatInterval, w.tick)
+	logStall(w.config.Logger, "an event loop was busy, or the process did not run", w.nextTickAt, w.loop.Now())
+	w.scheduleTick(w.config.Timing.HeartbeatInterval)
 	// A replica may destroy itself, which removes it from w.replicas.
 	for _, r := range slices.Backward(w.replicas) {
 		r.tick()
