@@ -8,28 +8,38 @@ import (
 
 // Apply implements multiraft.StateMachine.
 func (s *Shard) Apply(data []byte, isLocal bool) {
-	var entry proposal
 	if isLocal {
-		entry = *s.leader.proposals.entries[0]
-		defer s.leader.proposals.removeOldest()
+		s.applyProposal(s.leader.proposals.entries[0])
+		s.leader.proposals.removeOldest()
 	} else {
-		var decoded wire.ShardEntry
-		if err := decoded.UnmarshalVTUnsafe(data); err != nil {
-			panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
-		}
-		entry.commands = decoded.Commands
+		s.applyEncoded(data)
 	}
+	s.locks.recycleRemoved()
+}
+
+func (s *Shard) applyProposal(entry *proposal) {
 	for index, command := range entry.commands {
 		if index%prefetchCommandCount == 0 {
 			s.prefetch(entry.commands[index:min(index+prefetchCommandCount, len(entry.commands))])
 		}
-		var origin *request
-		if isLocal {
-			origin = &entry.origins[index]
-			s.recordWriteLatency(command, origin)
-		}
-		s.applyCommand(command, origin)
+		s.recordWriteLatency(command, &entry.origins[index])
+		s.applyCommand(command, &entry.origins[index])
 	}
+}
+
+func (s *Shard) applyEncoded(entry []byte) {
+	for len(entry) > 0 {
+		commands, rest, err := s.commandBuffer.DecodeBatch(entry, prefetchCommandCount)
+		if err != nil {
+			panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
+		}
+		s.prefetch(commands)
+		for _, command := range commands {
+			s.applyCommand(command, nil)
+		}
+		entry = rest
+	}
+	s.commandBuffer.Reset()
 }
 
 // applyCommand executes command. origin is the request behind it on the leader that proposed it,

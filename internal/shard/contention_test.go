@@ -43,7 +43,9 @@ func TestListOldestLocks(t *testing.T) {
 	table := new(lockTable)
 	for _, second := range []uint64{5, 2, 6, 1, 4, 3} {
 		key := fmt.Appendf(nil, "key/%d", second)
-		table.add(&preparedTxn{prewrite: &wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}}, createdAt: time.Duration(second) * time.Second})
+		txn := &preparedTxn{createdAt: time.Duration(second) * time.Second}
+		txn.prewrite.CopyFrom(&wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}})
+		table.add(txn)
 	}
 	require.Empty(t, table.listOldestLocks(time.Second))
 	var actual []string

@@ -11,15 +11,20 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
-// preparedTxn is a record in state PREPARED.
+// maxSpareTxnCount bounds the memory that an idle shard keeps for reuse.
+const maxSpareTxnCount = 256
+
+// preparedTxn is a record in state PREPARED. Its memory, which includes its mutations and
+// participants but not their keys and values, is reused after the Apply that decides it.
 type preparedTxn struct {
 	node       hashNode[preparedTxn]
 	record     txnstate.Record
-	prewrite   *wire.PrewriteRequest
+	prewrite   decode.Prewrite
 	locks      []lock
 	inlineLock [1]lock // Backs locks in the usual case of one key per shard.
 	index      int     // Invariant: lockTable.txns[index] is this transaction.
@@ -82,6 +87,8 @@ type lockTable struct {
 	orderedKeys *btree.Set[string]
 	lockCount   int
 	byteCount   int
+	// removed holds the transactions that the current Apply has decided, and spares the cleared ones.
+	removed, spares []*preparedTxn
 }
 
 // keySeed makes the hashes of keys unpredictable. It affects no result.
@@ -105,6 +112,15 @@ func (t *lockTable) getLocks(key []byte) *lock { return t.findLocks(key, maphash
 
 func (t *lockTable) findLocks(key []byte, hash uint64) *lock {
 	return t.byKey.find(hash, func(first *lock) bool { return bytes.Equal(first.mutation.Key, key) })
+}
+
+func (t *lockTable) recycleRemoved() {
+	for _, txn := range t.removed[:min(len(t.removed), maxSpareTxnCount-len(t.spares))] {
+		*txn = preparedTxn{}
+		t.spares = append(t.spares, txn)
+	}
+	clear(t.removed)
+	t.removed = t.removed[:0]
 }
 
 // add locks the keys of txn.prewrite. No existing lock may exclude them.
@@ -148,6 +164,7 @@ func (t *lockTable) remove(txn *preparedTxn) {
 	t.txns[lastIndex] = nil
 	t.txns = t.txns[:lastIndex]
 	t.byStartTS.remove(&txn.node)
+	t.removed = append(t.removed, txn)
 }
 
 func (t *lockTable) unlink(removed *lock) {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/primakv/primakv/api/wire"
@@ -19,47 +18,51 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		l.waitForIntents(r)
 		return
 	}
-	response := &wire.ReadResponse{Values: make([]*wire.Value, 0, len(read.Keys))}
-	size := 0
-	for _, key := range read.Keys {
-		value, blocker := l.readKey(key, read.Ts)
-		if blocker != nil {
-			l.waitForLock(r, blocker)
-			return
-		}
-		response.Values = append(response.Values, value)
-		if size += len(value.Value); size >= maxResponseSize {
-			break
-		}
+	if blocker := l.readKeys(read); blocker != nil {
+		l.waitForLock(r, blocker)
+	} else {
+		r.Reply(l.responses.buildRead())
 	}
-	l.counters.Reads += uint64(len(response.Values))
-	r.Reply(&wire.Response{Body: &wire.Response_Read{Read: response}})
+	l.responses.clearValues()
 }
 
-// readKey returns the value of key at ts, which includes the mutations of released locks, or an
-// undecided lock that the read must wait for.
-func (l *leader) readKey(key []byte, ts keyspace.Timestamp) (*wire.Value, *lock) {
+// readKeys adds the values of one response to l.responses, or returns a lock as readKey does.
+func (l *leader) readKeys(read *wire.ReadRequest) *lock {
+	size, valueCount := 0, 0
+	for ; valueCount < len(read.Keys) && size < maxResponseSize; valueCount++ {
+		value := l.responses.addValue()
+		if blocker := l.readKey(read.Keys[valueCount], read.Ts, value); blocker != nil {
+			return blocker
+		}
+		size += len(value.Value)
+	}
+	l.counters.Reads += uint64(valueCount)
+	return nil
+}
+
+// readKey sets value to that of key at ts, which includes the mutations of released locks, or
+// returns an undecided lock that the read must wait for. value owns its bytes.
+func (l *leader) readKey(key []byte, ts keyspace.Timestamp, value *wire.Value) *lock {
 	version := l.store.Get(key, ts)
-	value := &wire.Value{Value: bytes.Clone(version.Value), Found: version.Found, Changed: version.Changed}
+	value.Value, value.Found, value.Changed = append(value.Value[:0], version.Value...), version.Found, version.Changed
 	for held := l.locks.getLocks(key); held != nil; held = held.next {
 		switch {
 		case !held.txn.mayCommitBy(ts):
 			value.Changed = value.Changed || held.txn.release.GetState() == wire.TxnState_COMMITTED
 		case held.txn.release == nil:
-			return nil, held
+			return held
 		default:
 			overlayMutation(value, held.mutation)
 		}
 	}
 	_, value.Queued = l.turns.Get(aliasKey(key))
-	return value, nil
+	return nil
 }
 
 func overlayMutation(value *wire.Value, mutation *wire.Mutation) {
 	if mutation.Operation == wire.Operation_ADD && value.Found {
-		sum := binary.LittleEndian.Uint64(value.Value) + binary.LittleEndian.Uint64(mutation.Value)
-		value.Value = binary.LittleEndian.AppendUint64(nil, sum)
+		binary.LittleEndian.PutUint64(value.Value, binary.LittleEndian.Uint64(value.Value)+binary.LittleEndian.Uint64(mutation.Value))
 		return
 	}
-	value.Value, value.Found = mutation.Value, mutation.Operation != wire.Operation_DELETE
+	value.Value, value.Found = append(value.Value[:0], mutation.Value...), mutation.Operation != wire.Operation_DELETE
 }

@@ -32,7 +32,10 @@ func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
 }
 
 func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
-	txn := &preparedTxn{record: record, prewrite: prewrite, createdAt: s.config.Loop.Now()}
+	txn := takeSpare(&s.locks.spares)
+	txn.prewrite.CopyFrom(prewrite)
+	record.Participants = txn.prewrite.Participants
+	txn.record, txn.createdAt = record, s.config.Loop.Now()
 	s.locks.add(txn)
 	return txn
 }

@@ -84,7 +84,8 @@ func (l *leader) resolve(txn *preparedTxn) {
 	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
 	if l.isExpired(txn) {
 		l.counters.ExpiredTxns++
-		query.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: txn.prewrite.Participants}}
+		participants := slices.Clone(txn.prewrite.Participants) // The request may outlive txn.
+		query.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants}}
 	} else {
 		query.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
 	}

@@ -5,12 +5,21 @@ import (
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
+// These bound the memory that an idle leader keeps for read responses.
+const (
+	maxSpareValueCount = 8
+	maxSpareValueSize  = 16 << 10
+)
+
 // responseBuffer holds the most frequent responses without allocation. A Responder has encoded a
 // response when it returns, so each is valid only until the next is built.
 type responseBuffer struct {
-	response   wire.Response
-	status     wire.TxnStatus
-	statusBody wire.Response_Status
+	response    wire.Response
+	status      wire.TxnStatus
+	statusBody  wire.Response_Status
+	read        wire.ReadResponse
+	readBody    wire.Response_Read
+	spareValues []*wire.Value // Each keeps the capacity of its Value.
 }
 
 // buildStatus returns a response with record and err, which may be nil.
@@ -19,4 +28,29 @@ func (b *responseBuffer) buildStatus(record txnstate.Record, err *wire.Error) *w
 	b.statusBody.Status = &b.status
 	b.response.Error, b.response.Body = err, &b.statusBody
 	return &b.response
+}
+
+// addValue appends an empty value to the next read response.
+func (b *responseBuffer) addValue() *wire.Value {
+	value := takeSpare(&b.spareValues)
+	b.read.Values = append(b.read.Values, value)
+	return value
+}
+
+// buildRead returns a response with the values since the last clearValues.
+func (b *responseBuffer) buildRead() *wire.Response {
+	b.readBody.Read = &b.read
+	b.response.Error, b.response.Body = nil, &b.readBody
+	return &b.response
+}
+
+func (b *responseBuffer) clearValues() {
+	for _, value := range b.read.Values {
+		if cap(value.Value) <= maxSpareValueSize && len(b.spareValues) < maxSpareValueCount {
+			*value = wire.Value{Value: value.Value[:0]}
+			b.spareValues = append(b.spareValues, value)
+		}
+	}
+	clear(b.read.Values)
+	b.read.Values = b.read.Values[:0]
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -43,10 +44,11 @@ type Shard struct {
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
 
-	leader       *leader // nil unless the replica leads.
-	counters     Counters
-	prefetcher   prefetcher
-	writeLatency latencyHistogram
+	leader        *leader // nil unless the replica leads.
+	counters      Counters
+	prefetcher    prefetcher
+	commandBuffer decode.CommandBuffer
+	writeLatency  latencyHistogram
 }
 
 // Open loads the last checkpoint in config.Space.
@@ -74,7 +76,7 @@ func (s *Shard) IsFull() bool { return s.store.IsFull() }
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks}
 	for _, txn := range s.locks.txns {
-		state.Prepared = append(state.Prepared, txn.prewrite)
+		state.Prepared = append(state.Prepared, &txn.prewrite.PrewriteRequest)
 	}
 	encodedState, err := state.MarshalVT()
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/decode"
 )
 
 // MaxFrameSize is the limit on the encoded size of a wire.Frame, and so of one message.
@@ -80,7 +81,7 @@ func readFrame(reader io.Reader) (*wire.Frame, error) {
 	if err := checkMessageCount(buffer); err != nil {
 		return nil, fmt.Errorf("%w: frame of %d bytes: %w", errProtocol, size, err)
 	}
-	if err := decodeFrame(frame, buffer); err != nil {
+	if err := decode.Frame(frame, buffer); err != nil {
 		return nil, fmt.Errorf("%w: malformed frame of %d bytes: %w", errProtocol, size, err)
 	}
 	return frame, nil

@@ -1,0 +1,70 @@
+package decode
+
+import "github.com/primakv/primakv/api/wire"
+
+// The tags of wire.ShardEntry and wire.ShardCommand that have a fast path.
+const (
+	commandTag = 1<<3 | bytesType
+
+	prewriteCommandTag = 1<<3 | bytesType
+	commitCommandTag   = 2<<3 | bytesType
+	finalizeCommandTag = 3<<3 | bytesType
+)
+
+// CommandBuffer decodes a wire.ShardEntry in batches that reuse its memory.
+type CommandBuffer struct {
+	storage  []commandStorage
+	commands []*wire.ShardCommand // The current batch, which uses the start of storage.
+}
+
+type commandStorage struct {
+	command  wire.ShardCommand
+	prewrite Prewrite
+	commit   wire.CommitRequest
+	finalize wire.FinalizeRequest
+}
+
+// DecodeBatch returns up to limit commands from the start of entry, and the rest of entry. The
+// commands and their Prewrite, Commit and Finalize messages are valid until the next call of a method.
+func (b *CommandBuffer) DecodeBatch(entry []byte, limit int) (commands []*wire.ShardCommand, rest []byte, err error) {
+	b.Reset()
+	if len(b.storage) < limit {
+		b.storage = make([]commandStorage, limit)
+	}
+	for len(entry) > 0 && len(b.commands) < limit {
+		encoded, rest, ok := cutField(entry, commandTag)
+		if !ok {
+			var decoded wire.ShardEntry
+			err := decoded.UnmarshalVTUnsafe(entry)
+			return append(b.commands, decoded.Commands...), nil, err
+		}
+		storage := &b.storage[len(b.commands)]
+		b.commands, entry = append(b.commands, &storage.command), rest
+		if err := storage.decode(encoded); err != nil {
+			return nil, nil, err
+		}
+	}
+	return b.commands, entry, nil
+}
+
+// Reset drops the references to the last entry.
+func (b *CommandBuffer) Reset() {
+	clear(b.storage[:len(b.commands)])
+	b.commands = b.commands[:0]
+}
+
+func (s *commandStorage) decode(data []byte) (err error) {
+	var body []byte
+	var ok bool
+	if body, data, ok = cutField(data, prewriteCommandTag); ok {
+		s.command.Prewrite, err = &s.prewrite.PrewriteRequest, s.prewrite.decode(body)
+	} else if body, data, ok = cutField(data, commitCommandTag); ok {
+		s.command.Commit, err = &s.commit, s.commit.UnmarshalVTUnsafe(body)
+	} else if body, data, ok = cutField(data, finalizeCommandTag); ok {
+		s.command.Finalize, err = &s.finalize, s.finalize.UnmarshalVTUnsafe(body)
+	}
+	if err != nil {
+		return err
+	}
+	return s.command.UnmarshalVTUnsafe(data)
+}
