@@ -84,10 +84,16 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 // record admits one digest, so that a mismatching commit leaves no trace on any other shard.
 func (m *commit) prewrite() {
 	count, offset := len(m.participants), 0
-	switch {
-	case count == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared:
+	switch isPrimaryLast := len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared; {
+	case isPrimaryLast && m.sentCount < count-1:
+		count, offset = count-1, m.findPrimary()+1
+	case isPrimaryLast:
 		// The shard may commit by itself, so only it can report an abort from here on.
-		m.participants[0].prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, true
+		primary := &m.participants[m.findPrimary()].prewrite
+		primary.OnePhase, primary.MinCommitTs, m.isShared, m.ownsRecord = true, m.minCommitTS, true, true
+		if count > 1 {
+			defer m.txn.releaseTurn()
+		}
 	case m.isShared && !m.ownsRecord:
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
@@ -124,6 +130,7 @@ func (m *commit) sendPrewrite(p *participant) {
 		if response.Error == nil && shard == m.primaryShard {
 			m.ownsRecord = true
 			if decided, ok := readDecision(m.prepared.ID, response); ok {
+				m.txn.forgetWrittenReservations()
 				m.conclude(decided, decided.checkState(Committed))
 				return
 			}
