@@ -253,7 +253,6 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.TtlMs = m.TtlMs
 	r.TurnTicket = m.TurnTicket
 	r.OnePhase = m.OnePhase
-	r.MinCommitTs = m.MinCommitTs
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1148,11 +1147,6 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MinCommitTs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinCommitTs))
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.OnePhase {
 		i--
@@ -2118,9 +2112,6 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.OnePhase {
 		n += 2
-	}
-	if m.MinCommitTs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinCommitTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3860,25 +3851,6 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnePhase = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinCommitTs", wireType)
-			}
-			m.MinCommitTs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinCommitTs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6892,25 +6864,6 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnePhase = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinCommitTs", wireType)
-			}
-			m.MinCommitTs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinCommitTs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,16 +84,10 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 // record admits one digest, so that a mismatching commit leaves no trace on any other shard.
 func (m *commit) prewrite() {
 	count, offset := len(m.participants), 0
-	switch isPrimaryLast := len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared; {
-	case isPrimaryLast && m.sentCount < count-1:
-		count, offset = count-1, m.findPrimary()+1
-	case isPrimaryLast:
+	switch {
+	case count == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared:
 		// The shard may commit by itself, so only it can report an abort from here on.
-		primary := &m.participants[m.findPrimary()].prewrite
-		primary.OnePhase, primary.MinCommitTs, m.isShared, m.ownsRecord = true, m.minCommitTS, true, true
-		if count > 1 {
-			defer m.txn.releaseTurn()
-		}
+		m.participants[0].prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, true
 	case m.isShared && !m.ownsRecord:
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
@@ -130,7 +124,6 @@ func (m *commit) sendPrewrite(p *participant) {
 		if response.Error == nil && shard == m.primaryShard {
 			m.ownsRecord = true
 			if decided, ok := readDecision(m.prepared.ID, response); ok {
-				m.txn.forgetWrittenReservations()
 				m.conclude(decided, decided.checkState(Committed))
 				return
 			}

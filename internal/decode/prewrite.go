@@ -28,7 +28,7 @@ type Prewrite struct {
 func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	p.PrewriteRequest = wire.PrewriteRequest{
 		StartTs: source.StartTs, Primary: source.Primary, Mutations: source.Mutations, Participants: source.Participants,
-		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, MinCommitTs: source.MinCommitTs,
+		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase,
 	}
 	if len(source.Mutations) == 1 {
 		only := source.Mutations[0]

@@ -97,10 +97,8 @@ func (s *Shard) checkPrewrite(prewrite *wire.PrewriteRequest) *wire.Error {
 	switch {
 	case !slices.Contains(prewrite.Participants, s.config.Group):
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "participants %v omit shard %d", prewrite.Participants, s.config.Group)
-	case prewrite.OnePhase && (len(prewrite.Participants) > 1 && prewrite.MinCommitTs == 0 || !s.holdsKey(prewrite.Primary)):
+	case prewrite.OnePhase && (len(prewrite.Participants) > 1 || !s.holdsKey(prewrite.Primary)):
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "one_phase needs the primary's shard as the only participant, not %v", prewrite.Participants)
-	case prewrite.MinCommitTs > maxTimestamp:
-		return checkTimestamp(prewrite.MinCommitTs)
 	case int64(prewrite.TtlMs) > keyspace.MaxLockTTL.Milliseconds():
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "ttl_ms is %d, the limit is %v", prewrite.TtlMs, keyspace.MaxLockTTL)
 	case len(prewrite.Mutations) > keyspace.MaxTxnKeys:

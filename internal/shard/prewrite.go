@@ -59,7 +59,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 
 // getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.
 func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timestamp {
-	return max(l.lease.maxTS+1, prewrite.StartTs+1, prewrite.MinCommitTs)
+	return max(l.lease.maxTS, prewrite.StartTs) + 1
 }
 
 func (l *leader) findExhaustedResource() string {
