@@ -26,9 +26,11 @@ type commit struct {
 	ownsRecord   bool
 	isStopped    bool // No further step may start. Late responses are ignored.
 	isCommitSent bool
-	sentCount    int                // The participants with isSent.
-	pendingCount int                // The unanswered requests of the current step.
-	minCommitTS  keyspace.Timestamp // The highest bound in the prewrite responses.
+	// isFinalizeDelegated means that the primary's leader finalizes the secondaries if it commits.
+	isFinalizeDelegated bool
+	sentCount           int                // The participants with isSent.
+	pendingCount        int                // The unanswered requests of the current step.
+	minCommitTS         keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	node            listNode[commit]
 	ttl             time.Duration
@@ -190,7 +192,8 @@ func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
 	}
 	m.isCommitSent = true
 	sentAt := m.loop.Now()
-	m.sendCommit(&m.prepared, func() bool { return m.done == nil }, func(response *wire.Response) {
+	m.isFinalizeDelegated = m.lastPhase == afterFinalize
+	m.sendCommit(&m.prepared, m.isFinalizeDelegated, func() bool { return m.done == nil }, func(response *wire.Response) {
 		decided, ok := readDecision(m.prepared.ID, response)
 		if !ok {
 			m.stopInDoubt(m.getRefusal(m.prepared.ID, response))
@@ -206,7 +209,7 @@ func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
 // conclude finalizes the secondaries and reports decided. abortCause explains it if it is Aborted.
 func (m *commit) conclude(decided decision, abortCause error) {
 	isCommitted := decided.outcome.State == Committed
-	if !isCommitted || m.lastPhase != AfterPrimaryCommit {
+	if !isCommitted || (m.lastPhase != AfterPrimaryCommit && !m.isFinalizeDelegated) {
 		m.finalizeSecondaries(decided)
 	}
 	if isCommitted {

@@ -25,8 +25,6 @@ const RequestTimeout = 5 * time.Second
 // Router delivers requests to the leaders of their groups.
 type Router interface {
 	rpc.Caller
-	// Send delivers request on a best-effort basis and asks for no response. It does not retain request.
-	Send(request *wire.Request)
 	// Cancel ends the Call of request with UNAVAILABLE, unless it has ended.
 	Cancel(request *wire.Request)
 	// IsUnreachable reports whether the search for the leader of group keeps failing.

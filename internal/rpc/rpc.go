@@ -51,6 +51,8 @@ type Caller interface {
 	// Call takes ownership of request. The response has neither NOT_LEADER nor BLOCKED, and has
 	// UNAVAILABLE if no leader answered for timeout.
 	Call(request *wire.Request, timeout time.Duration, done func(*wire.Response))
+	// Send delivers request on a best-effort basis and asks for no response. It does not retain request.
+	Send(request *wire.Request)
 	// GetTimestamp obtains a timestamp that the oracle issues after this call and that exceeds above.
 	GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error))
 }

@@ -110,11 +110,27 @@ func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Er
 	}
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
-		if err == nil && r.Request.GetCommit() != nil {
+		if commit := r.Request.GetCommit(); err == nil && commit != nil {
+			if commit.FinalizesSecondaries {
+				l.finalizeSecondaries(commit, record)
+			}
 			record.Participants = nil
 		}
 		r.Reply(l.responses.buildStatus(record, err))
 	default:
 		r.Fail(err)
+	}
+}
+
+// finalizeSecondaries requires that record is committed. A leader that misses the request asks for
+// the outcome by itself.
+func (l *leader) finalizeSecondaries(commit *wire.CommitRequest, record txnstate.Record) {
+	finalize := &wire.FinalizeRequest{StartTs: commit.StartTs, Primary: commit.Primary, State: record.State, CommitTs: record.CommitTS}
+	request := &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}
+	for _, participant := range record.Participants {
+		if participant != l.config.Group {
+			request.Group = participant
+			l.config.Caller.Send(request)
+		}
 	}
 }
