@@ -852,14 +852,12 @@ func (x *ValidateRequest) GetRanges() []*KeyRange {
 }
 
 type CommitRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Primary  []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	CommitTs uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	// Asks the leader to send Finalize to the other participants when it answers with COMMITTED.
-	FinalizesSecondaries bool `protobuf:"varint,4,opt,name=finalizes_secondaries,json=finalizesSecondaries,proto3" json:"finalizes_secondaries,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	CommitTs      uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -911,13 +909,6 @@ func (x *CommitRequest) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
-}
-
-func (x *CommitRequest) GetFinalizesSecondaries() bool {
-	if x != nil {
-		return x.FinalizesSecondaries
-	}
-	return false
 }
 
 type AbortRequest struct {
@@ -1590,12 +1581,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\"\x96\x01\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\"a\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
-	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x123\n" +
-	"\x15finalizes_secondaries\x18\x04 \x01(\bR\x14finalizesSecondaries\"g\n" +
+	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\"g\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +

@@ -322,7 +322,6 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r := new(CommitRequest)
 	r.StartTs = m.StartTs
 	r.CommitTs = m.CommitTs
-	r.FinalizesSecondaries = m.FinalizesSecondaries
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1316,16 +1315,6 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FinalizesSecondaries {
-		i--
-		if m.FinalizesSecondaries {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.CommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTs))
 		i--
@@ -2171,9 +2160,6 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.CommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTs))
-	}
-	if m.FinalizesSecondaries {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4143,26 +4129,6 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinalizesSecondaries", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinalizesSecondaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7172,26 +7138,6 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinalizesSecondaries", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinalizesSecondaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

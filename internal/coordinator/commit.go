@@ -26,11 +26,9 @@ type commit struct {
 	ownsRecord   bool
 	isStopped    bool // No further step may start. Late responses are ignored.
 	isCommitSent bool
-	// isFinalizeDelegated means that the primary's leader finalizes the secondaries if it commits.
-	isFinalizeDelegated bool
-	sentCount           int                // The participants with isSent.
-	pendingCount        int                // The unanswered requests of the current step.
-	minCommitTS         keyspace.Timestamp // The highest bound in the prewrite responses.
+	sentCount    int                // The participants with isSent.
+	pendingCount int                // The unanswered requests of the current step.
+	minCommitTS  keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	node            listNode[commit]
 	ttl             time.Duration
@@ -192,8 +190,7 @@ func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
 	}
 	m.isCommitSent = true
 	sentAt := m.loop.Now()
-	m.isFinalizeDelegated = m.lastPhase == afterFinalize
-	m.sendCommit(&m.prepared, m.isFinalizeDelegated, func() bool { return m.done == nil }, func(response *wire.Response) {
+	m.sendCommit(&m.prepared, func() bool { return m.done == nil }, func(response *wire.Response) {
 		decided, ok := readDecision(m.prepared.ID, response)
 		if !ok {
 			m.stopInDoubt(m.getRefusal(m.prepared.ID, response))
@@ -209,7 +206,7 @@ func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
 // conclude finalizes the secondaries and reports decided. abortCause explains it if it is Aborted.
 func (m *commit) conclude(decided decision, abortCause error) {
 	isCommitted := decided.outcome.State == Committed
-	if !isCommitted || (m.lastPhase != AfterPrimaryCommit && !m.isFinalizeDelegated) {
+	if !isCommitted || m.lastPhase != AfterPrimaryCommit {
 		m.finalizeSecondaries(decided)
 	}
 	if isCommitted {

@@ -79,13 +79,12 @@ func (d decision) checkState(requested State) error {
 }
 
 // sendCommit repeats the Commit of prepared until the primary answers or isCancelled reports true.
-func (c *Coordinator) sendCommit(prepared *PreparedTxn, finalizesSecondaries bool, isCancelled func() bool, done func(*wire.Response)) {
+func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool, done func(*wire.Response)) {
 	message := &struct {
 		request wire.Request
 		body    wire.Request_Commit
 		commit  wire.CommitRequest
 	}{commit: wire.CommitRequest{StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS}}
-	message.commit.FinalizesSecondaries = finalizesSecondaries
 	message.request.Group, message.request.Body, message.body.Commit = c.locateKey(prepared.ID.Primary), &message.body, &message.commit
 	c.callUntilAnswered(&message.request, isCancelled, done)
 }

@@ -34,7 +34,7 @@ func (c *Coordinator) CommitPrepared(prepared PreparedTxn, done func(Outcome, er
 		err = fmt.Errorf("%w: txn %v was not prepared on this cluster", ErrInvalidArgument, prepared.ID)
 	}
 	return r.start(err, prepared.CommitTS, func() {
-		c.sendCommit(&prepared, false, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Committed) })
+		c.sendCommit(&prepared, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Committed) })
 	})
 }
 

@@ -70,6 +70,8 @@ func (h *harness) changeLeader() {
 	h.openLeader()
 }
 
+func (h *harness) RequestUrgentProposal() { h.RequestProposal() }
+
 func (h *harness) RequestProposal() {
 	if data := h.group.TakeProposal(); !h.hasNoQuorum {
 		h.group.Apply(data, true)

@@ -15,6 +15,8 @@ const (
 	// proposalWindow is the most uncommitted entries of a leader. Commands that arrive while it is
 	// full share the next entry, so batches grow with the load and a lone command does not wait.
 	proposalWindow = 1
+	// urgentProposalWindow replaces proposalWindow for the entry after RequestUrgentProposal.
+	urgentProposalWindow = 4
 	// maxSilentTicks is the longest silence of a peer that counts as responsive.
 	maxSilentTicks = 3
 )
@@ -25,6 +27,7 @@ type leadership struct {
 
 	isServing      bool // StartLeading has been called.
 	hasProposal    bool // TakeProposal has not returned nil since RequestProposal.
+	isUrgent       bool // TakeProposal has not been called since RequestUrgentProposal.
 	isTransferring bool // Raft drops proposals.
 	// isProbeDue means that an empty append in the next Ready may be a probe of a follower's log.
 	isProbeDue bool
@@ -188,14 +191,29 @@ func (r *replica) RequestProposal() {
 	}
 }
 
+// RequestUrgentProposal implements Replica.
+func (r *replica) RequestUrgentProposal() {
+	if r.leadership != nil {
+		r.leadership.isUrgent = true
+		r.RequestProposal()
+	}
+}
+
+func (l *leadership) getProposalWindow() uint64 {
+	if l.isUrgent {
+		return urgentProposalWindow
+	}
+	return proposalWindow
+}
+
 // propose reports whether it asked the state machine for an entry. Raft must have no Ready.
 func (r *replica) propose() bool {
 	l := r.leadership
 	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 ||
-		r.store.lastIndex()-r.store.commit >= proposalWindow {
+		r.store.lastIndex()-r.store.commit >= l.getProposalWindow() {
 		return false
 	}
-	l.hasProposal = false
+	l.hasProposal, l.isUrgent = false, false
 	if data := r.machine.TakeProposal(); len(data) > 0 {
 		l.hasProposal = true
 		if err := r.raft.Propose(data); err != nil {

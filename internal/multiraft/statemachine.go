@@ -44,6 +44,8 @@ type StateMachine interface {
 type Replica interface {
 	// RequestProposal reports that TakeProposal has an entry.
 	RequestProposal()
+	// RequestUrgentProposal is RequestProposal for an entry that should not wait for the one in flight.
+	RequestUrgentProposal()
 	// ConfirmLeadership calls done once a quorum has acknowledged this leader after the call. It
 	// never calls done after StopLeading.
 	ConfirmLeadership(done func())

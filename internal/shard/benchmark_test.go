@@ -20,6 +20,7 @@ import (
 type benchmarkPeer struct{ rpc.Caller }
 
 func (benchmarkPeer) RequestProposal()         {}
+func (benchmarkPeer) RequestUrgentProposal()   {}
 func (benchmarkPeer) ConfirmLeadership(func()) {}
 
 func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return nil }

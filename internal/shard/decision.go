@@ -56,13 +56,14 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 	case txn.isDeciding:
 		l.waiterCount++ // Unlike other waiters, it is never refused.
 		txn.waiters = append(txn.waiters, r)
-		l.config.Replica.RequestProposal()
+		l.requestProposalFor(r)
 	case command.Finalize != nil:
 		txn.isDeciding = true
 		l.releaseEarly(r, command, txn)
 	default:
 		txn.isDeciding = true
 		l.propose(command, r)
+		l.expediteTurn(&txn.prewrite.PrewriteRequest)
 	}
 }
 
@@ -70,11 +71,16 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 // Unless somebody waits for the command, it shares the next entry instead of causing one.
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
 	l.proposals.push(command, r)
+	l.requestProposalFor(r)
+	txn.release = command.Finalize
+	l.wakeWaiters(txn)
+}
+
+// requestProposalFor asks for an entry if r waits for a reply. Otherwise the sweeper does.
+func (l *leader) requestProposalFor(r request) {
 	if r.Request.Id != 0 {
 		l.config.Replica.RequestProposal()
 	}
-	txn.release = command.Finalize
-	l.wakeWaiters(txn)
 }
 
 func (s *Shard) applyDecision(command *wire.ShardCommand) (txnstate.Record, *wire.Error) {
@@ -110,27 +116,11 @@ func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Er
 	}
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
-		if commit := r.Request.GetCommit(); err == nil && commit != nil {
-			if commit.FinalizesSecondaries {
-				l.finalizeSecondaries(commit, record)
-			}
+		if err == nil && r.Request.GetCommit() != nil {
 			record.Participants = nil
 		}
 		r.Reply(l.responses.buildStatus(record, err))
 	default:
 		r.Fail(err)
-	}
-}
-
-// finalizeSecondaries requires that record is committed. A leader that misses the request asks for
-// the outcome by itself.
-func (l *leader) finalizeSecondaries(commit *wire.CommitRequest, record txnstate.Record) {
-	finalize := &wire.FinalizeRequest{StartTs: commit.StartTs, Primary: commit.Primary, State: record.State, CommitTs: record.CommitTS}
-	request := &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}
-	for _, participant := range record.Participants {
-		if participant != l.config.Group {
-			request.Group = participant
-			l.config.Caller.Send(request)
-		}
 	}
 }

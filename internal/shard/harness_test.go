@@ -77,6 +77,16 @@ func (h *harness) openShard(space engine.Space) *Shard {
 func (h *harness) RequestProposal()           { h.isProposalRequested = true }
 func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
 
+func (h *harness) RequestUrgentProposal() {
+	h.output = append(h.output, "urgent proposal")
+	h.RequestProposal()
+}
+
+func (h *harness) Send(request *wire.Request) {
+	finalize := request.GetFinalize()
+	h.output = append(h.output, fmt.Sprintf("to secondary: finalize %d as %v at=%d", finalize.StartTs, finalize.State, finalize.CommitTs))
+}
+
 func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
 
 func (h *harness) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {

@@ -55,6 +55,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	command := &wire.ShardCommand{Prewrite: prewrite}
 	l.planOnePhase(command)
 	l.propose(command, r)
+	l.expediteTurn(prewrite)
 }
 
 // getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.

@@ -65,6 +65,9 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	}
 	s.locks.remove(txn)
 	if s.leader != nil {
+		if isCommitted && isPrimary {
+			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)
+		}
 		s.leader.wakeWaiters(txn)
 	}
 }

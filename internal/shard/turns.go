@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // turnTimeout ends a turn whose holder has not released it.
@@ -83,5 +84,32 @@ func (l *leader) expireTurns() {
 			l.endTurn(keys[index], queue)
 		}
 		l.expireWaiters(&queue.waiters)
+	}
+}
+
+// A contended key commits one transaction at a time, so the latency of a transaction with a turn
+// bounds the key's throughput. The next two methods spend additional messages on that latency. See
+// journal/commit-path.md.
+
+// expediteTurn keeps a queued command of prewrite's transaction from waiting for the entry in flight.
+func (l *leader) expediteTurn(prewrite *wire.PrewriteRequest) {
+	if prewrite.TurnTicket != 0 {
+		l.config.Replica.RequestUrgentProposal()
+	}
+}
+
+// finalizeTurn sends the outcome of a committed primary record to the secondaries, where the next
+// transaction of the queue waits. The coordinator's own Finalize follows one hop later.
+func (l *leader) finalizeTurn(prewrite *wire.PrewriteRequest, commitTS keyspace.Timestamp) {
+	if prewrite.TurnTicket == 0 {
+		return
+	}
+	finalize := &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}
+	request := &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}
+	for _, participant := range prewrite.Participants {
+		if participant != l.config.Group {
+			request.Group = participant
+			l.config.Caller.Send(request)
+		}
 	}
 }
