@@ -89,6 +89,9 @@ func (g *Group) StopLeading() {
 	g.leader = nil
 }
 
+// Prefetch implements multiraft.StateMachine.
+func (g *Group) Prefetch([]*wire.Request) {}
+
 // HandleCall implements multiraft.StateMachine.
 func (g *Group) HandleCall(call rpc.Call) { g.leader.handleCall(call) }
 

@@ -73,6 +73,8 @@ func (m *listMachine) StopLeading() {
 	m.isLeading, m.queued, m.proposed = false, nil, nil
 }
 
+func (m *listMachine) Prefetch([]*wire.Request) {}
+
 func (m *listMachine) HandleCall(call rpc.Call) {
 	require.True(m.cluster.t, m.isLeading)
 	if call.Request.GetCommit() != nil {

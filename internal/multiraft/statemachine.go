@@ -21,6 +21,9 @@ type StateMachine interface {
 	StartLeading()
 	// StopLeading reports the end of that term's leadership. Unapplied proposals may still commit.
 	StopLeading()
+	// Prefetch announces the requests of the next calls of HandleCall, so that the state machine can
+	// overlap their cache misses. It changes nothing, and does not retain requests.
+	Prefetch(requests []*wire.Request)
 	// HandleCall serves a request, between StartLeading and StopLeading only.
 	HandleCall(call rpc.Call)
 	// TakeProposal returns the next entry to replicate, or nil. After Replica.RequestProposal, the

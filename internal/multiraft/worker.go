@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
+
+// maxPrefetchCount is the number of requests whose data fits the processor's first-level cache.
+const maxPrefetchCount = 32
 
 // worker holds the replicas of one loop. All of its state is confined to that loop.
 type worker struct {
@@ -21,7 +25,8 @@ type worker struct {
 
 	replicas        []*replica // In a deterministic order, for iteration.
 	replicasByGroup map[keyspace.GroupID]*replica
-	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
+	dirtyReplicas   []*replica      // Invariant: processBatch is deferred if it is not empty.
+	requests        []*wire.Request // The scratch space of handleFrame.
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
 
@@ -134,8 +139,29 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 	}
 	for _, request := range frame.Requests {
 		if w.owns(request.Group) {
-			w.routeCall(rpc.Call{Request: request, Responder: responder})
+			w.requests = append(w.requests, request)
 		}
+	}
+	slices.SortStableFunc(w.requests, func(a, b *wire.Request) int { return cmp.Compare(a.Group, b.Group) })
+	for rest := w.requests; len(rest) > 0; {
+		count := 1
+		for count < min(len(rest), maxPrefetchCount) && rest[count].Group == rest[0].Group {
+			count++
+		}
+		w.routeCalls(rest[:count], responder)
+		rest = rest[count:]
+	}
+	clear(w.requests)
+	w.requests = w.requests[:0]
+}
+
+// routeCalls requires that all requests have the same group.
+func (w *worker) routeCalls(requests []*wire.Request, responder rpc.Responder) {
+	if r := w.replicasByGroup[requests[0].Group]; len(requests) > 1 && r != nil && r.isServing() {
+		r.machine.Prefetch(requests)
+	}
+	for _, request := range requests {
+		w.routeCall(rpc.Call{Request: request, Responder: responder})
 	}
 }
 

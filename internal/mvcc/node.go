@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"unsafe"
+
+	"github.com/primakv/primakv/internal/prefetch"
 )
 
 const (
@@ -45,10 +47,10 @@ type interiorElements struct {
 func (n *node) prefetchChild(index int) *node {
 	child := n.interior.children[index]
 	if n.height == 1 {
-		prefetchMemory(unsafe.Pointer(child), int(unsafe.Sizeof(*child)))
+		prefetch.Range(unsafe.Pointer(child), int(unsafe.Sizeof(*child)))
 	} else {
-		prefetchMemory(unsafe.Pointer(child), int(unsafe.Offsetof(child.emptySince)))
-		prefetchMemory(unsafe.Pointer(&child.interior.children), int(unsafe.Sizeof(child.interior.children)))
+		prefetch.Range(unsafe.Pointer(child), int(unsafe.Offsetof(child.emptySince)))
+		prefetch.Range(unsafe.Pointer(&child.interior.children), int(unsafe.Sizeof(child.interior.children)))
 	}
 	return child
 }

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"slices"
 	"unsafe"
+
+	"github.com/primakv/primakv/internal/prefetch"
 )
 
 const (
@@ -87,12 +89,12 @@ func (t *hashTable) findFirst(hash uint32) itemAddress {
 
 func (t *hashTable) prefetchEntry(hash uint32) {
 	if t.count > 0 {
-		prefetchMemory(unsafe.Pointer(&t.entries[hash&uint32(len(t.entries)-1)]), 1)
+		prefetch.Range(unsafe.Pointer(&t.entries[hash&uint32(len(t.entries)-1)]), 1)
 	}
 }
 
 func (a *arena) prefetchAddress(current *item) {
-	prefetchMemory(unsafe.Pointer(&a.addresses[current.slot]), 1)
+	prefetch.Range(unsafe.Pointer(&a.addresses[current.slot]), 1)
 }
 
 // prefetch loads the paths to the leaves of at most prefetchWidth keys, level by level.
@@ -130,6 +132,6 @@ func prefetchAroundEnd[T any](elements []T, bytesBefore, bytesAfter int) {
 	if len(elements) > 0 {
 		length := len(elements) * int(unsafe.Sizeof(elements[0]))
 		bytesBefore = min(max(bytesBefore, 1), length)
-		prefetchMemory(unsafe.Add(unsafe.Pointer(&elements[0]), length-bytesBefore), bytesBefore+bytesAfter)
+		prefetch.Range(unsafe.Add(unsafe.Pointer(&elements[0]), length-bytesBefore), bytesBefore+bytesAfter)
 	}
 }

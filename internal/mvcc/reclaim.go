@@ -3,6 +3,8 @@ package mvcc
 import (
 	"slices"
 	"unsafe"
+
+	"github.com/primakv/primakv/internal/prefetch"
 )
 
 const (
@@ -88,7 +90,7 @@ func (s *Store) hasExcessGarbage() bool {
 // sweepSegment removes or relocates each item of swept and frees it. If shouldEvict is true, it
 // also removes the clean items that were not used since the previous pass.
 func (s *Store) sweepSegment(swept *segment, shouldEvict bool) (examinedBytes int) {
-	prefetchMemory(unsafe.Pointer(unsafe.SliceData(swept.data)), len(swept.data))
+	prefetch.Range(unsafe.Pointer(unsafe.SliceData(swept.data)), len(swept.data))
 	s.sweptItems = slices.AppendSeq(s.sweptItems, swept.iterateItems())
 	for chunk := range slices.Chunk(s.sweptItems, prefetchWidth) {
 		s.prefetchSwept(chunk)

@@ -20,7 +20,9 @@ func (s *Shard) Apply(data []byte, isLocal bool) {
 func (s *Shard) applyProposal(entry *proposal) {
 	for index, command := range entry.commands {
 		if index%prefetchCommandCount == 0 {
-			s.prefetch(entry.commands[index:min(index+prefetchCommandCount, len(entry.commands))])
+			commands := entry.commands[index:min(index+prefetchCommandCount, len(entry.commands))]
+			prefetchOrigins(commands, entry.origins[index:])
+			s.prefetchCommands(commands)
 		}
 		s.recordWriteLatency(command, &entry.origins[index])
 		s.applyCommand(command, &entry.origins[index])
@@ -33,7 +35,7 @@ func (s *Shard) applyEncoded(entry []byte) {
 		if err != nil {
 			panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
 		}
-		s.prefetch(commands)
+		s.prefetchCommands(commands)
 		for _, command := range commands {
 			s.applyCommand(command, nil)
 		}

@@ -1,5 +1,11 @@
 package shard
 
+import (
+	"unsafe"
+
+	"github.com/primakv/primakv/internal/prefetch"
+)
+
 const minBucketCount = 256
 
 // hashNode links an element into a hashTable. The element embeds it, so that an insertion allocates
@@ -32,6 +38,20 @@ func (t *hashTable[T]) find(hash uint64, isMatch func(*T) bool) *T {
 
 func (t *hashTable[T]) getBucket(hash uint64) **hashNode[T] {
 	return &t.buckets[hash&uint64(len(t.buckets)-1)]
+}
+
+func (t *hashTable[T]) prefetchBucket(hash uint64) {
+	if len(t.buckets) > 0 {
+		prefetch.Object(t.getBucket(hash))
+	}
+}
+
+// prefetchElement loads the first element in the bucket of hash. It assumes that an element starts
+// with its node, which saves a dependent load.
+func (t *hashTable[T]) prefetchElement(hash uint64) {
+	if t.count > 0 {
+		prefetch.Object((*T)(unsafe.Pointer(*t.getBucket(hash))))
+	}
 }
 
 // insert requires that node.hash and node.element are set.

@@ -22,7 +22,7 @@ const maxSpareTxnCount = 256
 // preparedTxn is a record in state PREPARED. Its memory, which includes its mutations and
 // participants but not their keys and values, is reused after the Apply that decides it.
 type preparedTxn struct {
-	node       hashNode[preparedTxn]
+	node       hashNode[preparedTxn] // The first field, as hashTable.prefetchElement expects.
 	record     txnstate.Record
 	prewrite   decode.Prewrite
 	locks      []lock

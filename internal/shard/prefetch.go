@@ -1,62 +1,137 @@
 package shard
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"hash/maphash"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/prefetch"
+)
+
+// Serving a request or applying a command is a chain of dependent cache misses. Each loop in this
+// file takes one step of many chains, so their misses overlap. Nothing here affects a result. See
+// journal/apply-path.md.
 
 // prefetchCommandCount is the number of commands whose data fits the processor's first-level cache.
 const prefetchCommandCount = 32
 
-// prefetcher holds the scratch space of Shard.prefetch.
+// prefetcher holds the scratch space of a prefetch.
 type prefetcher struct {
-	txns []*preparedTxn
-	keys [][]byte
-	sum  byte // Never read. It keeps the compiler from removing the loads.
+	decided   []keyspace.Timestamp // The transactions that are about to be committed or finalized.
+	storeKeys [][]byte             // The keys to look up in the store.
+	lockKeys  [][]byte             // The keys to look up in the lock table.
 }
 
-// prefetch loads the memory that commands will touch and changes nothing. Applying a command is a
-// chain of dependent cache misses. Each loop here takes one step of all chains, so their misses
-// overlap. See journal/apply-path.md.
-func (s *Shard) prefetch(commands []*wire.ShardCommand) {
+func (p *prefetcher) reset() {
+	clear(p.storeKeys)
+	clear(p.lockKeys)
+	p.decided, p.storeKeys, p.lockKeys = p.decided[:0], p.storeKeys[:0], p.lockKeys[:0]
+}
+
+// Prefetch implements multiraft.StateMachine. The requests have not been checked.
+func (s *Shard) Prefetch(requests []*wire.Request) {
 	p := &s.prefetcher
-	for _, command := range commands {
-		if command.Commit != nil || command.Finalize != nil {
-			if txn := s.locks.getTxn(getDecisionID(command).StartTS); txn != nil {
-				p.txns = append(p.txns, txn)
+	for _, received := range requests {
+		switch body := received.Body.(type) {
+		case *wire.Request_Read:
+			for _, key := range body.Read.Keys[:min(len(body.Read.Keys), prefetchCommandCount)] {
+				prefetch.Bytes(key)
+				p.storeKeys, p.lockKeys = append(p.storeKeys, key), append(p.lockKeys, key)
 			}
+		case *wire.Request_Prewrite:
+			s.prefetchPrewrite(body.Prewrite)
+		case *wire.Request_Commit:
+			s.prefetchDecision(body.Commit.StartTs, body.Commit.Primary)
+		case *wire.Request_Finalize:
+			s.prefetchDecision(body.Finalize.StartTs, body.Finalize.Primary)
 		}
 	}
-	for _, txn := range p.txns {
-		p.sum += byte(len(txn.prewrite.Mutations)+len(txn.waiters)+txn.index) + byte(txn.record.Participants[0]) + byte(txn.inlineLock[0].node.hash)
-	}
-	for _, txn := range p.txns {
-		p.addKeys(txn.prewrite.Mutations)
-	}
-	writeCount := len(p.keys)
+	s.prefetchLocks()
+	s.store.Prefetch(p.storeKeys, 0)
+	p.reset()
+}
+
+// prefetchCommands loads the memory that applying commands will touch.
+func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
+	p, prewriteCount := &s.prefetcher, 0
 	for _, command := range commands {
-		p.addKeys(command.Prewrite.GetMutations())
+		switch {
+		case command.Prewrite != nil:
+			s.prefetchPrewrite(command.Prewrite)
+			prewriteCount++
+		case command.Commit != nil, command.Finalize != nil:
+			id := getDecisionID(command)
+			s.prefetchDecision(id.StartTS, id.Primary)
+		}
 	}
-	for _, key := range p.keys {
-		p.sum += key[0]
+	s.prefetchLocks()
+	for _, spare := range s.locks.spares[max(len(s.locks.spares)-prewriteCount, 0):] {
+		prefetch.Object(spare)
 	}
-	s.store.Prefetch(p.keys, writeCount)
-	clear(p.txns)
-	clear(p.keys)
-	p.txns, p.keys = p.txns[:0], p.keys[:0]
+	for _, startTS := range p.decided {
+		if txn := s.locks.getTxn(startTS); txn != nil {
+			s.locks.byKey.prefetchBucket(txn.inlineLock[0].node.hash)
+			p.storeKeys = appendKeys(p.storeKeys, txn.prewrite.Mutations)
+		}
+	}
+	writeCount := len(p.storeKeys)
+	p.storeKeys = append(p.storeKeys, p.lockKeys...)
+	s.store.Prefetch(p.storeKeys, writeCount)
+	p.reset()
+}
+
+// prefetchOrigins loads what the leader has kept of commands since it admitted them.
+func prefetchOrigins(commands []*wire.ShardCommand, origins []request) {
+	for index, command := range commands {
+		prefetch.Object(command)
+		prefetch.Object(origins[index].Request)
+	}
+	for _, command := range commands {
+		prefetch.Object(command.Prewrite)
+		prefetch.Object(command.Commit)
+		prefetch.Object(command.Finalize)
+	}
+}
+
+func (s *Shard) prefetchPrewrite(prewrite *wire.PrewriteRequest) {
+	s.locks.byStartTS.prefetchBucket(hashStartTS(prewrite.StartTs))
+	prefetch.Bytes(prewrite.Primary)
+	s.prefetcher.lockKeys = appendKeys(s.prefetcher.lockKeys, prewrite.Mutations)
+}
+
+func (s *Shard) prefetchDecision(startTS keyspace.Timestamp, primary []byte) {
+	s.locks.byStartTS.prefetchBucket(hashStartTS(startTS))
+	prefetch.Bytes(primary)
+	s.prefetcher.decided = append(s.prefetcher.decided, startTS)
+}
+
+// prefetchLocks loads the decided transactions and the buckets of the lock keys.
+func (s *Shard) prefetchLocks() {
+	for _, startTS := range s.prefetcher.decided {
+		s.locks.byStartTS.prefetchElement(hashStartTS(startTS))
+	}
+	for _, key := range s.prefetcher.lockKeys {
+		s.locks.byKey.prefetchBucket(maphash.Bytes(keySeed, key))
+	}
 }
 
 // prefetchMutations loads the next keys of a large transaction if those before index were the last
 // to be loaded.
 func (s *Shard) prefetchMutations(mutations []*wire.Mutation, index int) {
 	if p := &s.prefetcher; index > 0 && index%prefetchCommandCount == 0 {
-		p.addKeys(mutations[index:])
-		s.store.Prefetch(p.keys, 0)
-		clear(p.keys)
-		p.keys = p.keys[:0]
+		p.storeKeys = appendKeys(p.storeKeys, mutations[index:])
+		s.store.Prefetch(p.storeKeys, 0)
+		p.reset()
 	}
 }
 
-// addKeys leaves out most keys of a large transaction, which would not stay cached.
-func (p *prefetcher) addKeys(mutations []*wire.Mutation) {
+// appendKeys loads mutations and appends their keys. It leaves out most of a large transaction,
+// which would not stay cached.
+func appendKeys(keys [][]byte, mutations []*wire.Mutation) [][]byte {
 	for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
-		p.keys = append(p.keys, mutation.Key)
+		prefetch.Bytes(mutation.Key)
+		prefetch.Bytes(mutation.Value)
+		keys = append(keys, mutation.Key)
 	}
+	return keys
 }

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchMemory(start unsafe.Pointer, size int)
-TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
+// func Range(start unsafe.Pointer, size int)
+TEXT ·Range(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX
 	ADDQ AX, BX

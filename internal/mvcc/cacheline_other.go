@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package mvcc
-
-import "unsafe"
-
-func prefetchMemory(unsafe.Pointer, int) {}
