@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -36,6 +37,9 @@ type PoolConfig struct {
 	Started <-chan struct{}
 }
 
+// connectionMap is keyed by address.
+type connectionMap map[string]*connection
+
 // Pool implements rpc.Sender with one connection per address, opened on demand. Messages wait for
 // the connection and keep their order on it.
 type Pool struct {
@@ -45,8 +49,10 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	minLinger  atomic.Int64 // A time.Duration.
 
-	mutex       sync.RWMutex
-	connections map[string]*connection
+	// connections is replaced under mutex and never modified, so that senders share no written memory.
+	connections atomic.Pointer[connectionMap]
+
+	mutex       sync.Mutex
 	nextDialAt  map[string]time.Time // For the addresses whose latest connection has ended.
 	isClosed    bool
 }
@@ -57,13 +63,9 @@ var _ rpc.Sender = (*Pool)(nil)
 func NewPool(config PoolConfig) *Pool {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
 	ctx, abortAll := context.WithCancelCause(context.Background())
-	return &Pool{
-		config:      config,
-		ctx:         ctx,
-		abortAll:    abortAll,
-		connections: map[string]*connection{},
-		nextDialAt:  map[string]time.Time{},
-	}
+	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, nextDialAt: map[string]time.Time{}}
+	p.connections.Store(&connectionMap{})
+	return p
 }
 
 // SendRequest implements rpc.Sender. A request above MaxFrameSize is answered with TOO_LARGE.
@@ -98,10 +100,9 @@ func (p *Pool) SetMinLinger(linger time.Duration) { p.minLinger.Store(int64(ling
 func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.isClosed = true
-	for _, connection := range p.connections {
+	for _, connection := range *p.connections.Swap(&connectionMap{}) {
 		connection.close()
 	}
-	clear(p.connections)
 	p.mutex.Unlock()
 	waitForShutdown(&p.goroutines, p.abortAll)
 }
@@ -123,23 +124,28 @@ func (p *Pool) getIdentifiedConnection(address string) *connection {
 
 // getConnection returns the connection to address, which it starts if needed, or nil after Close.
 func (p *Pool) getConnection(address string) *connection {
-	p.mutex.RLock()
-	existing := p.connections[address]
-	p.mutex.RUnlock()
-	if existing != nil {
+	if existing := (*p.connections.Load())[address]; existing != nil {
 		return existing
 	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.connections[address] == nil && !p.isClosed {
-		started, delay := newConnection(p.ctx), max(time.Until(p.nextDialAt[address]), 0)
-		started.pacing.minLinger = &p.minLinger
-		p.connections[address] = started
-		delete(p.nextDialAt, address)
-		p.goroutines.Go(func() { p.runConnection(started, address, delay) })
+	if existing := (*p.connections.Load())[address]; existing != nil || p.isClosed {
+		return existing
 	}
-	return p.connections[address]
+	started, delay := newConnection(p.ctx), max(time.Until(p.nextDialAt[address]), 0)
+	started.pacing.minLinger = &p.minLinger
+	p.updateConnections(func(connections connectionMap) { connections[address] = started })
+	delete(p.nextDialAt, address)
+	p.goroutines.Go(func() { p.runConnection(started, address, delay) })
+	return started
+}
+
+// updateConnections requires p.mutex.
+func (p *Pool) updateConnections(update func(connectionMap)) {
+	connections := maps.Clone(*p.connections.Load())
+	update(connections)
+	p.connections.Store(&connections)
 }
 
 func (p *Pool) runConnection(connection *connection, address string, delay time.Duration) {
@@ -148,7 +154,7 @@ func (p *Pool) runConnection(connection *connection, address string, delay time.
 	connection.abort(p.dialAndRun(connection, address))
 
 	p.mutex.Lock()
-	delete(p.connections, address)
+	p.updateConnections(func(connections connectionMap) { delete(connections, address) })
 	p.nextDialAt[address] = nextDialAt
 	isClosed := p.isClosed
 	p.mutex.Unlock()
