@@ -121,7 +121,7 @@ func (s *Store) overwrite(key []byte, next keyState) {
 func (s *Store) updateItem(current *item, next keyState, record undoRecord) {
 	record.previous = current.state().trim(s.safePoint)
 	current.writeCount++
-	if span := getSkipSpan(current.writeCount); span > 0 {
+	if span := getSkipSpan(current.writeCount); span > 0 && isFrequentlyWritten(current.commitTS, next.commitTS, s.safePoint) {
 		record.skip = s.undo.buildSkip(&record, span, s.safePoint)
 	}
 	next.undo = s.undo.append(&record, next.commitTS)

@@ -29,6 +29,8 @@ const (
 
 	// skipInterval is the number of writes to a key per skip link.
 	skipInterval = 32
+	// minSkippedChainLength is about the number of unexpired records from which a key gets skip links.
+	minSkippedChainLength = 128
 )
 
 // getSkipSpan returns how many records the link of a key's writeCount-th write should skip, or 0
@@ -41,6 +43,13 @@ func getSkipSpan(writeCount uint16) uint64 {
 		return 1 << 16
 	}
 	return uint64(writeCount & -writeCount)
+}
+
+// isFrequentlyWritten reports whether writes at this distance make a chain that needs skip links.
+// Building a link reads the records that it skips, which for a rarely written key are cache misses.
+// Few writes can be that far apart, so the chain gains few records without a link.
+func isFrequentlyWritten(previousTS, commitTS, safePoint Timestamp) bool {
+	return commitTS-previousTS <= (commitTS-safePoint)/minSkippedChainLength
 }
 
 func appendUndoRecord(buffer []byte, record *undoRecord) []byte {
