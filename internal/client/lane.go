@@ -28,7 +28,7 @@ func (c *Client) startLanes(endpoints []string) {
 	c.load = newLoadController(len(c.lanes), c)
 	for index := range c.lanes {
 		loop := eventloop.StartRunner(transport.ProcessFlusher)
-		config := router.Config{Loop: loop, Sender: c.pool, Seeds: slices.Clone(endpoints), IDPrefix: uint8(index)}
+		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index)}
 		c.lanes[index] = lane{loop: loop, router: router.New(config)}
 	}
 	// The load controller uses every lane.

@@ -60,7 +60,18 @@ func newConnection(parent context.Context) *connection {
 
 // send queues body, and aborts the connection if the queue is full. It fails only with errTooLarge.
 func (c *connection) send(field protowire.Number, body message) error {
-	hasToken, err := c.queue.add(field, body)
+	return c.finishSend(c.queue.add(field, body))
+}
+
+// sendFrame is send for the messages of buffer, which it empties.
+func (c *connection) sendFrame(buffer *frameBuffer) {
+	if fields := buffer.bytes[frameHeaderSize:]; len(fields) > 0 {
+		_ = c.finishSend(c.queue.addFields(fields)) // Only add fails with errTooLarge.
+		buffer.bytes = buffer.bytes[:frameHeaderSize]
+	}
+}
+
+func (c *connection) finishSend(hasToken bool, err error) error {
 	if hasToken {
 		c.flusher.schedule(c)
 	}

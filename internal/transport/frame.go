@@ -55,6 +55,10 @@ func appendMessage(frame []byte, field protowire.Number, body message, size int)
 	if written, err := body.MarshalToSizedBufferVT(frame[start:]); err != nil || written != size {
 		panic(fmt.Sprintf("encoded %d bytes of %T, expected %d: %v", written, body, size, err))
 	}
+	return updateHeader(frame)
+}
+
+func updateHeader(frame []byte) []byte {
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	return frame
 }

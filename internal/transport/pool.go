@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -52,9 +53,9 @@ type Pool struct {
 	// connections is replaced under mutex and never modified, so that senders share no written memory.
 	connections atomic.Pointer[connectionMap]
 
-	mutex       sync.Mutex
-	nextDialAt  map[string]time.Time // For the addresses whose latest connection has ended.
-	isClosed    bool
+	mutex      sync.Mutex
+	nextDialAt map[string]time.Time // For the addresses whose latest connection has ended.
+	isClosed   bool
 }
 
 var _ rpc.Sender = (*Pool)(nil)
@@ -70,11 +71,28 @@ func NewPool(config PoolConfig) *Pool {
 
 // SendRequest implements rpc.Sender. A request above MaxFrameSize is answered with TOO_LARGE.
 func (p *Pool) SendRequest(address string, request *wire.Request) {
+	p.sendRequest(address, request, (*connection).send)
+}
+
+// BindLoop returns a sender that may be used only on loop. It queues requests at the end of each
+// batch, which costs less if several loops share the pool.
+func (p *Pool) BindLoop(loop eventloop.Loop) rpc.Sender { return loopSender{p, newBatcher(loop)} }
+
+type loopSender struct {
+	*Pool
+	batcher *batcher
+}
+
+func (s loopSender) SendRequest(address string, request *wire.Request) {
+	s.sendRequest(address, request, s.batcher.send)
+}
+
+func (p *Pool) sendRequest(address string, request *wire.Request, send sendFunc) {
 	connection := p.getIdentifiedConnection(address)
 	if connection == nil {
 		return
 	}
-	if err := connection.send(requestField, request); err != nil && request.Id != 0 {
+	if err := send(connection, requestField, request); err != nil && request.Id != 0 {
 		failure := rpc.Errorf(wire.ErrorCode_TOO_LARGE, "send request: %v", err)
 		p.config.Receiver.ReceiveResponses(address, []*wire.Response{{Id: request.Id, Error: failure}})
 	}

@@ -57,23 +57,48 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if ok, err := q.reserve(fieldSize); !ok {
+		return false, err
+	}
+	if ownFrame != nil {
+		q.frames = append(q.frames, ownFrame)
+	} else {
+		last := q.getOpenFrame(fieldSize)
+		last.bytes = appendMessage(last.bytes, field, body, size)
+	}
+	return q.takeToken(), nil
+}
+
+// addFields is add for encoded fields of at most targetFrameSize bytes.
+func (q *sendQueue) addFields(fields []byte) (bool, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if ok, err := q.reserve(len(fields)); !ok {
+		return false, err
+	}
+	last := q.getOpenFrame(len(fields))
+	last.bytes = updateHeader(append(last.bytes, fields...))
+	return q.takeToken(), nil
+}
+
+// reserve reports whether the queue accepts size more bytes, and if so counts them.
+func (q *sendQueue) reserve(size int) (bool, error) {
 	switch {
 	case q.isClosed:
 		return false, nil
-	case q.queuedBytes+fieldSize > maxQueuedBytes:
+	case q.queuedBytes+size > maxQueuedBytes:
 		return false, fmt.Errorf("%w: %d bytes are queued, the limit is %d", errQueueFull, q.queuedBytes, maxQueuedBytes)
 	}
-	q.queuedBytes += fieldSize
-	if ownFrame != nil {
-		q.frames = append(q.frames, ownFrame)
-		return q.takeToken(), nil
-	}
-	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].bytes)+fieldSize > frameHeaderSize+targetFrameSize {
+	q.queuedBytes += size
+	return true, nil
+}
+
+// getOpenFrame returns the last frame, after adding one unless it has room for size bytes.
+func (q *sendQueue) getOpenFrame(size int) *frameBuffer {
+	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].bytes)+size > frameHeaderSize+targetFrameSize {
 		q.frames = append(q.frames, frameBuffers.Get().(*frameBuffer))
 	}
-	last := q.frames[len(q.frames)-1]
-	last.bytes = appendMessage(last.bytes, field, body, size)
-	return q.takeToken(), nil
+	return q.frames[len(q.frames)-1]
 }
 
 // take appends the queued frames to frames.
