@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -23,6 +24,9 @@ const (
 	targetGCInterval = time.Second
 	minGCPercent     = 100
 	maxGCPercent     = 3200
+	// maxGCHeadroom bounds the garbage above minGCPercent. A percentage that suits a small heap would
+	// otherwise make a growing one touch all of its limit, and a first touch of memory is slow.
+	maxGCHeadroom = 256 << 20
 )
 
 // countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
@@ -75,7 +79,7 @@ func TuneGarbageCollector(memoryLimit int64) {
 // retuneAfterNextGC needs no timer: a cleanup runs after the collection that frees its object.
 func retuneAfterNextGC(percent int) {
 	runtime.AddCleanup(new(*byte), func(start time.Time) {
-		nextPercent := computeGCPercent(percent, time.Since(start))
+		nextPercent := limitGCPercent(computeGCPercent(percent, time.Since(start)), getLiveHeapSize())
 		if nextPercent != percent {
 			debug.SetGCPercent(nextPercent)
 		}
@@ -93,4 +97,18 @@ func computeGCPercent(percent int, interval time.Duration) int {
 		return max(int(time.Duration(percent)*targetGCInterval/interval), minGCPercent)
 	}
 	return percent
+}
+
+// limitGCPercent halves percent until it allows at most maxGCHeadroom above liveHeapSize bytes.
+func limitGCPercent(percent int, liveHeapSize uint64) int {
+	for percent > minGCPercent && liveHeapSize/100*uint64(percent) > maxGCHeadroom {
+		percent = max(percent/2, minGCPercent)
+	}
+	return percent
+}
+
+func getLiveHeapSize() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

@@ -269,3 +269,9 @@ func TestGCPercentFollowsLoad(t *testing.T) {
 	require.Equal(t, 200, computeGCPercent(800, 4*targetGCInterval))
 	require.Equal(t, minGCPercent, computeGCPercent(maxGCPercent, 2*time.Minute))
 }
+
+func TestGCHeadroomIsLimited(t *testing.T) {
+	require.Equal(t, maxGCPercent, limitGCPercent(maxGCPercent, 4<<20))
+	require.Equal(t, 200, limitGCPercent(maxGCPercent, 100<<20))
+	require.Equal(t, minGCPercent, limitGCPercent(maxGCPercent, 1<<30))
+}
