@@ -39,5 +39,5 @@ three end-to-end runs were worse. In those runs the client's unchanged code also
 against 71-83, so the host was noisier, which explains part of the difference only. It was kept on
 the evidence of the microbenchmark, and no end-to-end gain is claimed for it.
 
-Not tried: decoding entries into pooled messages. The generated `ResetVT` keeps byte slices that
-alias old frames, which a later safe decode would append to.
+The generated pooled messages were not used: `ResetVT` keeps byte slices that alias old frames, which
+a later safe decode would append to. [cache-misses.md](cache-misses.md) continues with a decoder of our own.
