@@ -46,8 +46,8 @@ type admission struct {
 	sheddingEnd time.Time
 }
 
-func newAdmission(minLimit int) *admission {
-	return &admission{control: limitController{minLimit: minLimit, limit: minLimit}}
+func newAdmission(policy limitPolicy) *admission {
+	return &admission{control: newLimitController(policy)}
 }
 
 type admissionWaiter struct {

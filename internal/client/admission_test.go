@@ -13,8 +13,8 @@ import (
 
 // newFullAdmission returns an admission without a free slot, which does not tick by itself.
 func newFullAdmission() *admission {
-	a := newAdmission(minClientLimit)
-	a.activeCount, a.isTicking, a.tickedAt = minClientLimit, true, time.Now()
+	a := newAdmission(clientPolicy)
+	a.activeCount, a.isTicking, a.tickedAt = clientPolicy.minLimit, true, time.Now()
 	return a
 }
 
@@ -40,15 +40,15 @@ func TestAdmissionRefusesWaitersThatCannotFinish(t *testing.T) {
 		a.release(latencySample{})
 		require.ErrorIs(t, <-late, coordinator.ErrOverloaded)
 		require.NoError(t, <-timely)
-		require.Equal(t, minClientLimit, a.activeCount)
+		require.Equal(t, clientPolicy.minLimit, a.activeCount)
 		require.Zero(t, a.waiterCount)
 	})
 }
 
 func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const blockedCount = 10 * minClientLimit
-		a := newAdmission(minClientLimit)
+		blockedCount := 10 * clientPolicy.minLimit
+		a := newAdmission(clientPolicy)
 		for range blockedCount {
 			require.NoError(t, a.acquire(t.Context()))
 		}
@@ -59,7 +59,7 @@ func TestBlockedTransactionsDoNotStopAdmission(t *testing.T) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		require.False(t, a.isTicking)
-		require.Equal(t, minClientLimit, a.control.limit)
+		require.Equal(t, clientPolicy.minLimit, a.control.limit)
 	})
 }
 

@@ -57,9 +57,9 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
-	c.admissions = []*admission{newAdmission(minClientLimit)}
+	c.admissions = []*admission{newAdmission(clientPolicy)}
 	for range clusterMap.Groups[1:] {
-		c.admissions = append(c.admissions, newAdmission(minShardLimit))
+		c.admissions = append(c.admissions, newAdmission(shardPolicy))
 	}
 	for index := range c.lanes {
 		l := &c.lanes[index]

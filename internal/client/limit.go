@@ -8,13 +8,12 @@ import (
 
 // See journal/overload.md for the measurements behind these values.
 const (
-	// minClientLimit fills the batches of one client. A lower limit costs throughput.
-	minClientLimit = 1024
-	// minShardLimit is small because all clients of a congested shard add up.
-	minShardLimit = 16
 	// blockedGrowthIntervals is the number of intervals in which a limit grows by its minimum although
 	// no transaction ends.
 	blockedGrowthIntervals = 16
+	// maxFastGrowthFactor is the multiple of the minimum above which a limit grows only at that rate.
+	// Many clients that drain their queues at once would otherwise overload a shard that has just recovered.
+	maxFastGrowthFactor = 12
 
 	// The time constants, in intervals, of the average rate and of the decay of its peak.
 	averageRateIntervals = 4
@@ -23,19 +22,37 @@ const (
 	minPredictedRate = 10_000
 )
 
+// limitPolicy configures a limitController.
+type limitPolicy struct {
+	minLimit int
+	// slowFactor is the multiple of router.GetSlowLatency above which a sample is slow.
+	slowFactor time.Duration
+}
+
+var (
+	// clientPolicy's minimum fills the batches of one client. A lower limit costs throughput.
+	clientPolicy = limitPolicy{minLimit: 1024, slowFactor: 1}
+	// shardPolicy's minimum is small because all clients of a congested shard add up. Its factor lets
+	// the queued transactions keep the shard congested, or new ones would take all of its capacity.
+	shardPolicy = limitPolicy{minLimit: 16, slowFactor: 3}
+)
+
 // latencySample describes a successful attempt. It leaves out the time in the caller's own code.
 type latencySample struct {
-	roundTrip time.Duration // The wait for the start timestamp.
-	longest   time.Duration // The longest of that, the reads and the commit.
+	roundTrip  time.Duration // The wait for the start timestamp.
+	longest    time.Duration // The longest of that, the reads and the commit.
+	isTimedOut bool          // The transaction reached its deadline instead. The other fields are 0.
 }
 
 // limitController chooses the number of transactions that an admission lets run.
 //
-// The limit falls while most successful transactions are slow. Otherwise it rises ahead of demand, by
-// at most one for each fast transaction, so that a stall cannot open it to the whole backlog. It also
-// rises slowly without any, so that transactions that are blocked by their own code stop no others.
+// The limit falls by one for every two slow transactions while they are the majority. Otherwise it
+// rises ahead of demand, by at most one for every two fast ones, so that a stall cannot open it to the
+// whole backlog. It also rises slowly without any, so that transactions that are blocked by their own
+// code stop no others.
 type limitController struct {
-	minLimit, limit int
+	limitPolicy
+	limit int
 
 	lowestRoundTrip      time.Duration
 	fastCount, slowCount int // In the current interval.
@@ -44,17 +61,24 @@ type limitController struct {
 	averageRate, peakRate float64
 }
 
+func newLimitController(policy limitPolicy) limitController {
+	return limitController{limitPolicy: policy, limit: policy.minLimit}
+}
+
 // isNeeded reports whether activeCount is high enough for adjust to be called at intervals.
 func (l *limitController) isNeeded(activeCount int) bool { return activeCount >= l.minLimit/2 }
 
 func (l *limitController) recordSample(sample latencySample) {
+	if sample.isTimedOut {
+		l.slowCount++
+	}
 	if sample.roundTrip == 0 {
 		return
 	}
 	if l.lowestRoundTrip == 0 || sample.roundTrip < l.lowestRoundTrip {
 		l.lowestRoundTrip = sample.roundTrip
 	}
-	if sample.longest > router.GetSlowLatency(l.lowestRoundTrip) {
+	if sample.longest > l.slowFactor*router.GetSlowLatency(l.lowestRoundTrip) {
 		l.slowCount++
 	} else {
 		l.fastCount++
@@ -71,9 +95,13 @@ func (l *limitController) adjust(activeCount int, elapsed time.Duration) {
 	case !l.isNeeded(activeCount):
 		l.limit = l.minLimit
 	case l.slowCount > l.fastCount:
-		l.limit = max(min(l.limit, activeCount)*7/8, l.minLimit)
+		inUse := min(l.limit, activeCount)
+		l.limit = max(inUse-max(inUse/8, l.slowCount/2), l.minLimit)
 	case activeCount > l.limit/2:
-		l.limit += min(l.limit/4, l.fastCount) + l.minLimit/blockedGrowthIntervals
+		l.limit += l.minLimit / blockedGrowthIntervals
+		if l.limit < maxFastGrowthFactor*l.minLimit {
+			l.limit += min(l.limit/4, l.fastCount/2)
+		}
 	}
 	l.averageRate += (float64(l.countSamples())/elapsed.Seconds() - l.averageRate) / averageRateIntervals
 	l.peakRate = max(l.peakRate-l.peakRate/peakRateIntervals, l.averageRate)

@@ -24,28 +24,28 @@ func (l *limitController) runInterval(fastCount, slowCount int) {
 }
 
 func TestLimitFollowsLatency(t *testing.T) {
-	l := &limitController{minLimit: minClientLimit, limit: minClientLimit}
+	l := newLimitController(clientPolicy)
 	for range 10 {
 		l.runInterval(l.limit, 1)
 	}
-	require.Greater(t, l.limit, 8*minClientLimit)
+	require.Greater(t, l.limit, 8*clientPolicy.minLimit)
 	for range 100 {
 		l.runInterval(1, 2)
 	}
-	require.Equal(t, minClientLimit, l.limit)
+	require.Equal(t, clientPolicy.minLimit, l.limit)
 }
 
 func TestLimitGrowsOnlyLinearlyDuringAStall(t *testing.T) {
-	l := &limitController{minLimit: minClientLimit, limit: minClientLimit}
+	l := newLimitController(clientPolicy)
 	for range 3 * blockedGrowthIntervals {
 		l.runInterval(0, 0)
 	}
-	require.Equal(t, 4*minClientLimit, l.limit)
+	require.Equal(t, 4*clientPolicy.minLimit, l.limit)
 }
 
 func TestStallBarelyChangesThePredictedWait(t *testing.T) {
 	const rate = 100_000
-	l := &limitController{minLimit: minClientLimit, limit: minClientLimit}
+	l := newLimitController(clientPolicy)
 	for range 50 {
 		l.runInterval(int(rate*admissionInterval/time.Second), 0)
 	}

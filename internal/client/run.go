@@ -45,7 +45,11 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 		return err
 	}
 	var sample latencySample
-	defer func() { held.release(sample) }()
+	defer func() {
+		// A transaction that timed out leaves its requests in the shards' queues.
+		sample.isTimedOut = sample.roundTrip == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded)
+		held.release(sample)
+	}()
 	options.UsesRetry = true
 	w, startedAt := c.newWaiter(), time.Now()
 	txn := c.chooseCoordinator().Begin(options, w.done)
@@ -60,7 +64,7 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 			var longestWait time.Duration
 			if longestWait, err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
 				if !held.isUsed { // A later attempt starts with a backoff or in a retry queue.
-					sample = latencySample{roundTrip, max(roundTrip, longestWait)}
+					sample = latencySample{roundTrip: roundTrip, longest: max(roundTrip, longestWait)}
 				}
 				return nil
 			}
