@@ -1147,10 +1147,10 @@ func (x *InspectLockRequest) GetPrimary() []byte {
 	return nil
 }
 
-// HeartbeatRequest restarts the TTL of a transaction's locks on one shard.
+// HeartbeatRequest restarts the TTL of some transactions' locks on one shard.
 type HeartbeatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	StartTs       []uint64               `protobuf:"varint,1,rep,packed,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,11 +1185,11 @@ func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
 	return file_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *HeartbeatRequest) GetStartTs() uint64 {
+func (x *HeartbeatRequest) GetStartTs() []uint64 {
 	if x != nil {
 		return x.StartTs
 	}
-	return 0
+	return nil
 }
 
 // AcquireTurnRequest is answered when the sender is first in the key's retry queue.
@@ -1602,7 +1602,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\"V\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"V\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +

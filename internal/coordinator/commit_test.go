@@ -204,6 +204,17 @@ func TestNoPrewriteWhileParticipantIsUnreachable(t *testing.T) {
 	h.expectSent("inspectlock@2", "prewrite@1", "prewrite@2")
 }
 
+func TestCommitsShareOneHeartbeatPerShard(t *testing.T) {
+	h := newHarness(t)
+	first, second := h.begin(Options{LockTTL: 90 * time.Millisecond}), h.begin(Options{LockTTL: 90 * time.Millisecond})
+	h.commit(h.put(first, key1, key2))
+	h.commit(h.put(second, key2, key3))
+	h.skipSent()
+	h.loop.Advance(30 * time.Millisecond)
+	shared := h.expectSent("heartbeat@1", "heartbeat@2", "heartbeat@3")[1]
+	require.Equal(t, []uint64{first.ID().StartTS, second.ID().StartTS}, shared.GetHeartbeat().StartTs)
+}
+
 func TestHeartbeatsLastUntilPrepareReturns(t *testing.T) {
 	h := newHarness(t)
 	txn, prepared := h.put(h.begin(Options{LockTTL: 90 * time.Millisecond}), key1, key2), h.newResult()

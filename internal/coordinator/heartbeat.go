@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
@@ -59,23 +62,24 @@ func (c *Coordinator) scheduleHeartbeats() {
 	}
 }
 
+// sendHeartbeats sends one request per shard. A slow shard holds up many commits, whose separate
+// heartbeats would outnumber its other requests.
 func (c *Coordinator) sendHeartbeats() {
-	now := c.loop.Now()
+	now, due := c.loop.Now(), map[keyspace.GroupID][]keyspace.Timestamp{}
 	for m := range c.commits.iterate {
-		if m.nextHeartbeatAt <= now {
-			m.nextHeartbeatAt = now + m.ttl/3
-			m.sendHeartbeat()
+		if m.nextHeartbeatAt > now {
+			continue
 		}
+		m.nextHeartbeatAt = now + m.ttl/3
+		for index := range m.participants {
+			if p := &m.participants[index]; p.isSent {
+				due[p.shard] = append(due[p.shard], m.prepared.ID.StartTS)
+			}
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(due)) {
+		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: due[shard]}}})
 	}
 	c.isHeartbeatScheduled = false
 	c.scheduleHeartbeats()
-}
-
-func (m *commit) sendHeartbeat() {
-	body := &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: m.prepared.ID.StartTS}}
-	for index := range m.participants {
-		if p := &m.participants[index]; p.isSent {
-			m.router.Send(&wire.Request{Group: p.shard, Body: body})
-		}
-	}
 }

@@ -181,6 +181,7 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 			request.Id = uint64(len(h.labels))
 		}
 		h.leader.HandleCall(rpc.Call{Request: request, Responder: h})
+		h.loop.Advance(0) // Completes a preload.
 	}
 	h.replicate()
 	return strings.Join(h.output, "\n")
@@ -277,7 +278,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "status":
 		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
 	case "heartbeat":
-		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: startTS}}
+		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":
 		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared")}}
 	case "release-turn":

@@ -11,6 +11,8 @@ import (
 const (
 	// sweepInterval is the resolution of all the leader's timeouts. An idle leader has no timer.
 	sweepInterval = 10 * time.Millisecond
+	// sweptTxnsPerInterval lengthens the interval, so that sweeps do not add to an overload.
+	sweptTxnsPerInterval = 4096
 	// statusInterval is how often a secondary with an unexpired lock asks for the outcome, so that
 	// a lost Finalize does not keep the lock for a long TTL.
 	statusInterval    = 500 * time.Millisecond
@@ -34,8 +36,10 @@ func (l *leader) restartTTL(txn *preparedTxn) {
 func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
 
 func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
-	if txn := l.locks.getTxn(heartbeat.StartTs); txn != nil {
-		l.restartTTL(txn)
+	for _, startTS := range heartbeat.StartTs {
+		if txn := l.locks.getTxn(startTS); txn != nil {
+			l.restartTTL(txn)
+		}
 	}
 	r.Reply(new(wire.Response))
 }
@@ -43,7 +47,7 @@ func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
 func (l *leader) scheduleSweep() {
 	if !l.isSweepScheduled {
 		l.isSweepScheduled = true
-		l.config.Loop.After(sweepInterval, l.sweep)
+		l.config.Loop.After(sweepInterval*time.Duration(1+len(l.locks.txns)/sweptTxnsPerInterval), l.sweep)
 	}
 }
 
