@@ -15,6 +15,10 @@ const (
 	minPingDelay  = 2 * time.Millisecond
 	maxPingDelay  = 20 * time.Millisecond
 	idlePingDelay = 100 * time.Millisecond
+	// suspectPingDelay applies instead during the first suspectDuration of a leader's silence, in which
+	// no successor is elected. The leader may be overloaded, and every router of the cluster pings it.
+	suspectDuration  = 600 * time.Millisecond
+	suspectPingDelay = 75 * time.Millisecond
 	// pingTimeout is long because a round does not wait for earlier pings, and a slow leader must
 	// still be found.
 	pingTimeout = 5 * time.Second
@@ -59,7 +63,11 @@ func (r *Router) runSearchRound(route *route) {
 	if route.callCount == 0 {
 		limit = idlePingDelay
 	}
-	route.nextPingAt = now + r.addJitter(min(minPingDelay*time.Duration(route.pingCount+1), limit))
+	delay := min(minPingDelay*time.Duration(route.pingCount+1), limit)
+	if route.leader != "" && now-route.silentSince < suspectDuration {
+		delay = suspectPingDelay
+	}
+	route.nextPingAt = now + r.addJitter(delay)
 	route.pingCount++
 	if r.maps.current == nil || route.pingCount > len(route.addresses) {
 		r.refreshMap()
@@ -91,7 +99,7 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 			r.adoptLeader(route, address, sentAt)
 		default:
 			route.recordRefusal(address, response.Error)
-			if mayFollow && route.redirect != "" {
+			if mayFollow && route.redirect != "" && route.redirect != route.leader {
 				r.pingRedirect(route, false)
 			}
 		}
