@@ -35,6 +35,9 @@ func (c *cursor) getGapSince() Timestamp {
 	return previous.getGapSince()
 }
 
+// isGapEmptyAt reports whether the gap after the position is known to hold no key at and above ts.
+func (c *cursor) isGapEmptyAt(ts Timestamp) bool { return c.getGapSince() <= min(ts, maxReadTS) }
+
 func (c *cursor) setGapSince(ts Timestamp) {
 	c.leaf().node.gapSince[c.leaf().index] = ts
 	c.raiseEmptySince(ts)

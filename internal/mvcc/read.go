@@ -42,7 +42,7 @@ func (s *Store) findItem(key []byte, ts Timestamp) *item {
 	}
 	s.reclaimMemory()
 	position := s.cache.ordered.seek(key)
-	if position.getGapSince() <= min(ts, maxReadTS) {
+	if position.isGapEmptyAt(ts) {
 		return nil
 	}
 	return s.loadItemAt(&position, key)

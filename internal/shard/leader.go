@@ -13,7 +13,8 @@ import (
 // request is a call that the leader has not answered yet.
 type request struct {
 	rpc.Call
-	deadline time.Duration // When a waiting request is answered with BLOCKED.
+	deadline    time.Duration // When a waiting request is answered with BLOCKED.
+	isPreloaded bool
 }
 
 // leader is the unreplicated state of one term of leadership.
@@ -33,6 +34,7 @@ type leader struct {
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
 	unconfirmed      []request
 	waiterCount      int // The requests that wait for a lock, the lease, the oracle or a turn.
+	preloadCount     int
 	isSweepScheduled bool
 }
 
@@ -68,10 +70,14 @@ func (s *Shard) StopLeading() {
 	for _, queue := range l.turns.Values() {
 		unanswered = append(unanswered, queue.waiters...)
 	}
-	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the leader of shard %d stepped down", s.config.Group)
+	failure := s.newStepDownError()
 	for _, waiting := range unanswered {
 		waiting.Fail(failure)
 	}
+}
+
+func (s *Shard) newStepDownError() *wire.Error {
+	return rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the leader of shard %d stepped down", s.config.Group)
 }
 
 // HandleCall implements multiraft.StateMachine.
@@ -80,7 +86,7 @@ func (s *Shard) HandleCall(call rpc.Call) {
 		call.Fail(err)
 		return
 	}
-	s.leader.admitRequest(request{call, s.config.Loop.Now() + rpc.MaxWait})
+	s.leader.admitRequest(request{Call: call, deadline: s.config.Loop.Now() + rpc.MaxWait})
 }
 
 // newInternalRequest returns a request of the leader itself. Its ID is 0, so it gets no reply.

@@ -1,0 +1,31 @@
+package shard
+
+import "github.com/primakv/primakv/api/wire"
+
+// maxPreloadCount bounds a leader's concurrent reads of the disk. Further ones block its loop.
+const maxPreloadCount = 64
+
+// startPreload reports whether r must wait while its keys are read from the disk outside the loop,
+// which meanwhile serves other requests. See journal/fleet.md.
+func (l *leader) startPreload(r request, read *wire.ReadRequest) bool {
+	if r.isPreloaded || l.preloadCount == maxPreloadCount {
+		return false
+	}
+	preload := l.store.PlanPreload(read.Keys, read.Ts, maxResponseSize)
+	if preload != nil {
+		l.runPreload(r, preload)
+	}
+	return preload != nil
+}
+
+func (l *leader) runPreload(r request, preload func()) {
+	l.preloadCount++
+	l.config.Loop.Go(preload, func() {
+		l.preloadCount--
+		if r.isPreloaded = true; l.isCurrent() {
+			l.dispatch(r)
+		} else {
+			r.Fail(l.newStepDownError())
+		}
+	})
+}
