@@ -15,7 +15,7 @@ const (
 	// fullWriteSize is the size from which a write's fixed cost is too small to linger for.
 	fullWriteSize = 32 << 10
 
-	// distantRoundTrip is the round trip from which a client's connection counts as distant.
+	// distantRoundTrip is the round trip from which a connection counts as distant.
 	distantRoundTrip = time.Millisecond
 	// maxLingerRoundTrips bounds the linger of a distant connection in terms of its round trip.
 	maxLingerRoundTrips = 5
@@ -37,8 +37,9 @@ func newNearLimits(targetRate int) pacerLimits {
 }
 
 // distantLimits saves packets. Virtual networks limit a machine's packet rate, and the queue at that
-// limit delays a request for longer than a linger that avoids it.
-var distantLimits = pacerLimits{targetRate: 2500, window: 40 * time.Millisecond, maxLinger: 15 * time.Millisecond, lingerPerWriter: 500 * time.Microsecond}
+// limit delays a request for longer than a linger that avoids it. The linger of a leader also makes
+// its entries larger, and so saves syncs on all replicas.
+var distantLimits = pacerLimits{targetRate: 1800, window: 40 * time.Millisecond, maxLinger: 15 * time.Millisecond, lingerPerWriter: 500 * time.Microsecond}
 
 // pacer keeps the write rate of a process near a target. Above the target, writers linger after
 // each write while their next frame accumulates. A message on an idle connection never waits.
@@ -57,7 +58,7 @@ type writerPacing struct {
 	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
 	lingerEnd     time.Time
 	minLinger     *atomic.Int64 // A time.Duration. May be nil.
-	roundTrip     time.Duration // At the start of the connection. 0 if unknown, or if it carries Raft messages.
+	roundTrip     time.Duration // At the start of the connection. 0 if unknown.
 }
 
 func (w *writerPacing) isDistant() bool { return w.roundTrip >= distantRoundTrip }

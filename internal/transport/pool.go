@@ -197,9 +197,6 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 	if err := connection.attach(socket); err != nil {
 		return err
 	}
-	if p.config.Name != "" {
-		connection.pacing.roundTrip = 0 // A node's Raft messages are batched into entries already.
-	}
 	socket = wrapSocket(socket)
 	if p.config.TLS != nil {
 		socket = tls.Client(socket, p.newTLSConfig(address))
