@@ -83,6 +83,8 @@ func (s *compactionScheduler) Done() {
 	s.UpdateGetAllowedWithoutPermission()
 }
 
-func (*compactionScheduler) Started()                                          {}
+// Started runs on the goroutine of a compaction, which should not take a CPU from an event loop.
+func (*compactionScheduler) Started() { lowerGoroutinePriority() }
+
 func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
