@@ -245,10 +245,12 @@ type RaftMessage struct {
 	// Identifies the sender's recovery. It is 0 if the sender is trusted.
 	Nonce uint64 `protobuf:"fixed64,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// In a vote or pre-vote response: the sender has no state, and neither grants nor rejects.
-	Abstains      bool           `protobuf:"varint,14,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	Rejoin        *Rejoin        `protobuf:"bytes,15,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
-	Chunk         *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Ack           *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
+	Abstains bool           `protobuf:"varint,14,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	Rejoin   *Rejoin        `protobuf:"bytes,15,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
+	Chunk    *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Ack      *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
+	// The sender has recently been overloaded, and should not be given the leadership.
+	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *RaftMessage) GetAck() *SnapshotAck {
 		return x.Ack
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetWasOverloaded() bool {
+	if x != nil {
+		return x.WasOverloaded
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1057,7 +1066,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\x9d\x04\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xc4\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1077,7 +1086,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\babstains\x18\x0e \x01(\bR\babstains\x12,\n" +
 	"\x06rejoin\x18\x0f \x01(\v2\x14.primakv.wire.RejoinR\x06rejoin\x121\n" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
-	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\"k\n" +
+	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12%\n" +
+	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +

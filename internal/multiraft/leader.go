@@ -50,8 +50,9 @@ type peer struct {
 	id          uint64
 	silentTicks int
 	// stableTicks counts the consecutive ticks at which the peer was trusted, responsive and caught up.
-	stableTicks int
-	isTrusted   bool
+	stableTicks   int
+	isTrusted     bool
+	wasOverloaded bool
 
 	pendingNonce, admittedNonce uint64
 	hasLostState                bool
@@ -149,7 +150,7 @@ func (r *replica) tickLeader() {
 // receiveFromFollower handles an append or heartbeat response.
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
-		p.silentTicks, p.isTrusted = 0, response.Nonce == 0
+		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Nonce == 0, response.WasOverloaded
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 			r.leadership.isProbeDue = true

@@ -25,7 +25,7 @@ func (r *replica) reconcile() {
 	}
 	timing := r.worker.config.Timing
 	for _, p := range l.peers {
-		if keyspace.GetNodeID(p.id) == desired[0] && r.isVoter(p.id) && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
+		if keyspace.GetNodeID(p.id) == desired[0] && r.isVoter(p.id) && !p.wasOverloaded && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
 			r.transferLeadership(p)
 		}
 	}

@@ -190,6 +190,7 @@ func (r *replica) step(message *raftpb.Message) {
 
 func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
+	message.WasOverloaded = r.worker.overload.wasOverloaded()
 	if message.To == r.id {
 		r.receiveBallot(message)
 	} else {

@@ -42,6 +42,11 @@ func (t *topology) getDesiredNodes(group keyspace.GroupID) []uint32 {
 	return t.groups[group].GetNodeIds()
 }
 
+// isPreferredLeader reports whether the node nodeID should lead any group.
+func (t *topology) isPreferredLeader(nodeID uint32) bool {
+	return slices.ContainsFunc(t.groups, func(group *wire.Placement) bool { return slices.Index(group.GetNodeIds(), nodeID) == 0 })
+}
+
 // guessLeader returns the node that most likely leads group, or 0.
 func (t *topology) guessLeader(group keyspace.GroupID) uint32 {
 	desired := t.getDesiredNodes(group)

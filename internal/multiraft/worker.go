@@ -27,6 +27,8 @@ type worker struct {
 	replicasByGroup map[keyspace.GroupID]*replica
 	dirtyReplicas   []*replica      // Invariant: processBatch is deferred if it is not empty.
 	requests        []*wire.Request // The scratch space of handleFrame.
+	callQueue       callQueue
+	overload        overloadDetector
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
 
@@ -71,6 +73,9 @@ func (w *worker) tick() {
 	// A replica may destroy itself, which removes it from w.replicas.
 	for _, r := range slices.Backward(w.replicas) {
 		r.tick()
+	}
+	if w.overload.recordTick(len(w.callQueue.runs) > 0) {
+		w.shedLeadership()
 	}
 	w.maintainLog()
 }
@@ -148,46 +153,11 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 		for count < min(len(rest), maxPrefetchCount) && rest[count].Group == rest[0].Group {
 			count++
 		}
-		w.routeCalls(rest[:count], responder)
+		w.receiveCalls(callRun{rest[:count], responder})
 		rest = rest[count:]
 	}
 	clear(w.requests)
 	w.requests = w.requests[:0]
-}
-
-// routeCalls requires that all requests have the same group.
-func (w *worker) routeCalls(requests []*wire.Request, responder rpc.Responder) {
-	if r := w.replicasByGroup[requests[0].Group]; len(requests) > 1 && r != nil && r.isServing() {
-		r.machine.Prefetch(requests)
-	}
-	for _, request := range requests {
-		w.routeCall(rpc.Call{Request: request, Responder: responder})
-	}
-}
-
-func (w *worker) routeCall(call rpc.Call) {
-	group := call.Request.Group
-	r := w.replicasByGroup[group]
-	switch {
-	case r != nil && call.Request.GetGetTerm() != nil:
-		r.reportTerm(call)
-	case r != nil && r.isServing():
-		r.machine.HandleCall(call)
-	case r != nil:
-		w.redirect(call, keyspace.GetNodeID(r.leaderID))
-	case w.topology.hasGroup(group):
-		w.redirect(call, w.topology.guessLeader(group))
-	default:
-		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist: the cluster has %d groups", group, len(w.topology.groups)))
-	}
-}
-
-func (w *worker) redirect(call rpc.Call, leaderNodeID uint32) {
-	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "node %d does not lead group %d", w.config.NodeID, call.Request.Group)
-	if leaderNodeID != w.config.NodeID {
-		failure.LeaderAddress = w.topology.addresses[leaderNodeID]
-	}
-	call.Fail(failure)
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
