@@ -28,3 +28,11 @@ func TestBurstOfCallsYieldsTheLoopAndKeepsItsOrder(t *testing.T) {
 	require.Len(t, answeredIDs, callCount)
 	require.True(t, slices.IsSorted(answeredIDs))
 }
+
+func TestFullBacklogRefusesCalls(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.getReplica(1, 0).worker.callQueue = callQueue{servedCount: maxCallsPerBatch, queuedCount: maxQueuedCalls}
+	response := c.call(1, c.makeWrite(0, 0))
+	c.Advance(0)
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, (*response).GetError().GetCode())
+}

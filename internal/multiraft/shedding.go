@@ -7,7 +7,9 @@ import "github.com/primakv/primakv/internal/keyspace"
 // return for a while. See journal/overload.md.
 const (
 	// sheddingTicks is the excess of ticks with a backlog over those without at which a loop is overloaded.
-	sheddingTicks = 15
+	sheddingTicks = 30
+	// successorStableTicks also gives a new leader the time to work off the backlog that it inherits.
+	successorStableTicks = 100
 	// overloadMemoryTicks is how long a loop then declines leaderships.
 	overloadMemoryTicks = 600
 )
@@ -41,7 +43,7 @@ func (w *worker) shedLeadership() {
 		return
 	}
 	for _, p := range r.leadership.peers {
-		if r.isVoter(p.id) && r.isDesired(p.id) && p.stableTicks > 0 && !p.wasOverloaded &&
+		if r.isVoter(p.id) && r.isDesired(p.id) && p.stableTicks >= successorStableTicks && !p.wasOverloaded &&
 			!w.topology.isPreferredLeader(keyspace.GetNodeID(p.id)) {
 			r.logger.Warn("transferring the leadership of an overloaded replica", "node", keyspace.GetNodeID(p.id))
 			r.transferLeadership(p)

@@ -20,11 +20,12 @@ func (c *testCluster) overload(id uint32, duration time.Duration) {
 
 func TestOverloadedLeaderYieldsForAWhile(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.overload(1, time.Second)
+	c.Advance(15 * time.Second)
+	c.overload(1, 2*time.Second)
 	c.Advance(5 * time.Second)
 	require.EqualValues(t, 1, c.findLeader(0))
 
-	c.overload(1, 2*time.Second)
+	c.overload(1, 4*time.Second)
 	c.Advance(50 * time.Second)
 	require.NotContains(t, []uint32{0, 1}, c.findLeader(0))
 	c.Advance(15 * time.Second)
@@ -33,7 +34,13 @@ func TestOverloadedLeaderYieldsForAWhile(t *testing.T) {
 
 func TestOverloadedLeaderStaysIfAllNodesLead(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes, []uint32{2, 3, 1}, []uint32{3, 1, 2})
-	c.Advance(5 * time.Second)
+	c.Advance(15 * time.Second)
+	c.overload(1, 5*time.Second)
+	require.EqualValues(t, 1, c.findLeader(0))
+}
+
+func TestNewLeaderKeepsTheBacklogThatItInherits(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.overload(1, 5*time.Second)
 	require.EqualValues(t, 1, c.findLeader(0))
 }
