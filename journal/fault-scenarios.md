@@ -37,26 +37,7 @@ that horizon; primary records stay until the outcome horizon. Between the two, a
 proves that the transaction has not committed, so the primary's shard now uses the outcome horizon.
 The test is in `internal/shard/testdata/gc`. My first guess was a slow history checker.
 
-**Goodput collapsed under overload.** At 3 times the peak, every transaction started, all queued in the
-client's event loop, and most timed out half done. The shards' own bounds did not prevent it.
-`Update` and `View` now pass an admission limit (`internal/client/admission.go`), which rises ahead of
-demand and falls while most successful transactions are slow. A fixed limit would let transactions that
-wait for an unreachable shard block the others. Three nodes and the client shared 16 CPUs:
-
-| client | generator's bound | goodput, % of peak | peak, 1,000 txn/s | p99 recovery, s | machine |
-| --- | ---: | --- | --- | --- | --- |
-| no admission | 100,000 | 11, 18, 18 | 36-47 | 2.5-3.5 | quiet |
-| limit of at least 256 | 100,000 | 65, 75, 69 | 45-47 | 1.5-1.75 | quiet |
-| limit of at least 1,024 | 100,000 | 45, 71, 84 | 39-47 | 1.75-2.25 | quiet |
-| the same | 500,000 | 13, 10, 11 | 46-49 | 2.25-5.25 | quiet |
-| and refusal on arrival | 500,000 | 70, 49, 83 | 30-34 | 1.0-2.25 | host contended |
-| the same | 500,000 | 100, 91, 91 | 18-26 | 1.25-2.25 | shared |
-
-The generator's first bound on its goroutines hid the second cause: with about 270,000 goroutines waiting
-for their deadline, the client process collapses although the cluster sees bounded load. So a
-transaction that cannot start within half of its remaining time is refused at once. The minimum of
-1,024 shows no gain over 256 beyond the noise. The target of 80% is not shown at the full peak. Callers
-without a deadline still wait, and `Begin` has no limit. A node's peak RSS was at most 688 of 1,024 MiB.
+**Goodput collapsed under overload.** See [overload.md](overload.md).
 
 ## Figures
 
