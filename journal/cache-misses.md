@@ -60,9 +60,23 @@ Three runs in turn on an otherwise idle machine, each on new clusters:
 | `jobqueue`, backlog of 1 million, 576 workers, 12 s: txn/s | 31,742, 33,480, 39,101 | 35,093, 37,359, 38,697 |
 | p99 ms | 37.6, 37.4, 29.8 | 32.8, 31.9, 30.2 |
 | server µs | 314, 293, 246 | 275, 256, 248 |
+| `claim` uniform, 768 workers, 50 s: txn/s | 49,436, 59,028, 60,382 | 59,978, 65,258, 66,460 |
+| p99 ms | 29.3, 26.8, 24.6 | 25.9, 22.9, 22.8 |
+| `jobqueue`, backlog of 1 million, 448 workers, 35 s: txn/s | 31,965, 34,696, 35,615 | 34,631, 35,377, 37,099 |
+| p99 ms | 26.8, 24.7, 23.4 | 23.7, 23.0, 22.5 |
 
-The gain of `claim` exceeds the range of the old runs. That of `jobqueue` does not. The target of
-76,000 txn/s is **not** reached.
+The medians of `claim` exceed the range of the old runs. Those of `jobqueue` do not. Neither 76,000 nor
+40,000 txn/s is reached.
+
+These single runs of the new code shared their disk and host with other work on the other 16 CPUs. The
+last three ran consecutively, while the client's CPU time per transaction was unusually high too.
+
+| run | txn/s | p99 ms | client µs |
+| --- | ---: | ---: | ---: |
+| `claim` uniform, 768 workers, 300 s | 63,809 | 29.1 | 45 |
+| `claim` uniform, 640 workers, 300 s | 36,449 | 42.5 | 73 |
+| `jobqueue`, backlog of 1 million, `--rate 28000`, 30 s | 28,018 | 228 | 107 |
+| `jobqueue`, default backlog, `--rate 40000`, 20 s | 39,970 | 43.3 | 82 |
 
 ## What did not work
 
@@ -79,7 +93,8 @@ The gain of `claim` exceeds the range of the old runs. That of `jobqueue` does n
 These were each within 5% of the reference, with a standard error of 3%: a client linger of 0 or
 500 µs, no yield in the client, no adaptive linger, a server linger of 200 µs, `proposalWindow` 2, inline
 batches never or up to 5 ms, follower bursts of 16 KiB, 6 timestamp requests in flight, and posting
-sync completions instead of running them inline.
+sync completions instead of running them inline. `GOMAXPROCS` 5 or 9 instead of 6 on the nodes, and
+bursts of 32 KiB, were within 3%, with a standard error of 1.6%.
 
 ## What remains
 
@@ -87,7 +102,8 @@ sync completions instead of running them inline.
   profile, and the scheduler, Raft, frames, Pebble and the collector the rest. Direct I/O for the log was
   not tried.
 - With 832 workers, 1.3% of uniform transactions conflict and run twice, so p99 is twice p50.
-- In open loop, 52,000 txn/s had a p99 of 17.8 ms for 45 s, and 66,000 had 40 and 52 ms. At the higher
+- In open loop on the shared machine, 50,000 and 55,000 txn/s had a p99 of 38 and 30 ms. In a quieter
+  period 52,000 had 17.8 ms for 45 s, and 66,000 had 40 and 52 ms. At the higher
   rate, compactions ran for 18-22% of the time and overlapped 44-62% of the transactions above 25 ms.
   Syncs of 5 ms or more covered 5% of the time and 33-40% of those transactions.
   Segment rotation and the client's collections showed little or no excess.
