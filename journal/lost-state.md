@@ -77,3 +77,16 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 - Two disks that lose state before either has caught up can lose committed entries.
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.
+
+## A delayed rejoin request removed a healthy replica
+
+Simulator seed 2068822, one of 100,800, ended with a shard that had two voters, one of them gone for good.
+A replica had restarted with its disk intact and caught up. A copy of its rejoin request then arrived late,
+named a log shorter than what the replica had since acknowledged, and so looked like a lost disk. The leader
+removed it, with its own help, while the third replica was down. No data was lost, but not even `recover`
+could restore a majority.
+
+A replica that has really lost state answers no heartbeat and no append; it only repeats its request. So any
+such answer now clears the verdict, and the leader removes a replica only after 4 ticks without one. A
+delayed answer can clear a true verdict, but the next request restores it, and nothing is admitted in between.
+The seed passes with the fix, and `TestDelayedRejoinRequestRemovesNoHealthyReplica` fails without it.

@@ -35,7 +35,7 @@ func (r *replica) reconcile() {
 func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 	peers := r.leadership.peers
 	for _, p := range peers {
-		if p.hasLostState || r.isLearner(p.id) && !r.isDesired(p.id) {
+		if p.needsReplacement() || r.isLearner(p.id) && !r.isDesired(p.id) {
 			return raftpb.ConfChangeRemoveNode, p.id
 		}
 	}

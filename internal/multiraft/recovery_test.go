@@ -203,3 +203,17 @@ func TestQuorumRule(t *testing.T) {
 		require.Equal(t, test.expected, test.tally.isWon(false), "%+v", test.tally)
 	}
 }
+
+func TestDelayedRejoinRequestRemovesNoHealthyReplica(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 5)
+	leader, healthy := c.getReplica(1, 0), c.getReplica(2, 0)
+	c.crash(3)
+	leader.receive(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_REJOIN, From: healthy.id, To: leader.id, Term: leader.store.term,
+		Rejoin: &wire.Rejoin{Nonce: 1, LastIndex: 1, LastTerm: 1, CommitIndex: 1, CommitTerm: 1},
+	})
+	c.Advance(5 * time.Second)
+	require.Contains(t, leader.applied.Voters, healthy.id)
+	c.write(0, 1)
+}
