@@ -65,3 +65,11 @@ func TestCongestionDoesNotFailTransactionsWithoutRetries(t *testing.T) {
 	h.commit(h.put(h.begin(Options{}), key1, key2))
 	h.expectSent("prewrite@1", "prewrite@2")
 }
+
+// A transaction function may return the error of another client, whose cluster has more shards.
+func TestCongestedShardOfAnotherClusterIsIgnored(t *testing.T) {
+	txn := newHarness(t).begin(Options{UsesRetry: true})
+	txn.Discard(convertError(testShardCount+1, &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}))
+	_, ok := txn.FindCongestedShard()
+	require.False(t, ok)
+}
