@@ -21,6 +21,9 @@ type mapCache struct {
 	current       *wire.ClusterMap
 	nodeAddresses []string // Of the nodes in current that are not removed.
 	waiters       []mapWaiter
+	// unlistedLeader is a leader that current does not list, or "". It gets the next request, because
+	// all of nodeAddresses and the seeds may be about to leave the cluster.
+	unlistedLeader string
 
 	isRequesting  bool
 	requestCount  int
@@ -107,7 +110,7 @@ func (r *Router) refreshMap() {
 	if address == "" {
 		return
 	}
-	r.maps.isRequesting = true
+	r.maps.isRequesting, r.maps.unlistedLeader = true, ""
 	r.maps.requestCount++
 	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: &wire.GetClusterMapRequest{}}}
 	r.CallNode(address, request, mapRequestTimeout, func(response *wire.Response) {
@@ -120,11 +123,13 @@ func (r *Router) refreshMap() {
 	})
 }
 
-// chooseMapSource returns the seeds in order until a map is known, and then alternates between a
-// random node and a random seed. It returns "" if there is neither.
+// chooseMapSource returns the seeds in order until a map is known, and then the unlisted leader, or
+// else a random node and a random seed in alternation. It returns "" if there is none.
 func (r *Router) chooseMapSource() string {
 	addresses := r.maps.nodeAddresses
 	switch {
+	case r.maps.unlistedLeader != "":
+		return r.maps.unlistedLeader
 	case len(addresses) == 0 && len(r.seeds) == 0:
 		return ""
 	case len(addresses) == 0:

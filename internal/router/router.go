@@ -160,7 +160,7 @@ func (r *Router) tick() {
 	r.expireTimestampWaiters(now)
 	r.expireMapWaiters(now)
 	isBusy := r.checkRoutes(now)
-	if len(r.maps.waiters) > 0 {
+	if len(r.maps.waiters) > 0 || r.maps.unlistedLeader != "" {
 		r.refreshMap()
 		isBusy = true
 	}

@@ -107,6 +107,25 @@ func TestMovedGroupIsFoundThroughTheMap(t *testing.T) {
 	require.EqualValues(t, 2, c.router.ClusterMap().Version)
 }
 
+// A redirect to an unlisted node may be the last notice before all listed nodes and seeds are gone.
+func TestLeaderOutsideTheMapIsAskedForTheMap(t *testing.T) {
+	c := newClusterWithoutMap(1, "a")
+	oldMap := newClusterMap(1, 1, 2)
+	oldMap.Nodes = oldMap.Nodes[:2]
+	c.router.SetClusterMap(oldMap)
+	c.clusterMap = newClusterMap(2, 3, 4)
+	c.elect("c")
+	redirected := c.call(newRead(), longTimeout)
+	c.Advance(time.Minute)
+	requireSuccess(t, redirected)
+
+	c.nodes["a"].isDown, c.nodes["b"].isDown, c.nodes["c"].isDown = true, true, true
+	c.elect("d")
+	read := c.call(newRead(), longTimeout)
+	c.Advance(3 * time.Second)
+	requireSuccess(t, read)
+}
+
 func TestOlderForeignAndEmptyMapsAreIgnored(t *testing.T) {
 	c := newCluster()
 	current, foreign := newClusterMap(5, 1), newClusterMap(9, 2)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -113,6 +114,9 @@ func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Durat
 	route.recordAnswer(address, pingSentAt, r.loop.Now())
 	if !hasChanged {
 		return
+	}
+	if r.maps.current != nil && !slices.Contains(r.maps.nodeAddresses, address) {
+		r.maps.unlistedLeader = address // The search has armed the timer.
 	}
 	for call := range r.calls.all {
 		if call.route == route && call.address != address {
