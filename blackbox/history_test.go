@@ -25,16 +25,13 @@ var variableText = regexp.MustCompile(`t1\.\S+|"[^"]*"|\d+`)
 func TestHistory(t *testing.T) {
 	t.Parallel()
 	// Seeds alternate between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
-	c := startCluster(t, 5-2*int(*seed%2), 8)
+	c := startCluster(t, 5-2*int(*seed%2), *historyShardCount)
 	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
+	loadHistory := loadColdKeys(t, clients[0])
 	history, backups := recordLoad(c, clients)
+	history = append(history, loadHistory...)
 
-	waitUntil(t, "no lock is left", func() error {
-		for lock, err := range clients[0].ListLocks(t.Context()) {
-			return errors.Join(err, fmt.Errorf("lock %+v", lock))
-		}
-		return nil
-	})
+	waitUntilUnlocked(t, clients[0])
 	queryOutcomes(t, clients[0], history)
 	history = append(history, scanAllKeys(t, c.openClient()))
 	if len(backups) == 0 {
@@ -52,6 +49,15 @@ func TestHistory(t *testing.T) {
 	t.Run("CheckerDetectsCorruption", func(t *testing.T) { testCorruptions(t, history) })
 }
 
+func waitUntilUnlocked(t *testing.T, client *primakv.Client) {
+	waitUntil(t, "no lock is left", func() error {
+		for lock, err := range client.ListLocks(t.Context()) {
+			return errors.Join(err, fmt.Errorf("lock %+v", lock))
+		}
+		return nil
+	})
+}
+
 // recordLoad runs the workers and the backups while it injects faults.
 func recordLoad(c *cluster, clients []*primakv.Client) (history []*txnRecord, backups []backup) {
 	done, stop := context.WithCancel(c.t.Context())
@@ -59,10 +65,15 @@ func recordLoad(c *cluster, clients []*primakv.Client) (history []*txnRecord, ba
 	defer group.Wait()
 	defer stop()
 	var workers []*worker
-	for index := range *workerCount {
+	for index := range *workerCount + *updaterCount {
 		w := &worker{cluster: c, clients: clients, random: rand.New(rand.NewPCG(*seed, index+1))}
 		workers = append(workers, w)
-		group.Go(func() { w.runUntilDone(done) })
+		if index < *workerCount {
+			group.Go(func() { w.runUntilDone(done) })
+		} else {
+			w.clients = clients[:1]
+			group.Go(func() { w.updateUntilDone(done) })
+		}
 	}
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
@@ -133,6 +144,7 @@ func logCoverage(t *testing.T, history []*txnRecord) {
 		t.Logf("%-34s %7d attempts, %7d committed", workload, attemptCounts[workload], commitCounts[workload])
 	}
 	t.Logf("total: %d attempts, %d committed", len(history), totalCommitCount)
+	t.Logf("calls refused: %d with ErrOverloaded, %d with ErrUnavailable", overloadedCount.Swap(0), unavailableCount.Swap(0))
 }
 
 // reportViolations prints a few violations of each kind, so that a frequent one hides no other.

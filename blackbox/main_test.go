@@ -14,12 +14,16 @@ import (
 )
 
 var (
-	loadDuration = flag.Duration("duration", 8*time.Second, "time after which TestHistory starts no further fault")
-	seed         = flag.Uint64("seed", 1, "seed of the transactions and the faults")
-	workerCount  = flag.Uint64("workers", 16, "number of concurrent workers")
-	maxOutage    = flag.Duration("max-outage", 2*time.Second, "longest fault; above 10s it exceeds the retention of old versions")
-	basePort     = flag.Int("base-port", 9300, "first of the loopback ports that the nodes may use; keep them below the ephemeral range")
-	binaryPath   = flag.String("binary", "", "primakv command to check (default: build ../cmd/primakv)")
+	loadDuration      = flag.Duration("duration", 8*time.Second, "time after which TestHistory starts no further fault")
+	seed              = flag.Uint64("seed", 1, "seed of the transactions and the faults")
+	workerCount       = flag.Uint64("workers", 16, "number of concurrent workers")
+	maxOutage         = flag.Duration("max-outage", 2*time.Second, "longest fault; above 10s it exceeds the retention of old versions")
+	updaterCount      = flag.Uint64("updaters", 16, "number of additional workers that call only Update, on one client; thousands overload it")
+	coldKeyCount      = flag.Int("cold-keys", 1000, "number of 1 KiB values that TestHistory loads for the updaters")
+	historyShardCount = flag.Int("shards", 8, "number of shards in TestHistory; only a node that leads none takes over from an overloaded one")
+	memoryLimit       = flag.String("memory-limit", "512MiB", "--memory-limit of each node")
+	basePort          = flag.Int("base-port", 9300, "first of the loopback ports that the nodes may use; keep them below the ephemeral range")
+	binaryPath        = flag.String("binary", "", "primakv command to check (default: build ../cmd/primakv)")
 )
 
 // livenessTimeout bounds every wait for progress. It detects a hang, and is not a latency limit.

@@ -42,7 +42,7 @@ func (n *node) start(joinAddresses []string) {
 	requireNoError(n.t, err)
 	defer logFile.Close()
 	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.address,
-		"--join", strings.Join(joinAddresses, ","), "--memory-limit", "512MiB")
+		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit)
 	command.Env, command.Stderr = []string{}, logFile
 	requireNoError(n.t, command.Start())
 	exited := make(chan struct{})
@@ -92,12 +92,15 @@ func (n *node) replaceDisk(path string) {
 	requireNoError(n.t, os.Rename(path, n.dataDirectory))
 }
 
-// checkLog fails the test if any run of the node reported a crash or an invariant violation.
+// checkLog fails the test if any run of the node reported a crash, a data race or an invariant violation.
 func (n *node) checkLog() {
 	content, err := os.ReadFile(n.getLogPath())
 	requireNoError(n.t, err)
+	if count := strings.Count(string(content), "leadership of an overloaded replica"); count > 0 {
+		n.t.Logf("node %s transferred %d leaderships because of overload", n.address, count)
+	}
 	for line := range strings.Lines(string(content)) {
-		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") ||
+		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") || strings.HasPrefix(line, "WARNING: DATA RACE") ||
 			strings.Contains(strings.ToLower(line), "invariant") {
 			n.t.Errorf("%s: %s", n.getLogPath(), line)
 			return

@@ -15,7 +15,7 @@ func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) 
 	switch {
 	case err == nil && r.hasWrites():
 		r.addReport(call, invoked, primakv.Outcome{State: primakv.Committed})
-	case err != nil && !errors.Is(err, primakv.ErrOutcomeUnknown):
+	case isRefusal(err), err != nil && !errors.Is(err, primakv.ErrOutcomeUnknown):
 		r.setCannotCommit(call + ": " + err.Error())
 		if !isTransient(err) {
 			r.addError(call, err)
@@ -23,7 +23,10 @@ func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) 
 	}
 }
 
-func (w *worker) runUpdate(ctx context.Context, p program) {
+func (w *worker) runUpdate(ctx context.Context, p program) { _ = w.recordUpdate(ctx, p) }
+
+// recordUpdate records every attempt of one Update, and returns its error.
+func (w *worker) recordUpdate(ctx context.Context, p program) error {
 	var r *txnRecord
 	invoked := getElapsedTime()
 	err := w.chooseClient().Update(ctx, func(txn *primakv.Txn) error {
@@ -36,6 +39,8 @@ func (w *worker) runUpdate(ctx context.Context, p program) {
 	if r != nil {
 		r.recordCommit("Update", invoked, err)
 	}
+	countRefusal(err)
+	return err
 }
 
 // beginProgram runs p up to its commit. It returns nil if that fails, or if there is nothing to commit.

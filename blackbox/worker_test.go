@@ -46,10 +46,11 @@ func (w *worker) addRecord(workload string, p program, id primakv.TxnID, invoked
 }
 
 // isTransient reports whether the documentation allows err during faults and contention.
-func isTransient(err error) bool {
-	for _, target := range []error{
-		primakv.ErrConflict, primakv.ErrTxnAborted, primakv.ErrOverloaded, primakv.ErrUnavailable, context.DeadlineExceeded,
-	} {
+func isTransient(err error) bool { return isRefusal(err) || errors.Is(err, context.DeadlineExceeded) }
+
+// isRefusal reports whether err promises that the attempt cannot commit, whatever else it matches.
+func isRefusal(err error) bool {
+	for _, target := range []error{primakv.ErrConflict, primakv.ErrTxnAborted, primakv.ErrOverloaded, primakv.ErrUnavailable} {
 		if errors.Is(err, target) {
 			return true
 		}
