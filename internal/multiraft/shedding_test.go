@@ -9,11 +9,11 @@ import (
 	"github.com/primakv/primakv/api/wire"
 )
 
-// overload gives the loop of group 0 on the node id a backlog that lasts for duration.
-func (c *testCluster) overload(id uint32, duration time.Duration) {
-	w := c.getReplica(id, 0).worker
+// overloadFirstNode gives the loop of group 0 on node 1 a backlog that lasts for duration.
+func (c *testCluster) overloadFirstNode(duration time.Duration) {
+	w := c.getReplica(1, 0).worker
 	w.callQueue.servedCount = maxCallsPerBatch
-	c.call(id, &wire.Request{Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}})
+	c.call(1, &wire.Request{Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}})
 	c.Advance(duration)
 	w.endCallBatch()
 }
@@ -21,11 +21,11 @@ func (c *testCluster) overload(id uint32, duration time.Duration) {
 func TestOverloadedLeaderYieldsForAWhile(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.Advance(15 * time.Second)
-	c.overload(1, 2*time.Second)
+	c.overloadFirstNode(2 * time.Second)
 	c.Advance(5 * time.Second)
 	require.EqualValues(t, 1, c.findLeader(0))
 
-	c.overload(1, 4*time.Second)
+	c.overloadFirstNode(4 * time.Second)
 	c.Advance(50 * time.Second)
 	require.NotContains(t, []uint32{0, 1}, c.findLeader(0))
 	c.Advance(15 * time.Second)
@@ -35,12 +35,12 @@ func TestOverloadedLeaderYieldsForAWhile(t *testing.T) {
 func TestOverloadedLeaderStaysIfAllNodesLead(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes, []uint32{2, 3, 1}, []uint32{3, 1, 2})
 	c.Advance(15 * time.Second)
-	c.overload(1, 5*time.Second)
+	c.overloadFirstNode(5 * time.Second)
 	require.EqualValues(t, 1, c.findLeader(0))
 }
 
 func TestNewLeaderKeepsTheBacklogThatItInherits(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.overload(1, 5*time.Second)
+	c.overloadFirstNode(5 * time.Second)
 	require.EqualValues(t, 1, c.findLeader(0))
 }
