@@ -134,3 +134,66 @@ Two test edits were reviewed:
 One run of the suite then showed a node that did not refuse `--join` addresses of another cluster. It had sent its
 only check before the listener knew the cluster ID, and a handshake without an ID is accepted. A delay of 200 ms at
 that point reproduced it. A node now opens no connection before it has started.
+
+## Third check
+
+Commit `be59236`, after the work on overload and cache misses. **No history violated P1 to P7. Two bugs of the client
+were found and fixed** (findings 7 and 8). The runs shared 16 CPUs, at load averages of up to 117.
+
+The earlier workload could not reach the client's queues (96 workers against a limit of 1,024), an uncached key or an
+overloaded leader. `blackbox` now has:
+
+- `-updaters N`: workers that call only `Update` on one client, with timeouts from 160 ms to 5 s, on `-cold-keys`
+  values of 1 KiB and on four hot keys. `-memory-limit` and `-shards` configure the cluster.
+- A stricter rule: an error that matches `ErrOverloaded`, `ErrUnavailable`, `ErrConflict` or `ErrTxnAborted` forbids a
+  commit, even if it also matches `ErrOutcomeUnknown`. A data race in a node's log fails the test.
+- `TestUnreachableShardBlocksNoOther`. With seed 31021, 3,858 consecutive calls to reachable shards committed in 15 s,
+  the slowest in 288 ms, while 4,400 calls of the same client waited for shards without a majority. All of those
+  committed after the outage.
+
+With `-duration 100s -workers 96`:
+
+| seed | `-max-outage` | faults | attempts | committed | result |
+| --- | --- | --- | --- | --- | --- |
+| 31001 | 1500ms | 37 | 145,495 | 45,200 | passed |
+| 31002 | 1500ms | 39 | 127,434 | 39,725 | passed |
+| 31003 | 15s | 13 | 123,094 | 37,563 | passed |
+| 31004 | 15s | 12 | 103,637 | 31,868 | passed |
+| 31005 | 1500ms | 37 | not reported | not reported | **failed**: finding 7; the history was not checked |
+| 31006 | 15s | 13 | 87,585 | 27,585 | passed |
+| 31005, after both fixes | 1500ms | 31 | 90,857 | 38,139 | passed |
+| 31007, after both fixes | 1500ms | 31 | 87,872 | 36,847 | passed |
+| 31009, also with `212dfca` | 1500ms | 33 | 183,489 | 78,355 | passed |
+
+The last three had the new default of 16 updaters. Under overload, with outages of up to 3 to 25 s:
+
+| seed | workers + updaters | setup | faults | attempts | committed | `ErrOverloaded` | `ErrUnavailable` | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31012 | 32 + 4,000 | 300,000 compressible values, 128 MiB | 4 | 501,681 | 151,822 | 938,611 | 28,985 | passed |
+| 31013 | 32 + 6,000 | 200,000 values, 128 MiB | 3 | 796,800 | 90,230 | 1,543,024 | 15,129 | passed |
+| 31014 | 1,500 + 2,000 | `-race` in nodes and clients, 2 shards, 128 MiB | 5 | 270,176 | 52,519 | 140,603 | 4,137 | passed |
+| 31016 | 12,000 + 2,000 | `-race` in nodes, 1 shard | 2 | 248,312 | 2,570 | 208,139 | 102,628 | **failed**: finding 9 |
+| 31018 | 1,500 + 4,000 | 1 shard, one slow node | 3 | 1,110,812 | 372,504 | 9,131,441 | 318,366 | passed |
+| 31020 | 1,500 + 4,000 | 1 shard, one slow node | 5 | 932,584 | 232,904 | 6,677,479 | 116,424 | passed |
+
+The error counts are of `Update` calls; one refused before its first attempt adds no attempt. The slow node was a
+`-race` build on one CPU, and in both runs it transferred its leadership once because of overload. Those two runs had
+all fixes. No run is known to have reached the refusal of a full backlog, which has no metric and no log line.
+
+7. **A busy client lost the cluster for good after a rolling replacement of its nodes.** It followed redirects to new
+   leaders, but refreshed its map only in a long search, from a random old node or seed. In seed 31005 it kept the map
+   of nodes 2, 4 and 6 until all three were removed, and then failed for 2 minutes beside a healthy cluster. A router
+   now fetches the map from any leader that its map does not list. A seed does not fix the timing, so the evidence for
+   the fix is `TestLeaderOutsideTheMapIsAskedForTheMap`, which fails without it. A client that is idle during the whole
+   replacement still needs one endpoint that remains valid.
+8. **`Update` panicked if its function returned a shard's `ErrUnavailable` or `ErrOverloaded` from another cluster**
+   with more shards, as a program that copies between clusters would. The shard's number indexed the admission queues.
+   Found in review and reproduced with clusters of 8 shards and 1; see `TestCongestedShardOfAnotherClusterIsIgnored`.
+9. With 12,000 workers on the contended keys of one shard, most of which use the unlimited `Begin` or the gateway, 1% of
+   the attempts committed, and none of the updaters'. The history had no violation. The run failed because the checker's
+   self-test found no committed write-skew program to corrupt. The nodes were `-race` builds at a load average of 117,
+   so this is no measure of a normal build. It was not repeated.
+
+The review of the Go changes since `7962f57` covered the client, coordinator, router, transport, decoders, shard, store
+and Raft host, but not `internal/bench`, `internal/sim` and `internal/clusterstatus`. It found no reference to a reused
+record, command or response that outlives it.
