@@ -91,7 +91,7 @@ of all nodes, and each includes the previous ones, so small differences mean not
 | reads outside the loop, without that pacing, with the work of [cache-misses.md](cache-misses.md) | about 390,000 for 40 s | 1 to 6 |
 | paced Raft connections, for 300 s | 261,926 (all generators), falling | 122 alone, with loop stalls of 11 s |
 | bounded backlog, compactions at a lower priority, transfers of leadership | 383,696 (all generators) | 65 transfers in 150 s |
-| slower transfers, a longer warm-up, 21 generators | 394,994 (all generators) | 16 transfers in 6 minutes |
+| slower transfers, a longer warm-up, 21 generators | 394,994 (all generators) | 16 transfers in 5 minutes |
 
 ## 6. Cold reads on the event loop
 
