@@ -49,6 +49,10 @@ the whole backlog loose on the recovering shard.
 | the short queue lasts for 500 ms after the last refusals | 103, 94, 86 |
 | 20 instead of 50 ms as the base of a slow latency (dropped) | 85, 54, 108 |
 
+With all the changes of this file, seeds 701 to 720 kept 58 to 104% of the peak, with a median of 83%. Seven
+were below 80%. The generator shares the 8 CPUs with the nodes, and preparing the refused transactions took
+about a fifth of its time. Fixing the limit at 1,024 and running the generator on CPUs of its own remain to be tried.
+
 On the test bed, the second row alone ended the collapse: 41,000 txn/s for the whole run, and no election.
 
 Options that were only reasoned about:
