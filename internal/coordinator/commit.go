@@ -44,7 +44,7 @@ func (m *commit) start() {
 	}
 	for _, shard := range m.prepared.Participants {
 		if refusal := m.txn.checkCongestion(shard); refusal != nil {
-			m.fail(convertError(shard, refusal))
+			m.fail(m.convertError(shard, refusal))
 			return
 		}
 	}
@@ -73,7 +73,7 @@ func (m *commit) callInStep(request *wire.Request, nextStep func()) {
 // countResponse reports whether response completes the current step. An error fails the commit.
 func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) bool {
 	if response.Error != nil {
-		m.fail(convertError(shard, response.Error))
+		m.fail(m.convertError(shard, response.Error))
 		return false
 	}
 	m.pendingCount--

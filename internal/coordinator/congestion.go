@@ -24,8 +24,8 @@ type diversion struct {
 // FindCongestedShard returns the shard that refused this attempt or did not answer it. The caller
 // should limit the concurrency of such transactions per shard before it calls Retry.
 func (t *Txn) FindCongestedShard() (shard keyspace.GroupID, ok bool) {
-	// The caller's function may have returned the error of another client, whose cluster has more shards.
-	if failure, ok := errors.AsType[*congestionError](t.failure); ok && int(failure.shard) <= t.coordinator.shardCount {
+	// The caller's function may have returned the error of another client.
+	if failure, ok := errors.AsType[*congestionError](t.failure); ok && failure.coordinator == t.coordinator {
 		return failure.shard, true
 	}
 	return 0, false

@@ -66,10 +66,11 @@ func TestCongestionDoesNotFailTransactionsWithoutRetries(t *testing.T) {
 	h.expectSent("prewrite@1", "prewrite@2")
 }
 
-// A transaction function may return the error of another client, whose cluster has more shards.
+// A transaction function may return the error of another client.
 func TestCongestedShardOfAnotherClusterIsIgnored(t *testing.T) {
 	txn := newHarness(t).begin(Options{UsesRetry: true})
-	txn.Discard(convertError(testShardCount+1, &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}))
+	other := newHarness(t).begin(Options{}).coordinator
+	txn.Discard(other.convertError(1, &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}))
 	_, ok := txn.FindCongestedShard()
 	require.False(t, ok)
 }

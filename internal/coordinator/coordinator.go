@@ -116,7 +116,7 @@ func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
 func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 	c.router.GetTimestamp(0, RequestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
 		if failure != nil {
-			done(0, convertError(keyspace.MetadataGroup, failure))
+			done(0, c.convertError(keyspace.MetadataGroup, failure))
 			return
 		}
 		c.latestTS = max(c.latestTS, ts)

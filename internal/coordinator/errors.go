@@ -66,13 +66,14 @@ func (e *conflictError) Unwrap() error { return ErrConflict }
 // congestionError is an ErrOverloaded or an ErrUnavailable that carries its shard.
 type congestionError struct {
 	error
-	shard keyspace.GroupID
+	coordinator *Coordinator // It received the failure, so shard is a shard of its cluster.
+	shard       keyspace.GroupID
 }
 
 func (e *congestionError) Unwrap() error { return e.error }
 
 // convertError returns the error for a failure that group reported, or nil if failure is nil.
-func convertError(group keyspace.GroupID, failure *wire.Error) error {
+func (c *Coordinator) convertError(group keyspace.GroupID, failure *wire.Error) error {
 	if failure == nil {
 		return nil
 	}
@@ -88,7 +89,7 @@ func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	}
 	err := fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
 	if failure.Code == wire.ErrorCode_OVERLOADED || failure.Code == wire.ErrorCode_UNAVAILABLE {
-		return &congestionError{err, group}
+		return &congestionError{error: err, coordinator: c, shard: group}
 	}
 	return err
 }

@@ -108,6 +108,6 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 			m.txn.recordReservations(cursor.entries)
 		}
 		m.insert(cursor)
-		pages.complete(convertError(cursor.shard, response.Error))
+		pages.complete(m.txn.coordinator.convertError(cursor.shard, response.Error))
 	})
 }

@@ -117,7 +117,7 @@ func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 	values := response.GetRead().GetValues()
 	switch {
 	case response.Error != nil:
-		return convertError(s.request.Group, response.Error)
+		return r.txn.coordinator.convertError(s.request.Group, response.Error)
 	case len(values) == 0 || len(values) > len(s.read.Keys):
 		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
 	}
