@@ -247,7 +247,7 @@ func TestTTLGrowsWithLatencyAndAttempts(t *testing.T) {
 	}
 	require.InDelta(t, 320*time.Millisecond, m.chooseTTL(), float64(2*time.Millisecond))
 	m.txn.attempt = 1000
-	require.Equal(t, maxAdaptiveTTL, m.chooseTTL())
+	require.Equal(t, MaxAdaptiveTTL, m.chooseTTL())
 	m.lastPhase = afterValidation
 	require.Equal(t, preparedTTL, m.chooseTTL())
 }

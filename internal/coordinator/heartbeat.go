@@ -9,9 +9,11 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
+// MaxAdaptiveTTL bounds the lock TTL of a commit without Options.LockTTL.
+const MaxAdaptiveTTL = 2 * time.Second
+
 const (
 	minAdaptiveTTL = 50 * time.Millisecond
-	maxAdaptiveTTL = 2 * time.Second
 	preparedTTL    = 10 * time.Second
 	// latencyFactor is the TTL under load, in round trips of a Commit request.
 	latencyFactor = 8
@@ -26,7 +28,7 @@ const (
 // observeCommitLatency samples only the Commit request, which never waits for a lock. Otherwise
 // waiting for abandoned locks would raise the TTL, and so the next wait.
 func (c *Coordinator) observeCommitLatency(sample time.Duration) {
-	c.commitLatency += (min(sample, maxAdaptiveTTL/latencyFactor) - c.commitLatency) / 16
+	c.commitLatency += (min(sample, MaxAdaptiveTTL/latencyFactor) - c.commitLatency) / 16
 }
 
 func (m *commit) chooseTTL() time.Duration {
@@ -38,7 +40,7 @@ func (m *commit) chooseTTL() time.Duration {
 	default:
 		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.attempt+1)
 		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize)*ttlPerByte
-		return min(ttl, maxAdaptiveTTL).Truncate(time.Millisecond)
+		return min(ttl, MaxAdaptiveTTL).Truncate(time.Millisecond)
 	}
 }
 

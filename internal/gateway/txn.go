@@ -6,16 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-// lockTTL is the maximum of the coordinator's adaptive TTL. That one starts at 50 ms and rises with
-// each attempt, but to a gateway every attempt is the first, so each short stall would abort it.
-const lockTTL = 2 * time.Second
+// lockTTL is fixed because the adaptive TTL starts low and rises with each attempt. To a gateway every
+// attempt is the first, so each short stall would abort it.
+const lockTTL = coordinator.MaxAdaptiveTTL
 
 // service implements api.GatewayHandler. Its errors pass through convertError.
 type service struct{ *Gateway }
