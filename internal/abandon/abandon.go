@@ -4,8 +4,6 @@ package abandon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
@@ -14,9 +12,6 @@ import (
 
 // CommitUntil implements primakvtest.Abandon.
 func CommitUntil(ctx context.Context, txn *primakv.Txn, phase coordinator.Phase) error {
-	err := (*client.Txn)(txn).Abandon(ctx, phase)
-	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
-		return fmt.Errorf("%w: %w", &primakv.OutcomeUnknownError{ID: primakv.TxnID(unknown.ID)}, unknown.Cause)
-	}
-	return err
+	(*client.Txn)(txn).AbandonNextCommit(phase)
+	return txn.Commit(ctx)
 }

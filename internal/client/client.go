@@ -2,7 +2,7 @@
 //
 // The public types primakv.Client and primakv.Txn are defined as Client and Txn, so a pointer to one
 // converts to a pointer to the other. That gives the packages of this module the operations that
-// the public API omits: Resume, ExportReadSet, Abandon and a choice of transport configuration.
+// the public API omits: Resume, ExportReadSet, AbandonNextCommit and the transport's configuration.
 package client
 
 import (

@@ -18,6 +18,8 @@ type Txn struct {
 	txn    *coordinator.Txn // Guarded by mutex.
 	// longestWait is the longest time that one read has taken. Guarded by mutex.
 	longestWait time.Duration
+	// abandonPhase is nil unless the next Commit must stop at that phase. Guarded by mutex.
+	abandonPhase *coordinator.Phase
 }
 
 // Begin implements primakv.Client.Begin.
@@ -171,7 +173,16 @@ func (t *Txn) Add(key []byte, delta int64) error {
 }
 
 // Commit implements primakv.Txn.Commit.
-func (t *Txn) Commit(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Commit) }
+func (t *Txn) Commit(ctx context.Context) error { return t.finish(ctx, t.startCommit) }
+
+// startCommit requires t.mutex.
+func (t *Txn) startCommit(txn *coordinator.Txn, done func(error)) coordinator.Task {
+	if phase := t.abandonPhase; phase != nil {
+		t.abandonPhase = nil
+		return txn.Abandon(*phase, done)
+	}
+	return txn.Commit(done)
+}
 
 // Rollback implements primakv.Txn.Rollback.
 func (t *Txn) Rollback(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Rollback) }
@@ -179,9 +190,11 @@ func (t *Txn) Rollback(ctx context.Context) error { return t.finish(ctx, (*coord
 // Prepare implements primakv.Txn.Prepare. Prepared returns the result.
 func (t *Txn) Prepare(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Prepare) }
 
-// Abandon implements primakvtest.Abandon.
-func (t *Txn) Abandon(ctx context.Context, phase coordinator.Phase) error {
-	return t.finish(ctx, func(txn *coordinator.Txn, done func(error)) coordinator.Task { return txn.Abandon(phase, done) })
+// AbandonNextCommit makes the next Commit stop at phase. See coordinator.Txn.Abandon.
+func (t *Txn) AbandonNextCommit(phase coordinator.Phase) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.abandonPhase = &phase
 }
 
 // finish runs a method that ends the transaction.
