@@ -20,7 +20,7 @@ const (
 	sheddingWaitDivisor = 32
 	// sufficientRunTime is enough time for a transaction to finish, however long it has waited.
 	sufficientRunTime = time.Second
-	// sheddingRatio is the number of successful transactions per refusal below which an overload is lasting.
+	// sheddingRatio is the number of samples per refusal below which an overload is lasting.
 	sheddingRatio = 4
 	// sheddingDuration bridges the intervals in which a stall of the process keeps callers away.
 	sheddingDuration = 500 * time.Millisecond
@@ -29,7 +29,8 @@ const (
 // admission limits a set of transactions in progress, and queues or refuses the others. Without it,
 // an overload slows every transaction until all of them time out half done.
 //
-// Nothing allocates under its mutex, since the garbage collector would stall all callers.
+// An allocation under its mutex may have to assist the garbage collector, which stalls all callers.
+// The only one is the timer that starts the ticks.
 type admission struct {
 	// These let an overloaded process refuse a caller without the mutex.
 	predictedWait atomic.Int64 // A time.Duration.
@@ -51,10 +52,10 @@ func newAdmission(policy limitPolicy) *admission {
 }
 
 type admissionWaiter struct {
-	admitted chan struct{}
+	dequeued chan struct{} // Closed when it leaves the queue, with a slot unless isRefused.
 	// latestStart is the time after which it might no longer finish. Zero without a deadline.
 	latestStart time.Time
-	isCancelled bool
+	isRefused   bool // Its context has ended, or latestStart has passed.
 	next        *admissionWaiter
 }
 
@@ -75,12 +76,12 @@ func (a *admission) acquire(ctx context.Context) error {
 		}
 		latestStart = deadline.Add(-min(remaining/normalWaitDivisor, sufficientRunTime))
 	}
-	waiter := &admissionWaiter{admitted: make(chan struct{}), latestStart: latestStart}
+	waiter := &admissionWaiter{dequeued: make(chan struct{}), latestStart: latestStart}
 	if a.admitOrEnqueue(waiter) {
 		return nil
 	}
 	select {
-	case <-waiter.admitted:
+	case <-waiter.dequeued:
 	case <-ctx.Done():
 	}
 	return a.endWait(ctx, waiter)
@@ -121,19 +122,20 @@ func (a *admission) endWait(ctx context.Context, waiter *admissionWaiter) error 
 	if ctx.Err() != nil {
 		a.mutex.Lock()
 		select {
-		case <-waiter.admitted:
+		case <-waiter.dequeued:
 		default:
-			waiter.isCancelled = true
+			waiter.isRefused = true
 		}
 		a.mutex.Unlock()
 	}
-	if waiter.isCancelled {
+	if waiter.isRefused {
 		return errors.Join(ctx.Err(), errNotAdmitted)
 	}
 	return nil
 }
 
-// release frees a slot. sample is zero unless the first attempt in that slot succeeded.
+// release frees a slot. sample is zero unless the first attempt in that slot succeeded or the
+// transaction timed out.
 func (a *admission) release(sample latencySample) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -146,9 +148,9 @@ func (a *admission) release(sample latencySample) {
 func (a *admission) admitWaiters() {
 	for waiter := a.first; waiter != nil; waiter = a.first {
 		switch {
-		case waiter.isCancelled:
+		case waiter.isRefused:
 		case !waiter.latestStart.IsZero() && time.Until(waiter.latestStart) < 0:
-			waiter.isCancelled = true
+			waiter.isRefused = true
 			a.refusalCount.Add(1)
 		case a.activeCount < a.control.limit:
 			a.activeCount++
@@ -157,7 +159,7 @@ func (a *admission) admitWaiters() {
 		}
 		a.first, waiter.next = waiter.next, nil
 		a.addWaiterCount(-1)
-		close(waiter.admitted)
+		close(waiter.dequeued)
 	}
 }
 

@@ -67,7 +67,7 @@ func TestLastingOverloadShortensTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newFullAdmission()
 		for range minPredictedRate { // They take a second.
-			a.admitOrEnqueue(&admissionWaiter{admitted: make(chan struct{})})
+			a.admitOrEnqueue(&admissionWaiter{dequeued: make(chan struct{})})
 		}
 		require.Empty(t, startAcquire(t, a, 3*time.Second))
 		require.Equal(t, errNotAdmitted, <-startAcquire(t, a, time.Second))

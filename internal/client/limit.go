@@ -37,7 +37,8 @@ var (
 	shardPolicy = limitPolicy{minLimit: 16, slowFactor: 3}
 )
 
-// latencySample describes a successful attempt. It leaves out the time in the caller's own code.
+// latencySample describes a successful attempt or a timeout. It leaves out the time in the caller's
+// own code.
 type latencySample struct {
 	roundTrip  time.Duration // The wait for the start timestamp.
 	longest    time.Duration // The longest of that, the reads and the commit.
@@ -56,8 +57,8 @@ type limitController struct {
 
 	lowestRoundTrip      time.Duration
 	fastCount, slowCount int // In the current interval.
-	// Successful transactions per second. peakRate decays slowly, so that a failover is not taken for
-	// an overload.
+	// Samples per second, including timeouts. peakRate decays slowly, so that a failover is not taken
+	// for an overload.
 	averageRate, peakRate float64
 }
 
