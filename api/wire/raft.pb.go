@@ -936,7 +936,9 @@ type ReplicaStatus struct {
 	// Why the replica waits and what an operator can do. Empty if it does not wait.
 	WaitReason string `protobuf:"bytes,12,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The replica leads, and its state machine serves requests.
-	Serving       bool `protobuf:"varint,13,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving bool `protobuf:"varint,13,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The requests that were refused since the replica was opened, because its event loop had a full backlog.
+	RefusedCalls  uint64 `protobuf:"varint,14,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *ReplicaStatus) GetServing() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetRefusedCalls() uint64 {
+	if x != nil {
+		return x.RefusedCalls
+	}
+	return 0
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -1135,7 +1144,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x121\n" +
-	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xbf\x03\n" +
+	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xe4\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1155,7 +1164,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12\x1f\n" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
-	"\aserving\x18\r \x01(\bR\aserving*\xa4\x03\n" +
+	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
+	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xa4\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +

@@ -233,6 +233,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Recovering = m.Recovering
 	r.WaitReason = m.WaitReason
 	r.Serving = m.Serving
+	r.RefusedCalls = m.RefusedCalls
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -879,6 +880,11 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedCalls))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Serving {
 		i--
 		if m.Serving {
@@ -1289,6 +1295,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.Serving {
 		n += 2
+	}
+	if m.RefusedCalls != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedCalls))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3279,6 +3288,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Serving = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCalls", wireType)
+			}
+			m.RefusedCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5281,6 +5309,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Serving = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCalls", wireType)
+			}
+			m.RefusedCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

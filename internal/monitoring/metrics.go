@@ -71,6 +71,7 @@ func (e emitter) emitReplica(status *wire.ReplicaStatus) {
 	e.emitGauge("replica_term", "Raft term.", float64(status.Term))
 	e.emitGauge("replica_commit_index", "Last Raft index known to be committed.", float64(status.CommitIndex))
 	e.emitGauge("replica_applied_index", "Last applied Raft index.", float64(status.AppliedIndex))
+	e.emitCounter("backlog_refusals", "Requests refused because the event loop had a full backlog.", status.RefusedCalls)
 }
 
 func (e emitter) emitShard(report *wire.ShardReport) {

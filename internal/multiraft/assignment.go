@@ -32,22 +32,3 @@ func assignLoops(t *topology, nodeID uint32, loopCount int) []int {
 	}
 	return loopIndexes
 }
-
-// desiredRole is what the cluster map makes a node in a group, in descending order of work.
-type desiredRole int
-
-const (
-	desiredLeader desiredRole = iota
-	desiredFollower
-	desiredNonMember
-)
-
-func (t *topology) getRole(group keyspace.GroupID, nodeID uint32) desiredRole {
-	switch index := slices.Index(t.getDesiredNodes(group), nodeID); {
-	case index == 0:
-		return desiredLeader
-	case index > 0:
-		return desiredFollower
-	}
-	return desiredNonMember
-}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
@@ -9,6 +10,8 @@ import (
 )
 
 const (
+	// maxPrefetchCount is the number of requests whose data fits the processor's first-level cache.
+	maxPrefetchCount = 32
 	// maxCallsPerBatch keeps a batch to a few milliseconds. Raft messages, syncs and timers run between
 	// batches, so an overloaded leader keeps its term and finishes what it has started. See
 	// journal/overload.md.
@@ -26,9 +29,31 @@ type callRun struct {
 
 // callQueue holds the calls that exceed a batch's allowance, in order of arrival.
 type callQueue struct {
+	received    []*wire.Request // The scratch space of receiveRequests.
 	runs        []callRun
 	queuedCount int // The requests in runs.
 	servedCount int // In the current batch. Invariant: endCallBatch is deferred if it is positive.
+}
+
+// receiveRequests groups those of requests that the worker owns into runs.
+func (w *worker) receiveRequests(requests []*wire.Request, responder rpc.Responder) {
+	q := &w.callQueue
+	for _, request := range requests {
+		if w.owns(request.Group) {
+			q.received = append(q.received, request)
+		}
+	}
+	slices.SortStableFunc(q.received, func(a, b *wire.Request) int { return cmp.Compare(a.Group, b.Group) })
+	for rest := q.received; len(rest) > 0; {
+		count := 1
+		for count < min(len(rest), maxPrefetchCount) && rest[count].Group == rest[0].Group {
+			count++
+		}
+		w.receiveCalls(callRun{rest[:count], responder})
+		rest = rest[count:]
+	}
+	clear(q.received)
+	q.received = q.received[:0]
 }
 
 // receiveCalls does not retain run.requests.
@@ -40,10 +65,17 @@ func (w *worker) receiveCalls(run callRun) {
 	case q.queuedCount < maxQueuedCalls:
 		q.runs, q.queuedCount = append(q.runs, callRun{slices.Clone(run.requests), run.responder}), q.queuedCount+len(run.requests)
 	default:
-		failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %d has a backlog of %d requests", w.config.NodeID, q.queuedCount)
-		for _, request := range run.requests {
-			rpc.Call{Request: request, Responder: run.responder}.Fail(failure)
-		}
+		w.refuseCalls(run)
+	}
+}
+
+func (w *worker) refuseCalls(run callRun) {
+	if r := w.replicasByGroup[run.requests[0].Group]; r != nil {
+		r.refusedCallCount += uint64(len(run.requests))
+	}
+	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %d has a backlog of %d requests", w.config.NodeID, w.callQueue.queuedCount)
+	for _, request := range run.requests {
+		rpc.Call{Request: request, Responder: run.responder}.Fail(failure)
 	}
 }
 

@@ -35,4 +35,5 @@ func TestFullBacklogRefusesCalls(t *testing.T) {
 	response := c.call(1, c.makeWrite(0, 0))
 	c.Advance(0)
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, (*response).GetError().GetCode())
+	require.EqualValues(t, 1, c.getReplica(1, 0).getStatus().RefusedCalls)
 }

@@ -64,7 +64,7 @@ func (r *replica) campaign() {
 }
 
 func (r *replica) campaignAtStartup() {
-	if slices.Index(r.getDesiredNodes(), keyspace.GetNodeID(r.id)) == 0 || len(r.applied.Voters) == 1 {
+	if r.worker.topology.getRole(r.group, keyspace.GetNodeID(r.id)) == desiredLeader || len(r.applied.Voters) == 1 {
 		r.timer.isStarting = true
 		r.campaign()
 	}

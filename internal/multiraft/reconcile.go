@@ -81,17 +81,21 @@ func (r *replica) resign() bool {
 	if r.leadership.isTransferring {
 		return true
 	}
-	var successor *peer
-	for _, p := range r.leadership.peers {
-		isEligible := r.isVoter(p.id) && p.isResponsive() && (r.isDesired(p.id) || r.worker.isShuttingDown)
-		if isEligible && (successor == nil || p.stableTicks > successor.stableTicks) {
-			successor = p
-		}
-	}
+	successor := r.findSuccessor(func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown })
 	if successor != nil {
 		r.transferLeadership(successor)
 	}
 	return successor != nil
+}
+
+// findSuccessor returns the responsive, eligible voter that has been stable for longest, or nil.
+func (r *replica) findSuccessor(isEligible func(*peer) bool) (successor *peer) {
+	for _, p := range r.leadership.peers {
+		if r.isVoter(p.id) && p.isResponsive() && isEligible(p) && (successor == nil || p.stableTicks > successor.stableTicks) {
+			successor = p
+		}
+	}
+	return successor
 }
 
 func (r *replica) transferLeadership(successor *peer) {

@@ -144,7 +144,7 @@ func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
 	r := c.getReplica(1, 0)
 	c.waitUntil(time.Minute, func() bool { return len(r.ballots.preVotes) == 3 })
 	require.Equal(t, "no leader: of 3 voters, 0 have restarted and may have an old disk, and 2 have no data; "+
-		"run `primakv recover` on the nodes whose disks are current", r.getStatus().WaitReason)
+		"run `primakv recover` on the restarted nodes whose disks are current", r.getStatus().WaitReason)
 }
 
 func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {

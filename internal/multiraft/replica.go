@@ -54,6 +54,8 @@ type replica struct {
 	checkpointAge   int64
 	isCheckpointing bool
 
+	refusedCallCount uint64 // The calls that found the backlog of the worker full.
+
 	isWaitingForMemory bool
 	memoryWaitStart    time.Duration
 

@@ -42,12 +42,11 @@ func (w *worker) shedLeadership() {
 	if r == nil || !r.isServing() || r.leadership.isTransferring {
 		return
 	}
-	for _, p := range r.leadership.peers {
-		if r.isVoter(p.id) && r.isDesired(p.id) && p.stableTicks >= successorStableTicks && !p.wasOverloaded &&
-			!w.topology.isPreferredLeader(keyspace.GetNodeID(p.id)) {
-			r.logger.Warn("transferring the leadership of an overloaded replica", "node", keyspace.GetNodeID(p.id))
-			r.transferLeadership(p)
-			return
-		}
+	successor := r.findSuccessor(func(p *peer) bool {
+		return r.isDesired(p.id) && p.stableTicks >= successorStableTicks && !p.wasOverloaded && !w.topology.isPreferredLeader(keyspace.GetNodeID(p.id))
+	})
+	if successor != nil {
+		r.logger.Warn("transferring the leadership of an overloaded replica", "node", keyspace.GetNodeID(successor.id))
+		r.transferLeadership(successor)
 	}
 }

@@ -16,7 +16,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.isTrusted(), Serving: r.isServing(),
 		VoterNodeIds: listNodes(r.applied.Voters), LearnerNodeIds: listNodes(r.applied.Learners),
-		WaitReason: r.explainWait(),
+		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount,
 	}
 }
 
@@ -61,12 +61,10 @@ func (r *replica) explainElection() string {
 	if len(ballots) <= result.voterCount/2 {
 		return fmt.Sprintf("no leader: nodes %v have not granted their vote; start them if they are down", listNodes(missing))
 	}
-	if len(missing) == 0 {
-		return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, and %d have no data; "+
-			"run `primakv recover` on the nodes whose disks are current",
-			result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount)
+	action := "run `primakv recover` on the restarted nodes whose disks are current"
+	if len(missing) > 0 {
+		action = fmt.Sprintf("nodes %v have not granted their vote: start them, or %s", listNodes(missing), action)
 	}
-	return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, %d have no data, and nodes %v have not granted "+
-		"their vote; start those nodes, or run `primakv recover` on the restarted nodes whose disks are current",
-		result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount, listNodes(missing))
+	return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, and %d have no data; %s",
+		result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount, action)
 }

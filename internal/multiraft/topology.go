@@ -42,9 +42,33 @@ func (t *topology) getDesiredNodes(group keyspace.GroupID) []uint32 {
 	return t.groups[group].GetNodeIds()
 }
 
+// desiredRole is what the cluster map makes a node in a group, in descending order of work.
+type desiredRole int
+
+const (
+	desiredLeader desiredRole = iota
+	desiredFollower
+	desiredNonMember
+)
+
+func (t *topology) getRole(group keyspace.GroupID, nodeID uint32) desiredRole {
+	switch index := slices.Index(t.getDesiredNodes(group), nodeID); {
+	case index == 0:
+		return desiredLeader
+	case index > 0:
+		return desiredFollower
+	}
+	return desiredNonMember
+}
+
 // isPreferredLeader reports whether the node nodeID should lead any group.
 func (t *topology) isPreferredLeader(nodeID uint32) bool {
-	return slices.ContainsFunc(t.groups, func(group *wire.Placement) bool { return slices.Index(group.GetNodeIds(), nodeID) == 0 })
+	for group := range t.groups {
+		if t.getRole(keyspace.GroupID(group), nodeID) == desiredLeader {
+			return true
+		}
+	}
+	return false
 }
 
 // guessLeader returns the node that most likely leads group, or 0.

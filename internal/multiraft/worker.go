@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
-
-// maxPrefetchCount is the number of requests whose data fits the processor's first-level cache.
-const maxPrefetchCount = 32
 
 // worker holds the replicas of one loop. All of its state is confined to that loop.
 type worker struct {
@@ -25,8 +21,7 @@ type worker struct {
 
 	replicas        []*replica // In a deterministic order, for iteration.
 	replicasByGroup map[keyspace.GroupID]*replica
-	dirtyReplicas   []*replica      // Invariant: processBatch is deferred if it is not empty.
-	requests        []*wire.Request // The scratch space of handleFrame.
+	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
 	callQueue       callQueue
 	overload        overloadDetector
 	writer          logWriter
@@ -142,22 +137,7 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 			w.routeMessage(message)
 		}
 	}
-	for _, request := range frame.Requests {
-		if w.owns(request.Group) {
-			w.requests = append(w.requests, request)
-		}
-	}
-	slices.SortStableFunc(w.requests, func(a, b *wire.Request) int { return cmp.Compare(a.Group, b.Group) })
-	for rest := w.requests; len(rest) > 0; {
-		count := 1
-		for count < min(len(rest), maxPrefetchCount) && rest[count].Group == rest[0].Group {
-			count++
-		}
-		w.receiveCalls(callRun{rest[:count], responder})
-		rest = rest[count:]
-	}
-	clear(w.requests)
-	w.requests = w.requests[:0]
+	w.receiveRequests(frame.Requests, responder)
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
