@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -23,8 +24,10 @@ type Config struct {
 	Log         wal.Log
 	Engine      engine.Engine
 	Sender      rpc.Sender // Its Receiver must be the Node.
-	MemoryLimit int64      // For recent versions and Raft entries, in bytes. Excludes the Engine.
-	Logger      *slog.Logger
+	MemoryLimit int64      // Scales the log retention and the caches of Raft entries, in bytes.
+	// VersionMemoryLimit is the budget of all shards' stores. The default is three quarters of MemoryLimit.
+	VersionMemoryLimit int64
+	Logger             *slog.Logger
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
 	// cluster, or Join names another cluster. If it is nil, the node panics.
 	OnFailure func(error)
@@ -44,6 +47,6 @@ func (c Config) getSettings() metadata.Settings {
 	}.WithDefaults()
 }
 
-// getVersionMemoryLimit returns the share of MemoryLimit for recent versions. The rest is for Raft
-// entries and locks.
-func (c Config) getVersionMemoryLimit() int64 { return c.MemoryLimit - c.MemoryLimit/4 }
+func (c Config) getVersionMemoryLimit() int64 {
+	return cmp.Or(c.VersionMemoryLimit, c.MemoryLimit-c.MemoryLimit/4)
+}

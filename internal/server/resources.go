@@ -22,7 +22,9 @@ const (
 	maxShardLoopCount = 8
 
 	targetGCInterval = time.Second
-	minGCPercent     = 100
+	// A large heap is mostly versions, which hold no pointers and so cost a collection little.
+	minGCPercent     = 50
+	defaultGCPercent = 100
 	maxGCPercent     = 3200
 	// maxGCHeadroom bounds the garbage above minGCPercent. A percentage that suits a small heap would
 	// otherwise make a growing one touch all of its limit, and a first touch of memory is slow.
@@ -43,14 +45,22 @@ func countEventLoops(processorCount int) int {
 // memorySplit divides a memory limit, in bytes.
 type memorySplit struct {
 	engine    int64 // Pebble's block cache and memtables.
-	node      int64 // Recent versions and Raft entries.
+	versions  int64 // The latest values, recent versions and outcomes.
+	node      int64 // Scales the log retention and the caches of Raft entries.
 	goRuntime int64 // The soft limit on all memory of the Go runtime, garbage included.
 }
 
-// splitMemory gives the engine and the node a quarter each. An eighth is for the executable and the
-// C allocator's overhead. The rest is for locks, buffers and garbage.
+// splitMemory leaves an eighth of limit to the executable and the C allocator's overhead. Locks,
+// buffers and garbage need much of the first GiB and grow slowly, so versions get half of the
+// rest: a value there is read several times faster than one in the engine's block cache.
 func splitMemory(limit int64) memorySplit {
-	split := memorySplit{engine: limit / 4, node: limit / 4, goRuntime: limit - limit/8}
+	first := min(limit, 1<<30)
+	split := memorySplit{
+		engine:    first/4 + (limit-first)/8,
+		versions:  first/16*3 + (limit-first)/2,
+		node:      limit / 4,
+		goRuntime: limit - limit/8,
+	}
 	if !engine.PebbleUsesGoHeap {
 		split.goRuntime -= split.engine
 	}
@@ -72,7 +82,7 @@ func TuneGarbageCollector(memoryLimit int64) {
 		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
 	}
 	if os.Getenv("GOGC") == "" {
-		retuneAfterNextGC(minGCPercent)
+		retuneAfterNextGC(defaultGCPercent)
 	}
 }
 
@@ -94,7 +104,7 @@ func computeGCPercent(percent int, interval time.Duration) int {
 	case interval < targetGCInterval/2:
 		return min(2*percent, maxGCPercent)
 	case interval > 2*targetGCInterval:
-		return max(int(time.Duration(percent)*targetGCInterval/interval), minGCPercent)
+		return max(int(time.Duration(percent)*targetGCInterval/interval), defaultGCPercent)
 	}
 	return percent
 }

@@ -117,18 +117,19 @@ func (s *Server) startNode() error {
 		loops[index] = s.loops[index]
 	}
 	s.node, err = node.Start(node.Config{
-		Address:          s.address,
-		Zone:             s.config.Zone,
-		Join:             s.config.Join,
-		Loops:            loops,
-		Log:              s.store.log,
-		Engine:           s.store.engine,
-		Sender:           s.network.pool,
-		MemoryLimit:      splitMemory(s.config.MemoryLimit).node,
-		Logger:           s.config.Logger,
-		OnFailure:        s.reportFailure,
-		OutcomeRetention: s.config.OutcomeRetention,
-		ReplaceAfter:     s.config.ReplaceAfter,
+		Address:            s.address,
+		Zone:               s.config.Zone,
+		Join:               s.config.Join,
+		Loops:              loops,
+		Log:                s.store.log,
+		Engine:             s.store.engine,
+		Sender:             s.network.pool,
+		MemoryLimit:        splitMemory(s.config.MemoryLimit).node,
+		VersionMemoryLimit: splitMemory(s.config.MemoryLimit).versions,
+		Logger:             s.config.Logger,
+		OnFailure:          s.reportFailure,
+		OutcomeRetention:   s.config.OutcomeRetention,
+		ReplaceAfter:       s.config.ReplaceAfter,
 	})
 	if err != nil {
 		return errors.Join(err, s.stopNode())
