@@ -40,7 +40,8 @@ func (p *Pebble) buildOptions() *pebble.Options {
 
 		// Every flush spans all spaces, so it overlaps the whole base level. Collecting several
 		// flushes and allowing a large base level reduces how often that level is rewritten.
-		L0CompactionThreshold:      4,
+		// Pebble compacts at half as many sublevels as the threshold.
+		L0CompactionThreshold:      6,
 		L0StopWritesThreshold:      40,
 		LBaseMaxBytes:              512 * mebibyte,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
@@ -67,6 +68,8 @@ func (p *Pebble) buildOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	options.Experimental.SpanPolicyFunc = findSpanEnd
+	// At the default of 0.1, the deleted index entries of each checkpoint of a queue cause a compaction.
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	return options
 }
 

@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"bufio"
+	"errors"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const tableBufferSize = 256 << 10
+
+// Create buffers the writes to a table, which Pebble issues block by block.
+func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || filepath.Ext(path) != ".sst" {
+		return file, err
+	}
+	return &tableFile{File: file, writer: bufio.NewWriterSize(file, tableBufferSize)}, nil
+}
+
+// tableFile is a new table, which Pebble writes sequentially and does not read.
+type tableFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func (f *tableFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
+
+func (f *tableFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
+
+func (f *tableFile) SyncData() error { return errors.Join(f.writer.Flush(), f.File.SyncData()) }
+
+// SyncTo flushes the buffer, because a true fullSync tells Pebble that all of its writes are durable.
+func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.writer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }
