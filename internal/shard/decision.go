@@ -72,7 +72,7 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
 	l.proposals.push(command, r)
 	l.requestProposalFor(r)
-	txn.release = command.Finalize
+	l.locks.release(txn, command.Finalize)
 	l.wakeWaiters(txn)
 }
 

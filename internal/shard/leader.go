@@ -55,7 +55,7 @@ func (s *Shard) StartLeading() {
 // StopLeading implements multiraft.StateMachine. It fails every unanswered request.
 func (s *Shard) StopLeading() {
 	l := s.leader
-	s.leader, s.locks.orderedKeys = nil, nil
+	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys = nil, nil, nil
 	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed)
 	for _, entry := range l.proposals.entries {
 		unanswered = append(unanswered, entry.origins...)

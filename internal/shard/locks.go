@@ -78,6 +78,10 @@ func (l *lock) excludes(mutation *wire.Mutation) bool {
 	return l.mutation.Operation != wire.Operation_ADD || mutation.Operation != wire.Operation_ADD
 }
 
+func (l *lock) isReleasedPut() bool {
+	return l.txn.release != nil && l.mutation.Operation == wire.Operation_PUT
+}
+
 // lockTable holds the prepared transactions and indexes their locks by key.
 type lockTable struct {
 	txns      []*preparedTxn
@@ -85,8 +89,10 @@ type lockTable struct {
 	byKey     hashTable[lock]
 	// orderedKeys is nil until the first range query, so point workloads and followers skip it.
 	orderedKeys *btree.Set[string]
-	lockCount   int
-	byteCount   int
+	// releasedPutKeys is the small subset that skip-locked scans need, and is nil until the first.
+	releasedPutKeys *btree.Set[string]
+	lockCount       int
+	byteCount       int
 	// removed holds the transactions that the current Apply has decided, and spares the cleared ones.
 	removed, spares []*preparedTxn
 }
@@ -154,6 +160,22 @@ func (t *lockTable) link(added *lock) {
 	t.byKey.insert(&added.node)
 }
 
+// release records the outcome of txn before its Finalize is applied.
+func (t *lockTable) release(txn *preparedTxn, finalize *wire.FinalizeRequest) {
+	txn.release = finalize
+	if t.releasedPutKeys != nil {
+		t.indexReleasedPuts(txn)
+	}
+}
+
+func (t *lockTable) indexReleasedPuts(txn *preparedTxn) {
+	for index := range txn.locks {
+		if held := &txn.locks[index]; held.isReleasedPut() {
+			t.releasedPutKeys.Insert(aliasKey(held.mutation.Key))
+		}
+	}
+}
+
 func (t *lockTable) remove(txn *preparedTxn) {
 	for index := range txn.locks {
 		t.unlink(&txn.locks[index])
@@ -170,6 +192,9 @@ func (t *lockTable) remove(txn *preparedTxn) {
 func (t *lockTable) unlink(removed *lock) {
 	key := removed.mutation.Key
 	t.lockCount, t.byteCount = t.lockCount-1, t.byteCount-len(key)-len(removed.mutation.Value)
+	if t.releasedPutKeys != nil && removed.isReleasedPut() {
+		t.releasedPutKeys.Delete(aliasKey(key))
+	}
 	if removed.next != nil {
 		removed.next.previous = removed.previous
 	}
@@ -195,8 +220,23 @@ func (t *lockTable) iterateRange(start, end []byte) iter.Seq[*lock] {
 			}
 		}
 	}
+	return t.iterateKeys(t.orderedKeys, start, end)
+}
+
+// iterateReleasedPuts is iterateRange for the puts of released transactions.
+func (t *lockTable) iterateReleasedPuts(start, end []byte) iter.Seq[*lock] {
+	if t.releasedPutKeys == nil {
+		t.releasedPutKeys = new(btree.Set[string])
+		for _, txn := range t.txns {
+			t.indexReleasedPuts(txn)
+		}
+	}
+	return t.iterateKeys(t.releasedPutKeys, start, end)
+}
+
+func (t *lockTable) iterateKeys(keys *btree.Set[string], start, end []byte) iter.Seq[*lock] {
 	return func(yield func(*lock) bool) {
-		t.orderedKeys.Ascend(aliasKey(start), func(key string) bool {
+		keys.Ascend(aliasKey(start), func(key string) bool {
 			if len(end) > 0 && key >= aliasKey(end) {
 				return false
 			}

@@ -85,9 +85,12 @@ func (l *leader) findScanBlocker(scan *wire.ScanRequest, examined *wire.KeyRange
 	if scan.SkipLocked && !isExhausted {
 		return nil
 	}
-	for held := range l.locks.iterateRange(examined.GetStart(), examined.GetEnd()) {
-		isReleasedPut := held.txn.release != nil && held.mutation.Operation == wire.Operation_PUT
-		if held.txn.mayCommitBy(scan.Ts) && (!scan.SkipLocked || isReleasedPut) {
+	iterateLocks := l.locks.iterateRange
+	if scan.SkipLocked {
+		iterateLocks = l.locks.iterateReleasedPuts
+	}
+	for held := range iterateLocks(examined.GetStart(), examined.GetEnd()) {
+		if held.txn.mayCommitBy(scan.Ts) {
 			return held
 		}
 	}
