@@ -19,6 +19,7 @@ type segment struct {
 	id          uint32
 	queue       *segmentQueue
 	data        []byte
+	usedBytes   int // Of the items that are not released.
 	dirtyBytes  int
 	maxCommitTS Timestamp // Over the items as they were allocated.
 	isFrozen    bool      // A checkpoint is reading it.
@@ -52,6 +53,14 @@ func (q *segmentQueue) push(added *segment) {
 	q.bytes += cap(added.data)
 }
 
+// getOldest returns nil if the queue is empty or its oldest segment is frozen.
+func (q *segmentQueue) getOldest() *segment {
+	if len(q.segments) == 0 || q.segments[0].isFrozen {
+		return nil
+	}
+	return q.segments[0]
+}
+
 func (q *segmentQueue) pop() *segment {
 	oldest := q.segments[0]
 	q.segments[0] = nil
@@ -70,8 +79,9 @@ type arena struct {
 	// bases holds the start of each segment's data, which saves a cache miss on every access.
 	bases   []unsafe.Pointer
 	freeIDs []uint32
-	// New tombstones have their own queue, whose segments therefore expire as a whole.
-	values, tombstones segmentQueue
+	// New tombstones have their own queues, whose segments therefore expire as a whole. Those in
+	// deletions may hide a stored key, so they must also stay until a checkpoint has deleted it.
+	values, tombstones, deletions segmentQueue
 
 	addresses []itemAddress // By slot.
 	freeSlots []slotID
@@ -100,7 +110,11 @@ func (a *arena) getSlotItem(slot slotID) *item { return a.getItem(a.addresses[sl
 
 func (a *arena) getItemCount() int { return len(a.addresses) - len(a.freeSlots) }
 
-func (a *arena) getTotalBytes() int { return a.values.bytes + a.tombstones.bytes }
+func (a *arena) getTotalBytes() int { return a.values.bytes + a.tombstones.bytes + a.deletions.bytes }
+
+func (a *arena) getQueues() []*segmentQueue {
+	return []*segmentQueue{&a.values, &a.deletions, &a.tombstones}
+}
 
 func (a *arena) allocateSlot() slotID {
 	if last := len(a.freeSlots) - 1; last >= 0 {
@@ -125,6 +139,7 @@ func (a *arena) allocate(queue *segmentQueue, slot slotID, key []byte, state key
 	offset := len(target.data)
 	target.data = target.data[:offset+size]
 	target.maxCommitTS = max(target.maxCommitTS, state.commitTS)
+	target.usedBytes += size
 	queue.usedBytes += size
 	a.addresses[slot] = itemAddress(target.id<<itemOffsetBits | uint32(offset/itemAlignment))
 
@@ -178,14 +193,15 @@ func (a *arena) release(address itemAddress) {
 		a.addDirtyBytes(owner, -int(released.size))
 	}
 	released.status = statusReleased
+	owner.usedBytes -= int(released.size)
 	owner.queue.usedBytes -= int(released.size)
 }
 
-// freeze freezes and returns the segments that have dirty items: those of values and then those of
-// tombstones, each oldest first.
+// freeze freezes and returns the segments that have dirty items: those of values first, and each
+// queue's oldest first.
 func (a *arena) freeze() []*segment {
 	var frozen []*segment
-	for _, queue := range []*segmentQueue{&a.values, &a.tombstones} {
+	for _, queue := range a.getQueues() {
 		queue.open = nil
 		for _, member := range queue.segments {
 			if member.dirtyBytes > 0 {

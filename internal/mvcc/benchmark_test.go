@@ -111,19 +111,22 @@ func (n *benchmarkNode) measure(warmupCount uint64, operation func(index uint64)
 	for index := range warmupCount {
 		operation(index)
 	}
-	startCPU := getProcessCPU(n.b)
+	startCPU, startBytes := getProcessUsage(n.b)
 	for index := warmupCount; n.b.Loop(); index++ {
 		operation(index)
 	}
-	n.b.ReportMetric(float64(getProcessCPU(n.b)-startCPU)/float64(n.b.N), "cpu-ns/op")
+	endCPU, endBytes := getProcessUsage(n.b)
+	n.b.ReportMetric(float64(endCPU-startCPU)/float64(n.b.N), "cpu-ns/op")
+	n.b.ReportMetric(float64(endBytes-startBytes)/float64(n.b.N), "written-B/op")
 	n.b.ReportMetric(float64(n.budget.Usage()>>20), "MiB")
 	n.b.ReportMetric(float64(n.maxStall.Microseconds()), "stall-µs")
 }
 
-func getProcessCPU(b *testing.B) int64 {
+func getProcessUsage(b *testing.B) (cpuNanoseconds, writtenBytes int64) {
+	const blockSize = 512
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage.Utime.Nano() + usage.Stime.Nano()
+	return usage.Utime.Nano() + usage.Stime.Nano(), usage.Oublock * blockSize
 }
 
 // BenchmarkOverwrite needs -benchtime 30000000x to include two checkpoints of each store.

@@ -34,16 +34,20 @@ func (c *cache) find(key []byte) *item { return c.hashed.find(key) }
 
 func (c *cache) getItemAt(position *cursor) *item { return c.getSlotItem(position.getSlot()) }
 
-func (c *cache) selectQueue(state keyState) *segmentQueue {
-	if !state.isLive && state.commitTS > 0 {
-		return &c.tombstones
+func (c *cache) selectQueue(state keyState, mayBeStored bool) *segmentQueue {
+	switch {
+	case state.isLive || state.commitTS == 0:
+		return &c.values
+	case mayBeStored:
+		return &c.deletions
 	}
-	return &c.values
+	return &c.tombstones
 }
 
 // insert caches key at position, which ordered.seek returned for it.
-func (c *cache) insert(position *cursor, key []byte, state keyState, status itemStatus) *item {
-	inserted := c.allocate(c.selectQueue(state), c.allocateSlot(), key, state)
+func (c *cache) insert(position *cursor, key []byte, state keyState, status itemStatus, mayBeStored bool) *item {
+	inserted := c.allocate(c.selectQueue(state, mayBeStored), c.allocateSlot(), key, state)
+	inserted.mayBeStored = mayBeStored
 	if status == statusDirty {
 		c.markDirty(inserted)
 	}
@@ -69,7 +73,7 @@ func (c *cache) update(current *item, state keyState) {
 	} else {
 		// The checkpoint may be storing a frozen item.
 		mayBeStored := isFrozen || current.mayBeStored
-		current = c.replace(current, c.selectQueue(state), state)
+		current = c.replace(current, c.selectQueue(state, mayBeStored), state)
 		current.mayBeStored = mayBeStored
 	}
 	current.isReferenced = state.isLive

@@ -45,7 +45,7 @@ func TestIndexesGrowAndShrink(t *testing.T) {
 	for _, orders := range [][2][]int{{ascending, random.Perm(keyCount)}, {random.Perm(keyCount), ascending}} {
 		for _, index := range orders[0] {
 			position := c.ordered.seek(makeQueueKey(index))
-			c.insert(&position, makeQueueKey(index), keyState{}, statusClean)
+			c.insert(&position, makeQueueKey(index), keyState{}, statusClean, false)
 		}
 		checkIndexes(t, c)
 		require.Equal(t, 2, c.ordered.seek(nil).leafLevel)

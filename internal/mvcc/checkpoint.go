@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -53,7 +54,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 
 	write = func(batch engine.Batch) {
 		items.write(batch)
-		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
+		batch.Set(makeManifestKey(), append(manifest, state...))
 		primary.write(batch)
 		secondary.write(batch)
 		undo.write(batch)
@@ -86,8 +87,8 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	}
 	iterator.Close()
 
-	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
-	if !found {
+	manifest := s.readManifest()
+	if manifest == nil {
 		return nil
 	}
 	input := decoder(manifest)
@@ -103,15 +104,25 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	return input
 }
 
+// readManifest returns the manifest of any format version, or nil.
+func (s *Store) readManifest() []byte {
+	iterator := s.space.NewIterator(makeKey(manifestPrefix), makeKey(manifestPrefix+1))
+	defer iterator.Close()
+	if !iterator.First() {
+		return nil
+	}
+	return bytes.Clone(iterator.Value())
+}
+
 func (s *Store) restoreCarriedItems() {
 	iterator := s.space.NewIterator(makeKey(carriedPrefix), makeKey(carriedPrefix+1))
 	defer iterator.Close()
 	for ok := iterator.Last(); ok; ok = iterator.Prev() {
 		for input := decoder(iterator.Value()); len(input) > 0; {
-			key, state := input.readBytes(), input.readKeyState()
+			key, state, mayBeStored := input.readBytes(), input.readKeyState(), input.readByte() != 0
 			position := s.cache.ordered.seek(key)
-			restored := s.cache.insert(&position, key, state, statusDirty)
-			restored.mayBeStored, restored.blindWrite = input.readByte() != 0, undoAddress(input.readUvarint())
+			restored := s.cache.insert(&position, key, state, statusDirty, mayBeStored)
+			restored.blindWrite = undoAddress(input.readUvarint())
 		}
 	}
 }

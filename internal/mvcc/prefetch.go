@@ -93,6 +93,18 @@ func (t *hashTable) prefetchEntry(hash uint32) {
 	}
 }
 
+func (s *segment) prefetch() { prefetch.Range(unsafe.Pointer(unsafe.SliceData(s.data)), len(s.data)) }
+
+// prefetchItems loads the headers of items, and then their keys and values.
+func prefetchItems(items []*item) {
+	for _, current := range items {
+		prefetch.Object(current)
+	}
+	for _, current := range items {
+		prefetch.Bytes(current.bytes())
+	}
+}
+
 func (a *arena) prefetchAddress(current *item) {
 	prefetch.Range(unsafe.Pointer(&a.addresses[current.slot]), 1)
 }

@@ -329,7 +329,7 @@ func checkInvariants(t require.TestingT, store *Store) {
 		return
 	}
 	var dirtyBytes, itemCount, unstoredBytes int
-	for _, queue := range []*segmentQueue{&store.cache.values, &store.cache.tombstones} {
+	for _, queue := range store.cache.getQueues() {
 		usedBytes := 0
 		for _, member := range queue.segments {
 			for current := range member.iterateItems() {

@@ -68,9 +68,7 @@ func (s *Store) loadItemAt(position *cursor, key []byte) *item {
 
 func (s *Store) cacheStoredState(position *cursor, key []byte, state keyState) *item {
 	s.addReclaimCredit(len(key) + len(state.value))
-	inserted := s.cache.insert(position, key, state, statusClean)
-	inserted.mayBeStored = state.isLive || state.commitTS > 0
-	return inserted
+	return s.cache.insert(position, key, state, statusClean, state.isLive || state.commitTS > 0)
 }
 
 // readStoredState returns the state under engineKey, or the zero state if there is none. It takes

@@ -1,11 +1,6 @@
 package mvcc
 
-import (
-	"slices"
-	"unsafe"
-
-	"github.com/primakv/primakv/internal/prefetch"
-)
+import "slices"
 
 const (
 	// reclaimRate is the number of cache bytes that may be examined for each allocated byte. It
@@ -60,15 +55,14 @@ func (s *Store) reclaimSegment() (examinedBytes int) {
 		s.secondaryOutcomes.evictStored(share/outcomeShareDivisor, never)
 		s.reportUsage()
 	}
-	values, tombstones := &s.cache.values, &s.cache.tombstones
-	var oldestTombstones *segment
-	if len(tombstones.segments) > 0 && !tombstones.segments[0].isFrozen {
-		oldestTombstones = tombstones.segments[0]
-	}
+	values, tombstones, deletions := &s.cache.values, &s.cache.tombstones, &s.cache.deletions
+	oldestTombstones, oldestDeletions := tombstones.getOldest(), deletions.getOldest()
 	isUnderPressure := s.isUnderPressure()
 	switch {
 	case oldestTombstones != nil && oldestTombstones.maxCommitTS <= s.safePoint:
 		return s.sweepSegment(tombstones.pop(), false)
+	case oldestDeletions != nil && oldestDeletions.dirtyBytes == 0 && (isUnderPressure || oldestDeletions.maxCommitTS <= s.safePoint):
+		return s.sweepSegment(deletions.pop(), isUnderPressure)
 	case isUnderPressure && oldestTombstones != nil && oldestTombstones.dirtyBytes == 0:
 		return s.sweepSegment(tombstones.pop(), true)
 	case isUnderPressure || s.hasExcessGarbage():
@@ -77,7 +71,8 @@ func (s *Store) reclaimSegment() (examinedBytes int) {
 			values.push(oldest)
 			return cap(oldest.data) / 8 // Requeueing is much cheaper than sweeping.
 		}
-		return s.sweepSegment(oldest, isUnderPressure)
+		// At reclaimRate, the garbage of a segment with a third of it offsets the new allocations.
+		return s.sweepSegment(oldest, isUnderPressure && 3*oldest.usedBytes > 2*cap(oldest.data))
 	}
 	return 0
 }
@@ -90,7 +85,7 @@ func (s *Store) hasExcessGarbage() bool {
 // sweepSegment removes or relocates each item of swept and frees it. If shouldEvict is true, it
 // also removes the clean items that were not used since the previous pass.
 func (s *Store) sweepSegment(swept *segment, shouldEvict bool) (examinedBytes int) {
-	prefetch.Range(unsafe.Pointer(unsafe.SliceData(swept.data)), len(swept.data))
+	swept.prefetch()
 	s.sweptItems = slices.AppendSeq(s.sweptItems, swept.iterateItems())
 	for chunk := range slices.Chunk(s.sweptItems, prefetchWidth) {
 		s.prefetchSwept(chunk)

@@ -134,9 +134,9 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 	position := s.cache.ordered.seek(key)
 	record.isBlind = position.getGapSince() > s.safePoint
 	next.undo = s.undo.append(&record, next.commitTS)
-	inserted := s.cache.insert(&position, key, next, statusDirty)
+	inserted := s.cache.insert(&position, key, next, statusDirty, record.isBlind)
 	if record.isBlind {
-		inserted.blindWrite, inserted.mayBeStored = next.undo, true
+		inserted.blindWrite = next.undo
 		s.countBlindWrite(key)
 	}
 }

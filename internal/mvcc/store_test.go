@@ -33,9 +33,9 @@ func TestOpenDistinguishesEmptyStateFromNone(t *testing.T) {
 func TestOpenRefusesUnknownFormat(t *testing.T) {
 	space := newCountingSpace()
 	batch := space.NewBatch()
-	batch.Set(makeKey(manifestPrefix), []byte{formatVersion + 1})
+	batch.Set(makeKey(manifestPrefix), []byte{1})
 	batch.Commit()
-	require.PanicsWithValue(t, "mvcc: the stored format version is 2, but this build reads only version 1", func() {
+	require.PanicsWithValue(t, "mvcc: the stored format version is 1, but this build reads only version 2", func() {
 		Open(space, NewBudget(ampleLimit))
 	})
 }
@@ -157,4 +157,45 @@ func TestOldSnapshotOfCounterReadsFewChunks(t *testing.T) {
 		}), 100)
 	}
 	require.Equal(t, Version{Changed: true}, store.Get(key, 0))
+}
+
+func TestTombstonesOfStoredKeysLeaveCacheAfterCheckpoint(t *testing.T) {
+	const keyCount = 2000
+	store, space := openStore(ampleLimit)
+	for index := range keyCount {
+		store.Put(formatKey(index), nil, 1)
+	}
+	store.SetSafePoint(1)
+	runCheckpoint(store)
+	for index := range keyCount {
+		store.Delete(formatKey(index), 2)
+	}
+	store.SetSafePoint(2)
+	require.Equal(t, keyCount+1, store.cache.getItemCount())
+	runCheckpoint(store)
+	store.SetSafePoint(2)
+	require.Zero(t, countKeys(space, dataPrefix))
+	require.Equal(t, 1, store.cache.getItemCount())
+}
+
+func TestGarbageIsReclaimedBeforeValuesAreEvicted(t *testing.T) {
+	const keyCount = 2000
+	store, space := openStore(1 << 20)
+	for index := range keyCount {
+		store.Put(formatKey(index), make([]byte, 100), 1)
+	}
+	for index := 0; index < keyCount/2; index += 2 {
+		store.Delete(formatKey(index), 2)
+	}
+	reclaimAll := func() {
+		for range keyCount {
+			store.SetSafePoint(2)
+		}
+	}
+	reclaimAll()
+	runCheckpoint(store)
+	store.budget.limit = store.budget.Usage() * 9 / 10
+	reclaimAll()
+	require.LessOrEqual(t, store.budget.Usage(), store.budget.limit)
+	require.Zero(t, space.countReads(func() { scanPairs(store, ScanOptions{TS: 2}, math.MaxInt) }))
 }

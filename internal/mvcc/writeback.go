@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -30,11 +29,14 @@ type itemWriter struct {
 
 func (w *itemWriter) write(batch engine.Batch) {
 	uncarried := w.carryItems(batch)
-	slices.SortFunc(uncarried, func(a, b *item) int { return bytes.Compare(a.key(), b.key()) })
+	sortItems(uncarried)
 	// The purge comes first, because a later operation on a key overrides an earlier one.
 	w.purgeTombstones(batch, minPurgedKeys+len(uncarried))
-	for _, current := range uncarried {
-		w.writeBack(batch, current)
+	for chunk := range slices.Chunk(uncarried, prefetchWidth) {
+		prefetchItems(chunk)
+		for _, current := range chunk {
+			w.writeBack(batch, current)
+		}
 	}
 	w.writePurgeLists(batch, uncarried)
 }
@@ -51,6 +53,7 @@ func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
 	}
 	w.cleanedBytes = make([]int, len(w.segments))
 	for index, frozen := range slices.Backward(w.segments) {
+		frozen.prefetch()
 		for current := range frozen.iterateItems() {
 			switch {
 			case current.status == statusClean:
