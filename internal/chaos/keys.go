@@ -61,15 +61,24 @@ func (l *keyLayout) getShardPrefix(bucket, listIndex int) string {
 	return l.getBucketPrefix(bucket) + l.Tags[(bucket*listsPerBucket+listIndex)%len(l.Tags)]
 }
 
-// drawLists returns count distinct keys of bucket.
-func (l *keyLayout) drawLists(random *rand.Rand, bucket, count int) []string {
-	keys := make([]string, count)
-	for index, listIndex := range random.Perm(listsPerBucket)[:count] {
+// drawListIndexes returns count distinct indexes of the lists of a bucket.
+func drawListIndexes(random *rand.Rand, count int) []int { return random.Perm(listsPerBucket)[:count] }
+
+func (l *keyLayout) formatListKeys(bucket int, listIndexes []int) []string {
+	keys := make([]string, len(listIndexes))
+	for index, listIndex := range listIndexes {
 		keys[index] = fmt.Sprintf("%s%x", l.getShardPrefix(bucket, listIndex), listIndex)
 	}
 	return keys
 }
 
-func (l *keyLayout) drawCounter(random *rand.Rand) string {
-	return fmt.Sprintf("%scounter/%s%d", l.Prefix, l.Tags[random.IntN(len(l.Tags))], random.IntN(countersPerShard))
+// counterID identifies a counter of a keyLayout.
+type counterID struct{ tagIndex, index int }
+
+func (l *keyLayout) drawCounter(random *rand.Rand) counterID {
+	return counterID{tagIndex: random.IntN(len(l.Tags)), index: random.IntN(countersPerShard)}
+}
+
+func (l *keyLayout) formatCounterKey(counter counterID) string {
+	return fmt.Sprintf("%scounter/%s%d", l.Prefix, l.Tags[counter.tagIndex], counter.index)
 }

@@ -24,25 +24,26 @@ var (
 )
 
 // runRandomTxn runs one transaction of w.Mix. isWriter is set if a nil error acknowledges a write.
+// Only an attempt formats keys, so that a refused transaction takes little CPU time from the nodes.
 func (w *workload) runRandomTxn(ctx context.Context, random *rand.Rand) (isWriter bool, err error) {
 	layout, mix := &w.Layout, w.Mix
 	bucket := layout.drawBucket(random)
-	lists := layout.drawLists(random, bucket, 5)
+	lists := drawListIndexes(random, 5)
 	appended, onlyRead := lists[:1+random.IntN(3)], lists[3:3+random.IntN(2)]
 	counter, delta := layout.drawCounter(random), 1+random.Int64N(9)
 	write := func(a *attempt) error {
-		if _, err := a.readKeys(onlyRead...); err != nil {
+		if _, err := a.readKeys(layout.formatListKeys(bucket, onlyRead)...); err != nil {
 			return err
 		}
-		if err := a.appendToLists(appended...); err != nil {
+		if err := a.appendToLists(layout.formatListKeys(bucket, appended)...); err != nil {
 			return err
 		}
-		return a.addToCounter(counter, delta)
+		return a.addToCounter(layout.formatCounterKey(counter), delta)
 	}
 	switch draw := random.IntN(100); {
 	case draw < mix.Reads:
 		return false, w.session.update(ctx, func(a *attempt) error {
-			_, err := a.readKeys(append(lists, counter)...)
+			_, err := a.readKeys(append(layout.formatListKeys(bucket, lists), layout.formatCounterKey(counter))...)
 			return err
 		})
 	case draw < mix.Reads+mix.Scans:

@@ -87,7 +87,8 @@ func (w *workload) runOpenLoop(ctx context.Context) {
 }
 
 func (w *workload) runMeasuredTxn(ctx context.Context, scheduled time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, txnTimeout)
+	// A child of a cancellable ctx would take that context's mutex twice, in contention with all others.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), txnTimeout)
 	defer cancel()
 	isWriter, err := w.runRandomTxn(ctx, rand.New(rand.NewPCG(w.Seed, w.startedCount.Add(1))))
 	if err != nil && !isDocumentedFailure(err) {
