@@ -26,8 +26,8 @@ const (
 	// demoRatePerCPU leaves most of a machine idle, although it runs the nodes and the client.
 	demoRatePerCPU = 500
 	demoMaxRate    = 4000
-	// demoMaxInFlight is below the client's lowest admission limit, so that a stall of a busy machine
-	// delays transactions instead of failing them with ErrOverloaded.
+	// demoMaxInFlight keeps the backlog of a starved machine in the generator. With the default,
+	// transactions time out in the client. See journal/overload.md.
 	demoMaxInFlight = 1000
 	// demoTimeout ends a demo that is stuck. A normal run takes a fraction of it.
 	demoTimeout = 2 * time.Minute
