@@ -60,3 +60,25 @@ CPUs, the last six two at a time. The node was a voter again 0.15 to 0.28 s afte
 
 The first four runs of `coordinator-crash` under that load timed out in the runner's own setup, which
 began its 5,000 transactions one after the other. It now begins them concurrently.
+
+## The resolvers' p99
+
+A run has about 75 storms of 200 resolvers, so its p99 is set by the slowest storm or two. To see what delays
+those, the runner also timed an `fdatasync` of its own file every 2 ms, and the lateness of a 1 ms sleep.
+
+| condition, on 8 CPUs of a busy machine | p50 | p99 |
+| --- | --- | --- |
+| one run at a time, 7 seeds | 2.5-3.0 ms | 7.8-27.8 ms |
+| one run at a time, seeds 701 to 720, without the probes | 3.1-6.8 ms | 10.9-51.5 ms, median 17 ms |
+| seeds 701 to 706 again, with the probes | 3.5-5.3 ms | 11.7-19.5 ms |
+| three runs at a time, 6 seeds | 7.2-10.5 ms | 25.6-49.7 ms |
+
+In the first row, the four storms whose fastest resolver took more than 10 ms all met a slow disk: 12, 15, 16
+and 27 ms, beside a sync of 14, 20, 24 and 26 ms. The sleep was 1 ms late at most. No resolver can return
+before the decision is synced, and the explicit ones then wait for a second sync on the other participants.
+With three runs at a time the sleep was up to 23 ms late too, so the CPUs were oversubscribed. The earlier
+figure of 8-33 ms came from runs in parallel.
+
+In the second row, six of the first seven runs exceeded 25 ms and none of the last 13 did. They had no probes,
+so their cause is not proven. The third row shows that it does not depend on the seed. One storm there took
+25 ms with a sync of 2.5 ms, which the probes do not explain. I found no cause in the product and changed nothing.

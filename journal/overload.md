@@ -51,7 +51,7 @@ the whole backlog loose on the recovering shard.
 
 With all the changes of this file, seeds 701 to 720 kept 58 to 104% of the peak, with a median of 83%. Seven
 were below 80%. The generator shares the 8 CPUs with the nodes, and preparing the refused transactions took
-about a fifth of its time. Fixing the limit at 1,024 and running the generator on CPUs of its own remain to be tried.
+about a fifth of its time. See [the generator's share](#the-generators-share).
 
 On the test bed, the second row alone ended the collapse: 41,000 txn/s for the whole run, and no election.
 
@@ -106,3 +106,58 @@ The first version acted after 1.5 s and cascaded: 65 transfers in 150 s, many of
 was 2 s old and still working off what it had inherited. It now acts after 3 s, and only 10 s into a term.
 The weakness that remains is that a node does not know its machine's other nodes, so the successor's
 machine then leads two shards. The gain of this change was not measured by itself.
+
+## The generator's share
+
+I expected the missing goodput in the client: a limit that grows too far, or needless moves to the shards'
+queues. Most of it was the scenario's own generator. All runs had 8 CPUs of a busy machine.
+
+A profile of the overload phase had 22.9 CPU seconds in the runner, of which 10.6 were generator code outside
+`Update`. It formatted six keys for each offered transaction (2.8 s), and derived a context from the run's
+(4.8 s with the cancellation and the assists of the garbage collector). The closed loop that measures the peak
+pays that once per commit, and the overload three times or more. To isolate it, I made `Run` refuse every call
+on its first lines during the overload:
+
+| generator | CPUs used with no transaction running | offered per second | goodput with the real client, % of peak |
+| --- | --- | --- | --- |
+| before | 1.8-2.2 | 73,000 and 78,000 | 78, 81, 78, 86 |
+| keys formatted in the attempt, contexts without a cancellable parent | 1.0-1.4 | 64,000 and 87,000 | 99, 91, 89, 97 |
+| also reused goroutines, and one context per millisecond (dropped) | 0.7-1.1 | 96,000 | 85, 92, 84, 92 |
+
+The first two rows ran alternately, and the third later. The peak uses about 7 CPUs, with the generator's
+share for one third of these transactions. So the old generator took about a fifth of them in addition, and
+a client with free refusals would have kept about 80%. The two changes of the second row were not measured
+separately. The third gained nothing, perhaps because the waits then contend for one `Done` channel. A
+goroutine and a timer per call are also what a real server pays, so they stay.
+
+With the second row and an unchanged client, seeds 701 to 720 kept 80.1 to 111% of the peak, with a median of
+89%. The lowest were 80.1, 82.1 and 83.4%. The p99 was back within 0.5 s, and a node used 464 MiB at most.
+
+**The margin is within the noise.** The peak was 15,000 to 42,000 txn/s in those runs. As a control I replaced
+the overload with a second closed loop, which "kept" 103, 97, 86 and 105%. So on a busy machine some run will
+fall below 80%. I did not add a second measurement of the peak after the overload, because lasting damage
+would lower it and make the check weaker.
+
+No change of the client was worth keeping:
+
+| client | goodput, % of peak | comparison | result |
+| --- | --- | --- | --- |
+| limit fixed at 1,024, old generator | 78 | 52 | one profiled baseline, whose repeats gave 78 to 86 |
+| limit fixed at 1,024, new generator | 88 | 103 | one run each; a node spends 120-138 µs per commit instead of 107-139 |
+| the limit falls at half of the slow latency | 78-103, mean 91 | 82-94, mean 89 | 1,700 retries per second instead of 3,700, but smaller batches |
+| the oracle's latency is added to a shard's threshold | 79-99, mean 89 | the same | no gain |
+| latency never makes a shard congested | 82-112, mean 97 | the same | noise, see below |
+| the short queue from the first call | 88-104, mean 96 | 89-99, mean 94 | the first second has 26,000 commits instead of 22,000, but bursts would be refused |
+
+The row without congestion led by 6 to 9 points in three series, and I believed it. Then I switched variants
+every 1.35 s within one overload, in random order, for 24 samples each. It gave 30,700 txn/s against 31,000.
+A threshold that rises with the average latency of all shards gave 29,300, and 28,700 with an earlier fall of
+the limit. Single seconds ranged from 13,000 to 43,000. Only about 500 attempts per second meet a congested
+shard. The other 3,900 retries grow with the limit, which settles at 2,500 to 5,000.
+
+## The demo's bound
+
+`primakv demo` keeps at most 1,000 transactions in flight, which once avoided thousands of refusals. I tried
+the default of 8,192, with 64 busy loops on 8 CPUs and a pause of 0.6 s. Three alternating runs had 0, 47 and 0
+failures, the first of them a timeout, and none with the bound. Three earlier ones showed 0, 35 and 5 in their
+last progress line, against none. The bound stays. With a pause of 2 s, both versions had failures.
