@@ -692,7 +692,9 @@ type PrewriteRequest struct {
 	// The ticket of the retry-queue turn that the transaction holds on any key, or 0.
 	TurnTicket uint64 `protobuf:"varint,7,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	// Lets the only participant commit in the same command. It may also just prepare.
-	OnePhase      bool `protobuf:"varint,8,opt,name=one_phase,json=onePhase,proto3" json:"one_phase,omitempty"`
+	OnePhase bool `protobuf:"varint,8,opt,name=one_phase,json=onePhase,proto3" json:"one_phase,omitempty"`
+	// Asks for CONFLICT instead of a wait behind a lock whose commit would cause that conflict.
+	FailFast      bool `protobuf:"varint,9,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *PrewriteRequest) GetTurnTicket() uint64 {
 func (x *PrewriteRequest) GetOnePhase() bool {
 	if x != nil {
 		return x.OnePhase
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetFailFast() bool {
+	if x != nil {
+		return x.FailFast
 	}
 	return false
 }
@@ -1566,7 +1575,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bMutation\x125\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x17.primakv.wire.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x8d\x02\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xaa\x02\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -1576,7 +1585,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\rR\x05ttlMs\x12\x1f\n" +
 	"\vturn_ticket\x18\a \x01(\x04R\n" +
 	"turnTicket\x12\x1b\n" +
-	"\tone_phase\x18\b \x01(\bR\bonePhase\"\x8d\x01\n" +
+	"\tone_phase\x18\b \x01(\bR\bonePhase\x12\x1b\n" +
+	"\tfail_fast\x18\t \x01(\bR\bfailFast\"\x8d\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +

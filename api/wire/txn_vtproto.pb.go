@@ -253,6 +253,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.TtlMs = m.TtlMs
 	r.TurnTicket = m.TurnTicket
 	r.OnePhase = m.OnePhase
+	r.FailFast = m.FailFast
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1151,6 +1152,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailFast {
+		i--
+		if m.FailFast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.OnePhase {
 		i--
@@ -2130,6 +2141,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTicket))
 	}
 	if m.OnePhase {
+		n += 2
+	}
+	if m.FailFast {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3874,6 +3888,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnePhase = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailFast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailFast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6944,6 +6978,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnePhase = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailFast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailFast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

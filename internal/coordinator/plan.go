@@ -67,6 +67,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
 			StartTs: t.id.StartTS, Primary: t.id.Primary, Mutations: byShard[start:], Participants: shards, Digest: digest,
+			FailFast: t.options.UsesRetry && t.attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if t.turn.isAdmitted {
 			p.prewrite.TurnTicket = t.ticket

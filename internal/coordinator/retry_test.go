@@ -48,6 +48,16 @@ func (h *harness) retryAfterConflict(txn *Txn) (*Txn, *result) {
 	return txn.Retry(begun.set), begun
 }
 
+func TestOnlyFirstRetriedAttemptFailsFast(t *testing.T) {
+	h := newHarness(t)
+	h.commit(h.put(h.begin(Options{}), key1))
+	require.False(t, h.expectSent("prewrite@1")[0].GetPrewrite().FailFast)
+
+	h = newHarness(t)
+	h.commit(h.put(h.begin(Options{UsesRetry: true}), key1))
+	require.True(t, h.expectSent("prewrite@1")[0].GetPrewrite().FailFast)
+}
+
 func TestRetryWaitsForTurn(t *testing.T) {
 	h := newHarness(t)
 	first := h.put(h.begin(Options{UsesRetry: true}), key1)
@@ -63,6 +73,7 @@ func TestRetryWaitsForTurn(t *testing.T) {
 	h.commit(h.put(second, key1, key2))
 	for _, request := range h.expectSent("prewrite@1", "prewrite@2") {
 		require.Equal(t, acquire.Ticket, request.GetPrewrite().TurnTicket)
+		require.False(t, request.GetPrewrite().FailFast)
 	}
 	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
 	require.Equal(t, acquire.Ticket, h.expectSent("commit@1", "releaseturn@1")[1].GetReleaseTurn().Ticket)

@@ -28,7 +28,7 @@ type Prewrite struct {
 func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	p.PrewriteRequest = wire.PrewriteRequest{
 		StartTs: source.StartTs, Primary: source.Primary, Mutations: source.Mutations, Participants: source.Participants,
-		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase,
+		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, FailFast: source.FailFast,
 	}
 	if len(source.Mutations) == 1 {
 		only := source.Mutations[0]

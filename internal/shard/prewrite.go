@@ -46,6 +46,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 			return
 		}
 		for held := l.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation); held = held.next {
+			if prewrite.FailFast && l.isConflictLikely(prewrite.StartTs, mutation, held.txn) {
+				l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
+				return
+			}
 			if held.txn.release == nil {
 				l.waitOrConflict(r, prewrite.StartTs, held)
 				return
@@ -56,6 +60,13 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	l.planOnePhase(command)
 	l.propose(command, r)
 	l.expediteTurn(prewrite)
+}
+
+// isConflictLikely reports whether mutation, of the transaction that started at startTS, will conflict
+// unless holder aborts, and nothing suggests that it will. See journal/latency-tail.md.
+func (l *leader) isConflictLikely(startTS keyspace.Timestamp, mutation *wire.Mutation, holder *preparedTxn) bool {
+	return mutation.Operation != wire.Operation_ADD && !holder.mayCommitBy(startTS) &&
+		holder.release.GetState() != wire.TxnState_ABORTED && !l.isExpired(holder)
 }
 
 // getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.
