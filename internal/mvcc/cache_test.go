@@ -57,6 +57,6 @@ func TestIndexesGrowAndShrink(t *testing.T) {
 			}
 		}
 		checkIndexes(t, c)
-		require.Nil(t, c.ordered.root.interior)
+		require.True(t, c.ordered.root.isLeaf())
 	}
 }

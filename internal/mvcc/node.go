@@ -16,10 +16,10 @@ const (
 
 // node is a leaf, whose elements are entries, or an interior node, whose elements are children.
 // Invariant: count is below nodeCapacity between operations. A leaf may be empty.
+// It holds no pointer, so the garbage collector does not read the leaves.
 type node struct {
-	interior *interiorElements // Nil in a leaf.
-	height   int               // 0 in a leaf.
-	count    int
+	height int // 0 in a leaf. Any other node is the first field of an interiorNode.
+	count  int
 
 	// The keys of all elements start with the prefix, and heads holds their next 8 bytes, so a
 	// search rarely reads a key.
@@ -37,27 +37,40 @@ type node struct {
 	gapSince [nodeCapacity]Timestamp
 }
 
-type interiorElements struct {
+type interiorNode struct {
+	node
 	children    [nodeCapacity]*node
 	lowerBounds [nodeCapacity][]byte // Inclusive.
 }
 
+func newNode(height int) *node {
+	if height == 0 {
+		return &node{}
+	}
+	return &(&interiorNode{node: node{height: height}}).node
+}
+
+func (n *node) isLeaf() bool { return n.height == 0 }
+
+// interior requires that n is not a leaf.
+func (n *node) interior() *interiorNode { return (*interiorNode)(unsafe.Pointer(n)) }
+
 // prefetchChild returns a child and starts to load it, because an access reads several of its
 // arrays, each at an index that depends on the previous one.
 func (n *node) prefetchChild(index int) *node {
-	child := n.interior.children[index]
+	child := n.interior().children[index]
 	if n.height == 1 {
 		prefetch.Range(unsafe.Pointer(child), int(unsafe.Sizeof(*child)))
 	} else {
 		prefetch.Range(unsafe.Pointer(child), int(unsafe.Offsetof(child.emptySince)))
-		prefetch.Range(unsafe.Pointer(&child.interior.children), int(unsafe.Sizeof(child.interior.children)))
+		prefetch.Range(unsafe.Pointer(&child.interior().children), int(unsafe.Sizeof(child.interior().children)))
 	}
 	return child
 }
 
 func (o *orderedIndex) getKey(n *node, index int) []byte {
-	if n.interior != nil {
-		return n.interior.lowerBounds[index]
+	if !n.isLeaf() {
+		return n.interior().lowerBounds[index]
 	}
 	return o.items.getSlotItem(n.slots[index]).key()
 }
@@ -140,9 +153,9 @@ func (o *orderedIndex) rebuildHeads(n *node) {
 func (n *node) copyElements(index int, source *node, start, end int) {
 	copy(n.heads[index:], source.heads[start:end])
 	copy(n.emptySince[index:], source.emptySince[start:end])
-	if n.interior != nil {
-		copy(n.interior.children[index:], source.interior.children[start:end])
-		copy(n.interior.lowerBounds[index:], source.interior.lowerBounds[start:end])
+	if !n.isLeaf() {
+		copy(n.interior().children[index:], source.interior().children[start:end])
+		copy(n.interior().lowerBounds[index:], source.interior().lowerBounds[start:end])
 	} else {
 		copy(n.slots[index:], source.slots[start:end])
 		copy(n.gapSince[index:], source.gapSince[start:end])
@@ -160,9 +173,9 @@ func (n *node) closeElement(index int) {
 }
 
 func (n *node) truncate(count int) {
-	if n.interior != nil {
-		clear(n.interior.children[count:n.count])
-		clear(n.interior.lowerBounds[count:n.count])
+	if !n.isLeaf() {
+		clear(n.interior().children[count:n.count])
+		clear(n.interior().lowerBounds[count:n.count])
 	}
 	n.count = count
 }

@@ -17,7 +17,7 @@ type orderedIndex struct {
 // seekLeaf returns the position before the first entry of the leaf in which key belongs.
 func (o *orderedIndex) seekLeaf(key []byte) (position cursor) {
 	n := o.root
-	for ; n.interior != nil; position.leafLevel++ {
+	for ; !n.isLeaf(); position.leafLevel++ {
 		index := o.findFloor(n, key)
 		position.path[position.leafLevel] = pathElement{n, index}
 		n = n.prefetchChild(index)
@@ -52,7 +52,7 @@ func (o *orderedIndex) seekFloor(key []byte) cursor {
 
 func (o *orderedIndex) seekLast() (position cursor) {
 	n := o.root
-	for ; n.interior != nil; n = n.interior.children[n.count-1] {
+	for ; !n.isLeaf(); n = n.interior().children[n.count-1] {
 		position.path[position.leafLevel] = pathElement{n, n.count - 1}
 		position.leafLevel++
 	}
@@ -75,18 +75,16 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 			o.splitChild(position.path[level-1].node, position.path[level-1].index)
 			continue
 		}
-		root := &node{interior: &interiorElements{}, height: o.root.height + 1, count: 1}
-		root.interior.children[0], root.emptySince[0] = o.root, never
+		root := newNode(o.root.height + 1)
+		root.interior().children[0], root.emptySince[0], root.count = o.root, never, 1
 		o.root = root
 		o.splitChild(root, 0)
 	}
 }
 
 func (o *orderedIndex) splitChild(parent *node, index int) {
-	left, right := parent.interior.children[index], &node{height: parent.height - 1, count: nodeCapacity / 2}
-	if left.interior != nil {
-		right.interior = &interiorElements{}
-	}
+	left, right := parent.interior().children[index], newNode(parent.height-1)
+	right.count = nodeCapacity / 2
 	right.copyElements(0, left, nodeCapacity/2, nodeCapacity)
 	left.truncate(nodeCapacity / 2)
 	right.prefixLength, right.prefix = left.prefixLength, left.prefix
@@ -94,8 +92,8 @@ func (o *orderedIndex) splitChild(parent *node, index int) {
 	o.updatePrefix(right)
 
 	parent.openElement(index + 1)
-	parent.interior.children[index+1] = right
-	parent.interior.lowerBounds[index+1] = bytes.Clone(o.getKey(right, 0))
+	parent.interior().children[index+1] = right
+	parent.interior().lowerBounds[index+1] = bytes.Clone(o.getKey(right, 0))
 	parent.emptySince[index+1] = never
 	o.setHead(parent, index+1)
 }
@@ -109,8 +107,8 @@ func (o *orderedIndex) remove(position *cursor) {
 			o.mergeChildren(parent.node, parent.index)
 		}
 	}
-	for o.root.interior != nil && o.root.count == 1 {
-		o.root = o.root.interior.children[0]
+	for !o.root.isLeaf() && o.root.count == 1 {
+		o.root = o.root.interior().children[0]
 	}
 }
 
@@ -119,7 +117,7 @@ func (o *orderedIndex) mergeChildren(parent *node, index int) bool {
 	if index < 0 || index+1 >= parent.count {
 		return false
 	}
-	left, right := parent.interior.children[index], parent.interior.children[index+1]
+	left, right := parent.interior().children[index], parent.interior().children[index+1]
 	if left.count > 0 && right.count > 0 && left.count+right.count > nodeCapacity*7/8 {
 		return false
 	}
