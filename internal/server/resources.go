@@ -22,13 +22,15 @@ const (
 	maxShardLoopCount = 8
 
 	targetGCInterval = time.Second
-	// A large heap is mostly versions, which hold no pointers and so cost a collection little.
-	minGCPercent     = 50
-	defaultGCPercent = 100
+	minGCPercent     = 100
 	maxGCPercent     = 3200
 	// maxGCHeadroom bounds the garbage above minGCPercent. A percentage that suits a small heap would
 	// otherwise make a growing one touch all of its limit, and a first touch of memory is slow.
 	maxGCHeadroom = 256 << 20
+	// A heap above largeHeapSize is mostly versions, which hold no pointers. At minGCPercent it would
+	// grow to the soft limit, where the runtime releases pages that it soon touches again.
+	largeHeapSize      = 1 << 30
+	largeHeapGCPercent = 50
 )
 
 // countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
@@ -82,7 +84,7 @@ func TuneGarbageCollector(memoryLimit int64) {
 		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
 	}
 	if os.Getenv("GOGC") == "" {
-		retuneAfterNextGC(defaultGCPercent)
+		retuneAfterNextGC(minGCPercent)
 	}
 }
 
@@ -104,17 +106,20 @@ func computeGCPercent(percent int, interval time.Duration) int {
 	case interval < targetGCInterval/2:
 		return min(2*percent, maxGCPercent)
 	case interval > 2*targetGCInterval:
-		return max(int(time.Duration(percent)*targetGCInterval/interval), defaultGCPercent)
+		return max(int(time.Duration(percent)*targetGCInterval/interval), minGCPercent)
 	}
 	return percent
 }
 
 // limitGCPercent halves percent until it allows at most maxGCHeadroom above liveHeapSize bytes.
 func limitGCPercent(percent int, liveHeapSize uint64) int {
+	if liveHeapSize > largeHeapSize {
+		return largeHeapGCPercent
+	}
 	for percent > minGCPercent && liveHeapSize/100*uint64(percent) > maxGCHeadroom {
 		percent = max(percent/2, minGCPercent)
 	}
-	return percent
+	return max(percent, minGCPercent)
 }
 
 func getLiveHeapSize() uint64 {

@@ -267,19 +267,21 @@ func TestGCPercentFollowsLoad(t *testing.T) {
 	require.Equal(t, maxGCPercent, computeGCPercent(maxGCPercent, 10*time.Millisecond))
 	require.Equal(t, 800, computeGCPercent(800, targetGCInterval))
 	require.Equal(t, 200, computeGCPercent(800, 4*targetGCInterval))
-	require.Equal(t, defaultGCPercent, computeGCPercent(maxGCPercent, 2*time.Minute))
+	require.Equal(t, minGCPercent, computeGCPercent(maxGCPercent, 2*time.Minute))
 }
 
 func TestGCHeadroomIsLimited(t *testing.T) {
 	require.Equal(t, maxGCPercent, limitGCPercent(maxGCPercent, 4<<20))
 	require.Equal(t, 200, limitGCPercent(maxGCPercent, 100<<20))
-	require.Equal(t, minGCPercent, limitGCPercent(maxGCPercent, 1<<30))
+	require.Equal(t, minGCPercent, limitGCPercent(maxGCPercent, largeHeapSize))
+	require.Equal(t, largeHeapGCPercent, limitGCPercent(maxGCPercent, 2*largeHeapSize))
+	require.Equal(t, minGCPercent, limitGCPercent(largeHeapGCPercent, largeHeapSize/2))
 }
 
 func TestMemorySplitLeavesRoomForGarbage(t *testing.T) {
 	for _, limit := range []int64{MinMemoryLimit, 1 << 30, DefaultMemoryLimit, 64 << 30} {
 		split := splitMemory(limit)
-		require.LessOrEqual(t, split.engine+split.versions*(100+minGCPercent)/100, limit, "limit %d", limit)
-		require.LessOrEqual(t, split.versions*(100+minGCPercent)/100, split.goRuntime, "limit %d", limit)
+		require.LessOrEqual(t, split.engine+split.versions*(100+largeHeapGCPercent)/100, limit, "limit %d", limit)
+		require.LessOrEqual(t, split.versions*(100+largeHeapGCPercent)/100, split.goRuntime, "limit %d", limit)
 	}
 }
