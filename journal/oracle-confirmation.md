@@ -34,3 +34,11 @@ was not measured.
 
 The simulator passes 2,000 seeds with and without the 1 ms rule. With the majority check removed, only
 1 of 2,000 seeds fails, so the router's tests cover the cases of that check.
+
+## Large batches on a near network
+
+At 44,000 txn/s a timestamp took 2.0 of a transaction's 17.5 ms, and one request served dozens of
+transactions, so the additional messages no longer matter. Confirming every request in the client changed
+the rate by +1.3, -6.5, +7.5, +1.8 and +4.9% on `claim` and by +7.1% on `jobqueue`, with the interleaved
+clusters of [latency-tail.md](latency-tail.md). A router now does so for requests of 16 or more timestamps.
+The threshold was not tuned.

@@ -11,6 +11,8 @@ import (
 const (
 	// minRoundTrip is the round trip below which the saved time is not worth the extra messages.
 	minRoundTrip = time.Millisecond
+	// minSharedCount timestamps share those messages well enough at any round trip.
+	minSharedCount = 16
 	// termTimeout bounds the delay of a timestamp while only the oracle's leader is reachable.
 	termTimeout = 100 * time.Millisecond
 	// confirmationPause is how long a router relies on the oracle after a failed confirmation.
@@ -34,7 +36,8 @@ type confirmation struct {
 // callOracle passes done a response whose timestamps, if it has any, come from a confirmed leader.
 func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Duration, done func(*wire.Response)) {
 	route := r.findRoute(keyspace.MetadataGroup)
-	if r.timestamps.isOracleNear || r.maps.current == nil || route.leader == "" || r.loop.Now() < r.timestamps.confirmationPauseEnd {
+	isWorthwhile := !r.timestamps.isOracleNear || request.Count >= minSharedCount
+	if !isWorthwhile || r.maps.current == nil || route.leader == "" || r.loop.Now() < r.timestamps.confirmationPauseEnd {
 		r.Call(newTimestampsRequest(request, false), timeout, done)
 		return
 	}

@@ -107,7 +107,7 @@ func TestTimestampNeedsAMajorityInTheTermOfTheOracle(t *testing.T) {
 	}
 }
 
-func TestNearOracleConfirmsItself(t *testing.T) {
+func TestNearOracleConfirmsItselfOnlyForSmallBatches(t *testing.T) {
 	c := newCluster()
 	c.delay = func() time.Duration { return 100 * time.Microsecond }
 	for range 3 {
@@ -116,4 +116,11 @@ func TestNearOracleConfirmsItself(t *testing.T) {
 	}
 	require.Equal(t, 3, c.countSent(isTimestampRequest))
 	require.Equal(t, 2, c.countSent(isTermRequest))
+
+	for range 16 {
+		c.getTimestamp(0, time.Second)
+	}
+	c.Advance(time.Millisecond)
+	require.Equal(t, 4, c.countSent(isTimestampRequest))
+	require.Equal(t, 4, c.countSent(isTermRequest))
 }
