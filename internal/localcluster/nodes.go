@@ -136,11 +136,11 @@ func (c *Cluster) startNode(index int) (*process, error) {
 // command line alone configures the node.
 func buildEnvironment(nodeCount int) []string {
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PRIMAKV_") })
-	// A node's threads, event loops and allocator caches grow with GOMAXPROCS, so each gets its share
-	// of the CPUs, plus a half: a processor is also occupied while its thread waits for a sync of the log.
+	// A node's threads, event loops and allocator caches grow with GOMAXPROCS, so each gets only twice
+	// its share of the CPUs. A thread also occupies a processor while it waits for the disk or for a CPU.
 	if os.Getenv("GOMAXPROCS") == "" {
 		share := (runtime.GOMAXPROCS(0) + nodeCount - 1) / nodeCount
-		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(share*3/2, 2)))
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", 2*share))
 	}
 	return environment
 }

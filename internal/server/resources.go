@@ -33,11 +33,11 @@ const (
 	largeHeapGCPercent = 50
 )
 
-// countEventLoops leaves a quarter of the processors to sockets, compactions and garbage collection.
+// countEventLoops leaves half of the processors to sockets, compactions and garbage collection.
 // More loops than needed only make the batches smaller. With several loops for shards, the metadata
 // group gets an additional one, which is mostly idle.
 func countEventLoops(processorCount int) int {
-	shardLoopCount := min(processorCount*3/4, maxShardLoopCount)
+	shardLoopCount := min((processorCount+1)/2, maxShardLoopCount)
 	if shardLoopCount <= 1 {
 		return 1
 	}
