@@ -202,3 +202,22 @@ func TestCancelledCommitIsAtomicAndLeavesNoLock(t *testing.T) {
 	}
 	require.NotNil(t, expected)
 }
+
+func TestRepeatedCommitOnOneShardReturnsTheOutcome(t *testing.T) {
+	f := newFixture(t)
+	keys := f.makeKeys(1)
+	var expected []byte
+	for timeout := time.Microsecond; timeout < time.Second; timeout += timeout/2 + 1 {
+		txn := f.beginWrite(keys, timeout.String(), longTTL)
+		ctx, cancel := context.WithTimeout(f.ctx, timeout)
+		_ = txn.Commit(ctx) // The repeated call reports the result.
+		cancel()
+		if err := txn.Commit(f.ctx); err == nil {
+			expected = []byte(timeout.String())
+		} else {
+			require.ErrorIs(t, err, primakv.ErrTxnAborted)
+		}
+		f.expectValues(keys, expected)
+	}
+	require.NotNil(t, expected)
+}

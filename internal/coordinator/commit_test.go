@@ -335,3 +335,42 @@ func TestUnansweredOnePhaseCommitIsSettledAtThePrimary(t *testing.T) {
 	h.answer(newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse), "abort@1")
 	committed.expect()
 }
+
+// cancelOnePhaseCommit returns a transaction whose one-phase commit has an unknown outcome.
+func (h *harness) cancelOnePhaseCommit() *Txn {
+	txn := h.put(h.begin(Options{}), key1)
+	committed, task := h.commit(txn)
+	task.Cancel(context.Canceled)
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
+	h.expectSent("prewrite@1", "abort@1")
+	committed.expect(ErrOutcomeUnknown)
+	return txn
+}
+
+func TestRepeatedOnePhaseCommitReturnsTheOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		abortResponse *wire.Response
+		expectedErr   []error
+	}{
+		"committed": {newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse), nil},
+		"aborted":   {abortedResponse, []error{ErrTxnAborted}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			txn := h.cancelOnePhaseCommit()
+			unanswered, _ := h.commit(txn)
+			h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
+			unanswered.expect(ErrOutcomeUnknown)
+			require.False(t, IsRetryable(unanswered.err))
+
+			answered, _ := h.commit(txn)
+			h.answer(test.abortResponse, "abort@1")
+			repeated, _ := h.commit(txn)
+			h.expectSent("abort@1", "abort@1")
+			for _, committed := range []*result{answered, repeated} {
+				committed.expect(test.expectedErr...)
+				require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
+			}
+		})
+	}
+}

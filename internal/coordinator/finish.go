@@ -1,6 +1,9 @@
 package coordinator
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // This file holds the entry points of the commit path. They run on the caller's goroutine.
 
@@ -37,12 +40,36 @@ func (t *Txn) Commit(done func(error)) Task {
 			}
 			done(err)
 		})
+	case t.state == stateInDoubt && t.isOnePhaseOutcomeUnknown():
+		return t.settleOnePhase(done)
 	case t.state == stateInDoubt:
 		done(t.failure)
 	default:
 		return t.startCommit(afterFinalize, done)
 	}
 	return finishedTask{}
+}
+
+// isOnePhaseOutcomeUnknown requires stateInDoubt without a CommitTS.
+func (t *Txn) isOnePhaseOutcomeUnknown() bool {
+	return !t.isResumed && len(t.prepared.Participants) == 1 && errors.Is(t.failure, ErrOutcomeUnknown)
+}
+
+// settleOnePhase repeats the Abort that followed an unanswered one-phase prewrite. The primary refuses
+// it if that prewrite has committed.
+func (t *Txn) settleOnePhase(done func(error)) Task {
+	return t.coordinator.abortShards(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
+		switch outcome.State {
+		case Committed:
+			err = nil
+		case Aborted:
+			err = fmt.Errorf("cannot commit txn %v: %w", t.id, ErrTxnAborted)
+		case Pending:
+			err = newOutcomeUnknownError(t.id, err)
+		}
+		t.recordOutcome(outcome, err)
+		done(err)
+	})
 }
 
 // Prepare locks and validates. After done(nil), anybody may commit the result of Prepared, and the
