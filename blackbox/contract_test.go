@@ -82,13 +82,3 @@ func (f fixture) expectValue(key string, expected []byte) {
 		f.Errorf("key %.40q is %.40q, expected %.40q", key, get.Value, expected)
 	}
 }
-
-func makeGet(key string) operation { return operation{Kind: getKind, Key: key} }
-
-func makePut(key, value string) operation {
-	return operation{Kind: putKind, Key: key, Value: []byte(value)}
-}
-
-func makeAdd(key string, delta int64) operation {
-	return operation{Kind: addKind, Key: key, Delta: delta}
-}

@@ -84,7 +84,7 @@ func generateTaggedProgram(random *rand.Rand, tags ...int) program {
 		g := generator{random, tag}
 		key := g.generateUniqueKey("w")
 		if shouldRead {
-			p.operations = append(p.operations, operation{Kind: getKind, Key: key})
+			p.operations = append(p.operations, makeGet(key))
 		}
 		p.operations = append(p.operations, g.generatePut(key))
 	}

@@ -71,18 +71,17 @@ func (w *worker) updateUntilDone(done context.Context) {
 // generateUpdate draws a program on cold keys, which rarely conflict, or on hot keys, which have retry queues.
 func generateUpdate(random *rand.Rand) program {
 	g := generator{random, -1}
-	get := func(key string) operation { return operation{Kind: getKind, Key: key} }
 	first, second := formatColdKey(g.IntN(*coldKeyCount)), formatColdKey(g.IntN(*coldKeyCount))
 	marker := g.generatePut(fmt.Sprintf("w/%016x", g.Uint64()))
 	switch draw := g.IntN(200); {
 	case draw == 0:
 		first, second = fmt.Sprintf("hot/%d", g.IntN(hotKeyCount)), fmt.Sprintf("hot/%d", g.IntN(hotKeyCount))
-		return program{shape: "hot", operations: []operation{get(first), get(second), marker, g.generatePut(first), g.generatePut(second)}}
+		return program{shape: "hot", operations: []operation{makeGet(first), makeGet(second), marker, g.generatePut(first), g.generatePut(second)}}
 	case draw < 50:
-		return program{shape: "cold read", operations: []operation{get(first), get(second)}}
+		return program{shape: "cold read", operations: []operation{makeGet(first), makeGet(second)}}
 	case draw < 60:
-		return program{shape: "cold delete", operations: []operation{get(first), {Kind: deleteKind, Key: second}, marker}}
+		return program{shape: "cold delete", operations: []operation{makeGet(first), {Kind: deleteKind, Key: second}, marker}}
 	default:
-		return program{shape: "cold write", operations: []operation{get(first), get(second), generateColdPut(random, first), marker}}
+		return program{shape: "cold write", operations: []operation{makeGet(first), makeGet(second), generateColdPut(random, first), marker}}
 	}
 }

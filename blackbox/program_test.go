@@ -42,13 +42,12 @@ func (g generator) generateShape() program {
 	build := func(shape string, operations ...operation) program {
 		return program{shape: shape, operations: operations}
 	}
-	get := func(key string) operation { return operation{Kind: getKind, Key: key} }
 	first, second, counter := g.chooseKey("r", 12), g.chooseKey("r", 12), g.chooseKey("c", 2)
 	switch g.IntN(11) {
 	case 0:
-		return build("read-modify-write", get(first), get(second), g.generateWrite(first), g.generateWrite(second))
+		return build("read-modify-write", makeGet(first), makeGet(second), g.generateWrite(first), g.generateWrite(second))
 	case 1:
-		return build("write-skew", get(first), get(second), g.generateWrite(first))
+		return build("write-skew", makeGet(first), makeGet(second), g.generateWrite(first))
 	case 2:
 		return build("blind-write", g.generateWrite(first), g.generateWrite(second))
 	case 3:
@@ -57,16 +56,16 @@ func (g generator) generateShape() program {
 		return build("add", g.generateAdd(counter), g.generateAdd(g.chooseKey("c", 2)))
 	case 5:
 		writes := []operation{g.generateAdd(counter), {Kind: deleteKind, Key: counter}, {Kind: putKind, Key: counter, Value: encodeInteger(g.Int64())}}
-		return build("counter", get(g.chooseKey("c", 2)), writes[g.IntN(3)], writes[g.IntN(3)])
+		return build("counter", makeGet(g.chooseKey("c", 2)), writes[g.IntN(3)], writes[g.IntN(3)])
 	case 6:
 		return build("enqueue", g.generatePut(g.generateUniqueKey("q")), g.generateAdd(counter))
 	case 7:
 		options := primakv.ScanOptions{SkipLocked: true, Limit: 1 + g.IntN(3)}
 		return build("claim", operation{Kind: scanKind, Key: g.choosePrefix("q"), Options: options})
 	case 8:
-		return build("own-writes", g.generateWrite(first), g.generateAdd(counter), get(first), get(counter), g.generateScan())
+		return build("own-writes", g.generateWrite(first), g.generateAdd(counter), makeGet(first), makeGet(counter), g.generateScan())
 	default:
-		return build("read-only", get(first), g.generateScan(), get(counter), get(second))
+		return build("read-only", makeGet(first), g.generateScan(), makeGet(counter), makeGet(second))
 	}
 }
 
@@ -102,7 +101,7 @@ func (g generator) generateWrite(key string) operation {
 
 // generateAdd draws a 64-bit delta, so sums overflow, and a lost or repeated delta cannot cancel out.
 func (g generator) generateAdd(key string) operation {
-	return operation{Kind: addKind, Key: key, Delta: int64(g.Uint64())}
+	return makeAdd(key, int64(g.Uint64()))
 }
 
 func (g generator) generateScan() operation {

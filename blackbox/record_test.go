@@ -32,6 +32,16 @@ type operation struct {
 	Entries []entry             `json:",omitempty"`
 }
 
+func makeGet(key string) operation { return operation{Kind: getKind, Key: key} }
+
+func makePut(key, value string) operation {
+	return operation{Kind: putKind, Key: key, Value: []byte(value)}
+}
+
+func makeAdd(key string, delta int64) operation {
+	return operation{Kind: addKind, Key: key, Delta: delta}
+}
+
 func (o operation) isWrite() bool { return o.Kind != getKind && o.Kind != scanKind }
 
 // report is what one call said about the outcome of a transaction.
