@@ -133,7 +133,7 @@ func TestInterruptedRestoreIsReportedAndRerun(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "bank.pkv")
 	written := decodeLastLine[backupSummary](t, sourceCLI.requireSuccess("backup", path, "--json"))
 
-	// The marker of an earlier run spares the restore its scan, so a lock stalls only one batch.
+	// The marker of an earlier run makes the restore skip its scan, so a lock stalls only one batch.
 	target, targetCLI := startCluster(t, localcluster.Config{NodeCount: 1})
 	client, ctx := openClient(t, target.Endpoints()), newContext(t)
 	targetCLI.requireSuccess("put", "\xff\xffprimakv/restore-in-progress", "v1 checksum="+written.Checksum+" run=earlier")

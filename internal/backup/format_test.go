@@ -72,13 +72,13 @@ func TestEveryTruncationAndBitFlipIsRefused(t *testing.T) {
 
 func TestInvalidContentWithValidChecksumsIsRefused(t *testing.T) {
 	for name, entries := range map[string]block{
-		"empty key":     newBlock("", "value"),
-		"long key":      newBlock(string(make([]byte, keyspace.MaxKeySize+1)), ""),
-		"long value":    newBlock("key", string(make([]byte, keyspace.MaxValueSize+1))),
-		"short entry":   {data: []byte{3, 1, 'k'}, entryCount: 1},
-		"partial size":  {data: []byte{1, 0x80}, entryCount: 1},
-		"wrong count":   {data: newBlock("key", "").data, entryCount: 2},
-		"immense block": {data: bytes.Repeat([]byte{1, 0, 'k'}, maxPayloadSize), entryCount: maxPayloadSize},
+		"empty key":    newBlock("", "value"),
+		"long key":     newBlock(string(make([]byte, keyspace.MaxKeySize+1)), ""),
+		"long value":   newBlock("key", string(make([]byte, keyspace.MaxValueSize+1))),
+		"short entry":  {data: []byte{3, 1, 'k'}, entryCount: 1},
+		"partial size": {data: []byte{1, 0x80}, entryCount: 1},
+		"wrong count":  {data: newBlock("key", "").data, entryCount: 2},
+		"large block":  {data: bytes.Repeat([]byte{1, 0, 'k'}, maxPayloadSize), entryCount: maxPayloadSize},
 	} {
 		content, _ := encodeBlocks(t, entries)
 		_, err := decodeEntries(t, content)

@@ -18,7 +18,7 @@ type commit struct {
 	primaryShard keyspace.GroupID
 	participants []participant
 	validations  []validation
-	done         func(error) // Nil once called. The caller's fields of txn are off limits from then on.
+	done         func(error) // Nil once called. The loop must then not access the caller's fields of txn.
 
 	// isShared means that somebody else may send Commit, so only the primary can report an abort.
 	isShared bool

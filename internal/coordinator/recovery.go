@@ -162,7 +162,8 @@ func (r *recovery) abort(requested State) {
 	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards)), func(response *wire.Response) { r.finalize(response, requested) })
 }
 
-// finalize spreads the decision in primaryResponse. If requested is Pending, either one is welcome.
+// finalize sends the decision in primaryResponse to the secondaries. A requested state of Pending
+// accepts either decision.
 func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
 	decided, ok := readDecision(r.id, primaryResponse)
 	if !ok {

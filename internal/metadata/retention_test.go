@@ -81,7 +81,7 @@ func TestOldPinIsIgnoredAcrossLeaderChanges(t *testing.T) {
 	require.Greater(t, h.getWatermarks().SafePoint, ts)
 }
 
-// [M] A shard with a prepared record may still ask any other shard for its outcome.
+// A shard with a prepared record may still ask any other shard for its outcome.
 func TestHorizonIsMinimumOverAllShards(t *testing.T) {
 	for shard := keyspace.GroupID(1); shard <= testShardCount; shard++ {
 		h := startHarness(t, 3, Settings{})
@@ -96,7 +96,7 @@ func TestHorizonIsMinimumOverAllShards(t *testing.T) {
 	}
 }
 
-// [M] A shard that has not reported to this leader may hold any prepared record above the horizon.
+// A shard that has not reported to this leader may hold any prepared record above the horizon.
 func TestUnreachableShardHoldsHorizon(t *testing.T) {
 	h := startHarness(t, 3*testShardCount, Settings{})
 	h.getTimestamp()

@@ -65,7 +65,7 @@ func TestTimestampsRiseAcrossRestartOfAllNodes(t *testing.T) {
 	}
 }
 
-// [M] The cut-off leader still has a reserved window, from which it must issue nothing.
+// The cut-off leader still has a reserved window, from which it must issue nothing.
 func TestCutOffLeaderIssuesNoTimestamp(t *testing.T) {
 	c := startCluster(t, 3, 1, Config{})
 	c.getTimestamp()

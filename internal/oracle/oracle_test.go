@@ -55,7 +55,7 @@ func (h *harness) request(count uint32, above keyspace.Timestamp) *result {
 	return r
 }
 
-// [M] A confirmation that started before a request arrived does not exclude a newer leader.
+// A confirmation that started before a request arrived does not exclude a newer leader.
 func TestRequestNeedsConfirmationThatStartedAfterItArrived(t *testing.T) {
 	h := startHarness(0)
 	h.commitLimit()
@@ -86,7 +86,7 @@ func TestNewLeaderStartsAboveLimitAndWaitsForItsOwnWindow(t *testing.T) {
 	require.Equal(t, earlierLimit+keyspace.TimestampStep, r.getFirst())
 }
 
-// [M] A new shard leader relies on the jump surviving a failover of the oracle.
+// A new shard leader relies on the jump surviving a failover of the oracle.
 func TestJumpIsDurableBeforeItIsAnsweredAndDelaysNoOtherRequest(t *testing.T) {
 	const above = 1<<32 + 7
 	h := startHarness(0)
