@@ -35,17 +35,25 @@ func startServer(t *testing.T, config Config) *Server {
 	return server
 }
 
-// useCluster initializes a cluster of nodeCount nodes, unless that is 0, and waits until it is ready.
-func useCluster(t *testing.T, server *Server, nodeCount int) {
+// initCluster initializes a cluster of nodeCount nodes and waits until it is ready.
+func initCluster(t *testing.T, server *Server, nodeCount int) {
+	t.Helper()
+	runAsAdmin(t, server, func(client *admin.Client, ctx context.Context) error { return client.Init(ctx, nodeCount, 2) })
+	waitUntilReady(t, server)
+}
+
+func waitUntilReady(t *testing.T, server *Server) {
+	t.Helper()
+	runAsAdmin(t, server, (*admin.Client).WaitUntilReady)
+}
+
+func runAsAdmin(t *testing.T, server *Server, call func(*admin.Client, context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	client := admin.Dial([]string{server.Address()}, server.config.TLS)
 	defer client.Close()
-	if nodeCount > 0 {
-		require.NoError(t, client.Init(ctx, nodeCount, 2))
-	}
-	require.NoError(t, client.WaitUntilReady(ctx))
+	require.NoError(t, call(client, ctx))
 }
 
 func listDamagedDirectories(t *testing.T, config Config) []string {
@@ -58,7 +66,7 @@ func TestRestartKeepsClusterAndLeaksNoGoroutines(t *testing.T) {
 	goroutineCount := runtime.NumGoroutine()
 	config := newConfig(t)
 	server := startServer(t, config)
-	useCluster(t, server, 1)
+	initCluster(t, server, 1)
 	clusterID := server.node.ClusterID()
 	require.NoError(t, server.Err())
 	require.NoError(t, server.Close())
@@ -66,7 +74,7 @@ func TestRestartKeepsClusterAndLeaksNoGoroutines(t *testing.T) {
 
 	config.Listen = server.Address()
 	server = startServer(t, config)
-	useCluster(t, server, 0)
+	waitUntilReady(t, server)
 	require.Equal(t, clusterID, server.node.ClusterID())
 	require.NoError(t, server.Close())
 	for deadline := time.Now().Add(testTimeout); runtime.NumGoroutine() > goroutineCount; time.Sleep(time.Millisecond) {
@@ -84,7 +92,7 @@ func TestMutualTLS(t *testing.T) {
 	var err error
 	config.TLS, err = security.LoadServerConfig(directory)
 	require.NoError(t, err)
-	useCluster(t, startServer(t, config), 1)
+	initCluster(t, startServer(t, config), 1)
 }
 
 func TestNonLoopbackAddressNeedsMutualTLSOrInsecure(t *testing.T) {
@@ -158,10 +166,10 @@ func TestDirectoryInUse(t *testing.T) {
 
 func TestDirectoryOfAnotherClusterStopsNode(t *testing.T) {
 	other := startServer(t, newConfig(t))
-	useCluster(t, other, 1)
+	initCluster(t, other, 1)
 	config := newConfig(t)
 	server := startServer(t, config)
-	useCluster(t, server, 1)
+	initCluster(t, server, 1)
 	require.NoError(t, server.Close())
 
 	config.Listen, config.Join = server.Address(), []string{other.Address()}
@@ -170,7 +178,7 @@ func TestDirectoryOfAnotherClusterStopsNode(t *testing.T) {
 	require.ErrorContains(t, server.Err(), "another cluster")
 
 	config.Join = nil
-	useCluster(t, startServer(t, config), 0)
+	waitUntilReady(t, startServer(t, config))
 }
 
 func TestInterruptedFirstStartIsNotDamage(t *testing.T) {
@@ -187,7 +195,7 @@ func TestStoreWithMissingPartIsMovedAside(t *testing.T) {
 	for missing, remaining := range map[string]string{logDirectoryName: engineDirectoryName, engineDirectoryName: logDirectoryName} {
 		config := newConfig(t)
 		server := startServer(t, config)
-		useCluster(t, server, 1)
+		initCluster(t, server, 1)
 		require.NoError(t, server.Close())
 		require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, missing)))
 
@@ -207,14 +215,14 @@ func TestDamagedNodeIsRebuiltFromPeers(t *testing.T) {
 		config.Join = []string{first.Address()}
 		last = startServer(t, config)
 	}
-	useCluster(t, first, 3)
+	initCluster(t, first, 3)
 	require.NoError(t, last.Close())
 	require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, logDirectoryName)))
 
 	config.Listen = last.Address()
 	last = startServer(t, config)
 	require.Eventually(t, func() bool { return last.node.ClusterID() == first.node.ClusterID() }, testTimeout, time.Millisecond)
-	useCluster(t, last, 0)
+	waitUntilReady(t, last)
 }
 
 func TestCorruptionWhileRunningStopsNodeAndMovesStoreAside(t *testing.T) {
