@@ -13,6 +13,7 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 	for _, command := range []string{
 		"demo", "local", "server", "init", "get", "put", "delete", "scan", "txn", "status", "locks", "resolve", "abort",
 		"recover", "cert ca", "cert node", "cert admin", "cert client", "node drain", "node remove", "version",
+		"backup", "restore", "bench",
 	} {
 		require.Contains(t, cli.requireSuccess(append(strings.Fields(command), "--help")...), "Examples:", command)
 	}
