@@ -32,7 +32,7 @@ func (c *wireClient) ReceiveDisconnect(address string, cause error) {
 
 func (f fixture) sendWireRead(key []byte, ts keyspace.Timestamp) *wire.Error {
 	c := &wireClient{loop: eventloop.StartRunner()}
-	pool := transport.NewPool(transport.PoolConfig{Receiver: c, ClusterID: func() string { return "" }})
+	pool := transport.NewPool(transport.PoolConfig{Receiver: c})
 	defer pool.Close()
 	defer c.loop.Stop()
 	c.router = router.New(router.Config{Loop: c.loop, Sender: pool, Seeds: endpoints})

@@ -57,7 +57,7 @@ type Client struct {
 // Dial returns a client that connects on demand. tlsConfig may be nil.
 func Dial(endpoints []string, tlsConfig *tls.Config) *Client {
 	c := &Client{endpoints: endpoints, loop: eventloop.StartRunner(), closed: make(chan struct{})}
-	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, ClusterID: func() string { return "" }})
+	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}})
 	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: endpoints})
 	return c
 }
