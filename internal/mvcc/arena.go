@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"fmt"
 	"iter"
 	"unsafe"
 )
@@ -8,7 +9,10 @@ import (
 // itemAddress is a segment ID and an offset in units of itemAlignment. It is never 0.
 type itemAddress uint32
 
-const itemOffsetBits = 12 // log2(maxBlockSize / itemAlignment)
+const (
+	itemOffsetBits  = 12 // log2(maxBlockSize / itemAlignment)
+	maxSegmentCount = 1 << (32 - itemOffsetBits)
+)
 
 // slotID identifies a cached key, whose item may move.
 type slotID uint32
@@ -110,6 +114,8 @@ func (a *arena) getSlotItem(slot slotID) *item { return a.getItem(a.addresses[sl
 
 func (a *arena) getItemCount() int { return len(a.addresses) - len(a.freeSlots) }
 
+func (a *arena) getSegmentCount() int { return len(a.segments) - len(a.freeIDs) }
+
 func (a *arena) getTotalBytes() int { return a.values.bytes + a.tombstones.bytes + a.deletions.bytes }
 
 func (a *arena) getQueues() []*segmentQueue {
@@ -151,6 +157,9 @@ func (a *arena) allocate(queue *segmentQueue, slot slotID, key []byte, state key
 }
 
 func (a *arena) addSegment(queue *segmentQueue, size int) *segment {
+	if a.getSegmentCount() == maxSegmentCount {
+		panic(fmt.Sprintf("all %d segment IDs are in use", maxSegmentCount))
+	}
 	added := &segment{queue: queue, data: make([]byte, 0, size)}
 	if last := len(a.freeIDs) - 1; last >= 0 {
 		added.id, a.freeIDs = a.freeIDs[last], a.freeIDs[:last]

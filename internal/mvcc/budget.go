@@ -14,16 +14,19 @@ const (
 type Budget struct {
 	limit int64
 	// blockSize is the size of cache segments, undo chunks and the blocks of a checkpoint.
-	blockSize  int
-	usage      atomic.Int64
-	storeCount atomic.Int64
+	blockSize int
+	// segmentLimit is the segment count from which a store evicts although memory remains. Each large
+	// value has a segment, and checkpoints bound those that cannot be evicted far below the other half.
+	segmentLimit int
+	usage        atomic.Int64
+	storeCount   atomic.Int64
 }
 
 // NewBudget returns a budget of limit bytes. Usage exceeds the limit temporarily when writes
 // outpace checkpoints, until Store.IsFull stops them.
 func NewBudget(limit int64) *Budget {
 	blockSize := min(max(limit/minBlocksPerBudget, minBlockSize), maxBlockSize)
-	return &Budget{limit: limit, blockSize: alignItemSize(int(blockSize))}
+	return &Budget{limit: limit, blockSize: alignItemSize(int(blockSize)), segmentLimit: maxSegmentCount / 2}
 }
 
 // Usage returns the estimated number of bytes that the open stores hold.

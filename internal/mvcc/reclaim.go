@@ -43,7 +43,7 @@ func (s *Store) reportUsage() {
 }
 
 func (s *Store) isUnderPressure() bool {
-	return s.budget.isExceeded() && s.reportedBytes > int64(s.budget.getShare())
+	return s.budget.isExceeded() && s.reportedBytes > int64(s.budget.getShare()) || s.cache.getSegmentCount() > s.budget.segmentLimit
 }
 
 // reclaimSegment processes the segment that is most worth it, and returns its size or 0.

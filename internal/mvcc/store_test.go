@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"testing"
 
@@ -139,6 +140,24 @@ func TestUsageStaysNearLimitWithPinnedSafePoint(t *testing.T) {
 		scanPairs(store, ScanOptions{TS: 10_000}, math.MaxInt)
 		require.Less(t, budget.Usage(), int64(limit*2))
 	}
+}
+
+func TestLargeValuesAreEvictedBeforeSegmentIDsRunOut(t *testing.T) {
+	const keyCount, segmentLimit, keysPerCheckpoint = 2000, 256, 32
+	store, _ := openStore(1 << 30)
+	store.budget.segmentLimit = segmentLimit
+	makeValue := func(index int) []byte { return fmt.Appendf(nil, "%0*d", maxBlockSize/3, index) }
+	for index := range keyCount {
+		store.Put(formatKey(index), makeValue(index), Timestamp(index+1))
+		if index%keysPerCheckpoint == 0 {
+			store.SetSafePoint(Timestamp(index + 1))
+			runCheckpoint(store)
+		}
+	}
+	for index := range keyCount {
+		require.Equal(t, makeValue(index), store.Get(formatKey(index), keyCount).Value)
+	}
+	require.Less(t, len(store.cache.segments), 2*segmentLimit)
 }
 
 func TestOldSnapshotOfCounterReadsFewChunks(t *testing.T) {
