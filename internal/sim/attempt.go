@@ -20,6 +20,8 @@ type attempt struct {
 	txn         *coordinator.Txn
 	record      history.Txn
 	writtenKeys [][]byte
+	// repeatsCommit makes the first unknown outcome lead to another Commit.
+	repeatsCommit bool
 	// onEnd, if set, makes this a single plain commit and receives its result.
 	onEnd func(error)
 }
@@ -114,6 +116,7 @@ func (a *attempt) end() {
 		a.sim.startRacingRequests(id, a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil)
 		a.commit()
 	case 6:
+		a.repeatsCommit = random.IntN(2) == 0
 		task := a.commit()
 		a.After(drawDuration(random, 10*a.network.latency), func() { task.Cancel(errCancelled) })
 	case 7, 8:
@@ -140,6 +143,12 @@ func (a *attempt) newCompletion(onSuccess func()) func(error) {
 				onSuccess()
 			case errors.Is(err, coordinator.ErrOutcomeUnknown):
 				a.sim.recordReport(a.txn.ID(), invoked, history.Unknown, 0)
+				if a.repeatsCommit {
+					a.repeatsCommit = false
+					a.sim.coverage["commit repeated after an unknown outcome"]++
+					a.commit()
+					return
+				}
 			default:
 				a.sim.recordReport(a.txn.ID(), invoked, history.Aborted, 0)
 			}
