@@ -16,33 +16,20 @@ import (
 	"github.com/primakv/primakv/internal/transport"
 )
 
-// wireClient sends requests without the checks of the coordinator.
-type wireClient struct {
-	loop   *eventloop.Runner
-	router *router.Router
-}
-
-func (c *wireClient) ReceiveResponses(address string, responses []*wire.Response) {
-	c.loop.Post(func() { c.router.HandleResponses(address, responses) })
-}
-
-func (c *wireClient) ReceiveDisconnect(address string, cause error) {
-	c.loop.Post(func() { c.router.HandleDisconnect(address, cause) })
-}
-
+// sendWireRead bypasses the checks of the coordinator.
 func (f fixture) sendWireRead(key []byte, ts keyspace.Timestamp) *wire.Error {
-	c := &wireClient{loop: eventloop.StartRunner()}
-	pool := transport.NewPool(transport.PoolConfig{Receiver: c})
+	loop, receiver := eventloop.StartRunner(), new(router.Receiver)
+	pool := transport.NewPool(transport.PoolConfig{Receiver: receiver})
 	defer pool.Close()
-	defer c.loop.Stop()
-	c.router = router.New(router.Config{Loop: c.loop, Sender: pool, Seeds: endpoints})
+	defer loop.Stop()
+	receiver.Router = router.New(router.Config{Loop: loop, Sender: pool, Seeds: endpoints})
 	request := &wire.Request{
 		Group: keyspace.LocateKey(key, (*internalclient.Client)(client).ShardCount()),
 		Body:  &wire.Request_Read{Read: &wire.ReadRequest{Ts: ts, Keys: [][]byte{key}}},
 	}
 	failures := make(chan *wire.Error, 1)
-	c.loop.Post(func() {
-		c.router.Call(request, testTimeout, func(response *wire.Response) { failures <- response.Error })
+	loop.Post(func() {
+		receiver.Router.Call(request, testTimeout, func(response *wire.Response) { failures <- response.Error })
 	})
 	return <-failures
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
-	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -57,8 +56,10 @@ type Client struct {
 // Dial returns a client that connects on demand. tlsConfig may be nil.
 func Dial(endpoints []string, tlsConfig *tls.Config) *Client {
 	c := &Client{endpoints: endpoints, loop: eventloop.StartRunner(), closed: make(chan struct{})}
-	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}})
+	receiver := new(router.Receiver)
+	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver})
 	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: endpoints})
+	receiver.Router = c.router
 	return c
 }
 
@@ -69,18 +70,6 @@ func (c *Client) Close() {
 		c.loop.Stop()
 		c.pool.Close()
 	})
-}
-
-type receiver struct{ *Client }
-
-var _ rpc.Receiver = receiver{}
-
-func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
-	r.loop.Post(func() { r.router.HandleResponses(address, responses) })
-}
-
-func (r receiver) ReceiveDisconnect(address string, cause error) {
-	r.loop.Post(func() { r.router.HandleDisconnect(address, cause) })
 }
 
 // callNode sends request to the node at address alone.

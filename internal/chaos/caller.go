@@ -17,8 +17,10 @@ type caller struct {
 
 func dialCaller(endpoints []string) *caller {
 	c := &caller{loop: eventloop.StartRunner()}
-	c.pool = transport.NewPool(transport.PoolConfig{Receiver: c})
+	receiver := new(router.Receiver)
+	c.pool = transport.NewPool(transport.PoolConfig{Receiver: receiver})
 	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: endpoints})
+	receiver.Router = c.router
 	return c
 }
 
@@ -26,16 +28,6 @@ func dialCaller(endpoints []string) *caller {
 func (c *caller) close() {
 	c.loop.Stop()
 	c.pool.Close()
-}
-
-// ReceiveResponses implements rpc.Receiver.
-func (c *caller) ReceiveResponses(address string, responses []*wire.Response) {
-	c.loop.Post(func() { c.router.HandleResponses(address, responses) })
-}
-
-// ReceiveDisconnect implements rpc.Receiver.
-func (c *caller) ReceiveDisconnect(address string, cause error) {
-	c.loop.Post(func() { c.router.HandleDisconnect(address, cause) })
 }
 
 func (c *caller) callLeader(request *wire.Request) *wire.Response {
