@@ -40,8 +40,9 @@ func (p *Pebble) buildOptions() *pebble.Options {
 
 		// Every flush spans all spaces, so it overlaps the whole base level. Collecting several
 		// flushes and allowing a large base level reduces how often that level is rewritten.
-		// Pebble compacts at half as many sublevels as the threshold.
-		L0CompactionThreshold:      6,
+		// Pebble compacts at half as many sublevels as the threshold. A threshold of 6 writes a quarter
+		// less, but a bulk load then needs 30% more disk space. See journal/queue-backlog.md.
+		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      40,
 		LBaseMaxBytes:              512 * mebibyte,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
