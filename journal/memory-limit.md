@@ -10,7 +10,8 @@ and hundreds of idle nodes must fit on one machine.
 Pebble gets a quarter, and recent versions and Raft entries another. An eighth is left for the
 executable and the C allocator. The Go soft limit is the rest plus the node's quarter, and plus
 Pebble's quarter in a build without cgo, where its cache is on the Go heap. These shares are a first
-estimate: RSS has not been measured with all of them full.
+estimate: RSS has not been measured with all of them full. [queue-backlog.md](queue-backlog.md) later
+changed the split above the first GiB.
 
 ## Garbage collector
 
