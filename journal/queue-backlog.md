@@ -20,7 +20,7 @@ speed varied by a factor of 2 within the hour, so the changes were judged by the
 | Versions get half of the limit above its first GiB: 1,728 MiB of 4 GiB. Pebble gets 640 MiB. | Cold reads fell from 9.0% to 3.4% of the profile. The cache was full again after 3 minutes. |
 | Tombstones of stored keys have their own segments, which are swept after their checkpoint. A checkpoint sorts by 8 key bytes at a time. | Measured together: 122 to 102 µs per job. The sort alone had been 1.7% of the profile, and is 0.6%. |
 | A segment with a third of garbage is compacted without evictions. | Not timed by itself. With the previous row, cold reads fell from 3.4% to 0.2%. |
-| The manifest's key is longer than one byte. | 6,869 to 6,659 bytes written per job, which is near the noise. Expired undo tables are now deleted without a rewrite. |
+| The manifest's key is longer than one byte. | 6,869 to 6,659 bytes written per job, which is near the noise. Expired undo tables were deleted without a rewrite. **Reverted** after the runs below, because it changed the disk format. |
 | Tables are written 256 KiB at a time, not 4 KiB. | Writing took 5.3 s of the benchmark's profile, against 9.6 s in the same round and 4.6-5.6 s for other variants in the next. Unproven by itself. |
 | `TombstoneDenseCompactionThreshold` 0.5 instead of 0.1. | Nothing in the benchmark. On a node, such compactions fell from 51 in 4 minutes to 8 in 4.5. |
 | Skip-locked scans index only released puts, not all locks. | That tree fell from 1.7% to 0.6% of the profile. |

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -54,7 +53,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 
 	write = func(batch engine.Batch) {
 		items.write(batch)
-		batch.Set(makeManifestKey(), append(manifest, state...))
+		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
 		primary.write(batch)
 		secondary.write(batch)
 		undo.write(batch)
@@ -87,8 +86,8 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	}
 	iterator.Close()
 
-	manifest := s.readManifest()
-	if manifest == nil {
+	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
+	if !found {
 		return nil
 	}
 	input := decoder(manifest)
@@ -102,16 +101,6 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	s.secondaryOutcomes.restoreManifest(&input)
 	s.restoreCarriedItems()
 	return input
-}
-
-// readManifest returns the manifest of any format version, or nil.
-func (s *Store) readManifest() []byte {
-	iterator := s.space.NewIterator(makeKey(manifestPrefix), makeKey(manifestPrefix+1))
-	defer iterator.Close()
-	if !iterator.First() {
-		return nil
-	}
-	return bytes.Clone(iterator.Value())
 }
 
 func (s *Store) restoreCarriedItems() {

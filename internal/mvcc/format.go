@@ -6,13 +6,13 @@ import (
 )
 
 // formatVersion is the first byte of the manifest and covers all keys of the space.
-const formatVersion = 2
+const formatVersion = 1
 
 // The first byte of each engine key. Integers in keys are big-endian.
 const (
 	carriedPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
 	dataPrefix     = 'd' // + key: a keyState.
-	manifestPrefix = 'm' // + 0: the counters of the store and the caller's state.
+	manifestPrefix = 'm' // The counters of the store and the caller's state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
 	primaryOutcomePrefix   = 'o'
 	secondaryOutcomePrefix = 'q'
@@ -31,10 +31,6 @@ func makeKey(prefix byte, numbers ...uint64) []byte {
 	}
 	return key
 }
-
-// makeManifestKey is longer than its prefix, because the engine does not end a table that starts
-// with a key of one byte at the next prefix.
-func makeManifestKey() []byte { return makeKey(manifestPrefix, 0) }
 
 func makeBaseKey(address undoAddress) []byte {
 	return append(makeKey(undoPrefix, uint64(address)), 0)
