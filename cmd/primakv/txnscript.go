@@ -48,6 +48,11 @@ func parseScript(script string, encoding encoding) ([]operation, error) {
 		lineNumber++
 		// Concatenated files have a byte order mark at the start of each.
 		line = strings.Trim(strings.TrimPrefix(line, byteOrderMark), fieldSeparators+"\r\n")
+		// In a file with CR line endings, all later lines would be part of the first value or comment.
+		if strings.Contains(line, "\r") {
+			return nil, newUsageError(`line %d: unexpected carriage return; end lines with LF or CRLF, `+
+				`and write \r in a quoted string; nothing was changed`, lineNumber)
+		}
 		if line == "" || line[0] == '#' {
 			continue
 		}

@@ -32,6 +32,8 @@ func TestParseScriptRefusesInvalidLines(t *testing.T) {
 		"put a":                               `expected "put KEY VALUE"`,
 		"add a 1.5":                           "not a 64-bit decimal integer",
 		"add a 9223372036854775808":           "not a 64-bit decimal integer",
+		"put a 1\rput b 2\r":                  "unexpected carriage return",
+		"# comment\rput b 2\r":                "unexpected carriage return",
 		`put "a b`:                            "no closing quote",
 		`put a "\q"`:                          "invalid escape sequence",
 		`put "a"b c`:                          "after a closing quote",
