@@ -33,7 +33,7 @@ func TestVersionAndCompletion(t *testing.T) {
 func TestInvalidInputIsAUsageError(t *testing.T) {
 	cli, directory := newCLI(t), t.TempDir()
 	for _, test := range []struct{ commandLine, input, message string }{
-		{"gte key", "", "Did you mean this?"},
+		{"gte key", "", "Did you mean this?\n  get\n"},
 		{"node drian 1", "", "unknown command"},
 		{"get", "", "missing argument KEY"},
 		{"put key", "", "missing argument VALUE"},

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -69,7 +69,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) error {
 	})
 	command, err := root.ExecuteContextC(ctx)
 	if err != nil && !started {
-		return usageError{fmt.Errorf("%w\nRun '%s --help' for usage", err, command.CommandPath())}
+		// cobra indents its suggestions with a tab, which escapeControlCharacters would print as \t.
+		message := strings.ReplaceAll(err.Error(), "\n\t", "\n  ")
+		return newUsageError("%s\nRun '%s --help' for usage", message, command.CommandPath())
 	}
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) && getExitCode(err) != exitOutcomeUnknown {
 		return errInterrupted
