@@ -54,6 +54,8 @@ type Iterator interface {
 
 // Batch is an atomic write to one Space. Its methods copy their arguments.
 type Batch interface {
+	// Reserve prepares an empty batch for about size bytes of keys and values.
+	Reserve(size int)
 	Set(key, value []byte)
 	Delete(key []byte)
 	// DeleteRange deletes [start, end). An empty end means no upper bound.

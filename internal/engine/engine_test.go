@@ -94,6 +94,7 @@ func TestMemoryMatchesPebble(t *testing.T) {
 // commitNumberedBatch writes two keys, so that countBatches can check atomicity and order.
 func commitNumberedBatch(engine Engine, number, valueSize int) {
 	batch := engine.Space(SpaceID(number % 3)).NewBatch()
+	batch.Reserve(number % 4 * 1024)
 	batch.Set(fmt.Appendf(nil, "a%d", number), make([]byte, valueSize))
 	batch.Set(fmt.Appendf(nil, "z%d", number), nil)
 	batch.Commit()

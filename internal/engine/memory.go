@@ -124,6 +124,8 @@ type memoryBatch struct {
 	commit memoryCommit
 }
 
+func (*memoryBatch) Reserve(int) {}
+
 func (b *memoryBatch) Set(key, value []byte) {
 	entry := memoryEntry{key: bytes.Clone(key), value: bytes.Clone(value)}
 	b.commit.writes = append(b.commit.writes, func(tree *btree.BTreeG[memoryEntry]) { tree.Set(entry) })

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 // A stored key is the big-endian SpaceID, a zero byte and the key. The same ID followed by a one
@@ -125,6 +126,14 @@ func (i *pebbleIterator) checkMove(found bool) bool {
 type pebbleBatch struct {
 	space *pebbleSpace
 	batch *pebble.Batch
+}
+
+// Reserve keeps Pebble from doubling the buffer. Such a copy cannot be preempted, so a garbage
+// collection would stall all event loops until it ends. See journal/latency-tail.md.
+func (b *pebbleBatch) Reserve(size int) {
+	if b.batch.Empty() && cap(b.batch.Repr()) < size {
+		b.space.engine.check(b.batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+size)))
+	}
 }
 
 func (b *pebbleBatch) Set(key, value []byte) {

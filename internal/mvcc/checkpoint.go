@@ -38,6 +38,7 @@ func (s *Store) IsFull() bool {
 func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end func()) {
 	s.isCheckpointing = true
 	s.checkpointCount++
+	estimatedSize := s.getPendingBytes() + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
@@ -52,6 +53,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	manifest := s.encodeManifest()
 
 	write = func(batch engine.Batch) {
+		batch.Reserve(estimatedSize)
 		items.write(batch)
 		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
 		primary.write(batch)
