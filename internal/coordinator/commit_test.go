@@ -358,15 +358,20 @@ func TestRepeatedOnePhaseCommitReturnsTheOutcome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			txn := h.cancelOnePhaseCommit()
-			unanswered, _ := h.commit(txn)
+			unanswered, task := h.commit(txn)
 			h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
-			unanswered.expect(ErrOutcomeUnknown)
+			h.advance(resendDelay)
+			require.False(t, unanswered.isDone)
+			task.Cancel(context.Canceled)
+			h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
+			h.advance(time.Second)
+			unanswered.expect(ErrOutcomeUnknown, context.Canceled)
 			require.False(t, IsRetryable(unanswered.err))
 
 			answered, _ := h.commit(txn)
 			h.answer(test.abortResponse, "abort@1")
 			repeated, _ := h.commit(txn)
-			h.expectSent("abort@1", "abort@1")
+			h.expectSent("abort@1", "abort@1", "abort@1")
 			for _, committed := range []*result{answered, repeated} {
 				committed.expect(test.expectedErr...)
 				require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)

@@ -58,7 +58,7 @@ func (t *Txn) isOnePhaseOutcomeUnknown() bool {
 // settleOnePhase repeats the Abort that followed an unanswered one-phase prewrite. The primary refuses
 // it if that prewrite has committed.
 func (t *Txn) settleOnePhase(done func(error)) Task {
-	return t.coordinator.abortShards(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
+	return t.coordinator.abortUntilAnswered(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
 		switch outcome.State {
 		case Committed:
 			err = nil

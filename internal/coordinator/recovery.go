@@ -50,6 +50,15 @@ func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func
 	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
 }
 
+// abortUntilAnswered is abortShards, but repeats Abort until the primary answers or the task is cancelled.
+func (c *Coordinator) abortUntilAnswered(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, shards, done)
+	return r.start(nil, id.StartTS, func() {
+		request := c.newAbortRequest(r.id, slices.Clone(r.shards))
+		c.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
+	})
+}
+
 // Resolve is like Abort if id holds an expired lock on a participant or on the shard of one of
 // keys, but accepts either outcome. Otherwise it only finalizes an outcome that is already decided.
 func (c *Coordinator) Resolve(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
