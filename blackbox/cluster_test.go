@@ -21,12 +21,18 @@ type cluster struct {
 	members   []*node
 	allNodes  []*node // Includes the removed nodes.
 	endpoints atomic.Pointer[[]string]
+	network   *network // nil if the nodes are dialed directly.
 }
 
 func startCluster(t *testing.T, nodeCount, shardCount int) *cluster {
+	return startClusterOn(t, nil, nodeCount, shardCount)
+}
+
+func startClusterOn(t *testing.T, network *network, nodeCount, shardCount int) *cluster {
+	requireNoError(t, listSourceDirectories())
 	directory, err := os.MkdirTemp("", "blackbox-")
 	requireNoError(t, err)
-	c := &cluster{t: t, directory: directory}
+	c := &cluster{t: t, directory: directory, network: network}
 	t.Cleanup(c.close)
 	for range nodeCount {
 		c.addMember()
@@ -54,7 +60,11 @@ func (c *cluster) close() {
 // addMember returns a new node that has not been started.
 func (c *cluster) addMember() *node {
 	address := allocateAddress(c.t)
-	n := &node{t: c.t, address: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
+	n := &node{t: c.t, address: address, listenAddress: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
+	if c.network != nil {
+		n.listenAddress = allocateAddress(c.t)
+		c.network.startProxy(n)
+	}
 	c.allNodes = append(c.allNodes, n)
 	c.setMembers(append(c.members, n))
 	return n

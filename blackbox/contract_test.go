@@ -30,6 +30,7 @@ func TestContracts(t *testing.T) {
 		{"DecidedTxn", testDecidedTxn},
 		{"Add", testAdd},
 		{"SkipLocked", testSkipLocked},
+		{"FirstAttemptDoesNotWait", testFirstAttemptDoesNotWait},
 		{"SizeLimits", testSizeLimits},
 		{"InvalidCalls", testInvalidCalls},
 		{"GatewayErrors", testGatewayErrors},

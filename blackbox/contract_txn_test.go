@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"math"
+	"time"
 
 	"github.com/primakv/primakv"
 )
@@ -89,5 +90,30 @@ func testSkipLocked(f fixture) {
 	requireNoError(f.T, executeOperation(f.ctx, f.begin(), &scan))
 	if len(scan.Entries) != 1 || scan.Entries[0].Key != "skip/{0}/b" {
 		f.Errorf("SkipLocked scan returned %q, expected only the unlocked key", scan.Entries)
+	}
+}
+
+// testFirstAttemptDoesNotWait locks a key after the snapshot of an Update's first attempt. The lock's
+// transaction then rolls back, so an attempt that had waited for it would commit without a rerun.
+func testFirstAttemptDoesNotWait(f fixture) {
+	for _, keys := range [][2]string{{"wait/{0}a", "wait/{0}b"}, {"wait/a", "wait/b"}} {
+		holder, attemptCount := f.begin(makePut(keys[0], "holder")), 0
+		rolledBack := make(chan error, 1)
+		requireNoError(f.T, f.client.Update(f.ctx, func(txn *primakv.Txn) error {
+			operations := []operation{makeGet(keys[0]), makePut(keys[0], "update"), makePut(keys[1], "update")}
+			err := executeProgram(f.ctx, txn, program{operations: operations}, &txnRecord{})
+			if attemptCount++; attemptCount == 1 {
+				_, prepareErr := holder.Prepare(f.ctx)
+				requireNoError(f.T, prepareErr)
+				time.AfterFunc(time.Second, func() { rolledBack <- holder.Rollback(f.ctx) })
+			}
+			return err
+		}))
+		f.expectError("Rollback of the lock's transaction", <-rolledBack, nil)
+		if attemptCount < 2 {
+			f.Errorf("Update of %q made %d attempts, expected a rerun", keys, attemptCount)
+		}
+		f.expectValue(keys[0], []byte("update"))
+		f.expectValue(keys[1], []byte("update"))
 	}
 }

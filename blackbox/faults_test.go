@@ -14,23 +14,28 @@ type faultInjector struct {
 	random *rand.Rand
 }
 
-// injectFaults applies all faults in random order, repeatedly, until duration has passed.
-func (f *faultInjector) injectFaults(duration time.Duration) {
-	faults := []struct {
-		name   string
-		inject func()
-	}{
-		{"kill one node", func() { f.restartNodes(1, syscall.SIGKILL) }},
-		{"kill two nodes", func() { f.restartNodes(2, syscall.SIGKILL) }},
-		{"kill all nodes", func() { f.restartNodes(len(f.members), syscall.SIGKILL) }},
-		{"terminate one node", func() { f.restartNodes(1, syscall.SIGTERM) }},
-		{"pause one node", func() { f.pauseNodes(1) }},
-		{"pause two nodes", func() { f.pauseNodes(2) }},
+type fault struct {
+	name   string
+	inject func()
+}
+
+func (f *faultInjector) listNodeFaults() []fault {
+	return []fault{
+		{"kill one node", func() { f.restartNodes(f.chooseNodes(1), syscall.SIGKILL) }},
+		{"kill two nodes", func() { f.restartNodes(f.chooseNodes(2), syscall.SIGKILL) }},
+		{"kill all nodes", func() { f.restartNodes(f.chooseNodes(len(f.members)), syscall.SIGKILL) }},
+		{"terminate one node", func() { f.restartNodes(f.chooseNodes(1), syscall.SIGTERM) }},
+		{"pause one node", func() { f.pauseNodes(f.chooseNodes(1)) }},
+		{"pause two nodes", func() { f.pauseNodes(f.chooseNodes(2)) }},
 		{"wipe one disk", f.wipeDisk},
 		{"revert one disk", f.revertDisk},
 		{"add and drain a node", f.replaceLiveNode},
 		{"replace a dead node", f.replaceDeadNode},
 	}
+}
+
+// injectFaults applies all faults in random order, repeatedly, until duration has passed.
+func (f *faultInjector) injectFaults(faults []fault, duration time.Duration) {
 	for start := time.Now(); ; {
 		for _, index := range f.random.Perm(len(faults)) {
 			if time.Since(start) > duration {
@@ -55,8 +60,7 @@ func (f *faultInjector) sleepForOutage() {
 	time.Sleep(time.Duration(f.random.Int64N(int64(*maxOutage))))
 }
 
-func (f *faultInjector) restartNodes(count int, signal syscall.Signal) {
-	nodes := f.chooseNodes(count)
+func (f *faultInjector) restartNodes(nodes []*node, signal syscall.Signal) {
 	for _, n := range nodes {
 		n.stop(signal)
 	}
@@ -64,8 +68,7 @@ func (f *faultInjector) restartNodes(count int, signal syscall.Signal) {
 	f.startNodes(nodes)
 }
 
-func (f *faultInjector) pauseNodes(count int) {
-	nodes := f.chooseNodes(count)
+func (f *faultInjector) pauseNodes(nodes []*node) {
 	for _, n := range nodes {
 		n.sendSignal(syscall.SIGSTOP)
 	}

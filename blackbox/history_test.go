@@ -21,14 +21,26 @@ import (
 // variableText matches the transaction IDs, keys and numbers in a message.
 var variableText = regexp.MustCompile(`t1\.\S+|"[^"]*"|\d+`)
 
+// scenario selects the faults of a history and the programs of its updaters.
+type scenario struct {
+	network        *network
+	listFaults     func(*faultInjector) []fault
+	generateUpdate func(*rand.Rand) program
+	updaterCount   uint64
+}
+
 // TestHistory records transactions during faults and checks the record against P1 to P7.
 func TestHistory(t *testing.T) {
 	t.Parallel()
+	runScenario(t, scenario{listFaults: (*faultInjector).listNodeFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount})
+}
+
+func runScenario(t *testing.T, s scenario) {
 	// Seeds alternate between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
-	c := startCluster(t, 5-2*int(*seed%2), *historyShardCount)
+	c := startClusterOn(t, s.network, 5-2*int(*seed%2), *historyShardCount)
 	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
 	loadHistory := loadColdKeys(t, clients[0])
-	history, backups := recordLoad(c, clients)
+	history, backups := recordLoad(c, clients, s)
 	history = append(history, loadHistory...)
 
 	waitUntilUnlocked(t, clients[0])
@@ -59,26 +71,26 @@ func waitUntilUnlocked(t *testing.T, client *primakv.Client) {
 }
 
 // recordLoad runs the workers and the backups while it injects faults.
-func recordLoad(c *cluster, clients []*primakv.Client) (history []*txnRecord, backups []backup) {
+func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*txnRecord, backups []backup) {
 	done, stop := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer stop()
 	var workers []*worker
-	for index := range *workerCount + *updaterCount {
+	for index := range *workerCount + s.updaterCount {
 		w := &worker{cluster: c, clients: clients, random: rand.New(rand.NewPCG(*seed, index+1))}
 		workers = append(workers, w)
 		if index < *workerCount {
 			group.Go(func() { w.runUntilDone(done) })
 		} else {
 			w.clients = clients[:1]
-			group.Go(func() { w.updateUntilDone(done) })
+			group.Go(func() { w.updateUntilDone(done, s.generateUpdate) })
 		}
 	}
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
-	injector.injectFaults(*loadDuration)
+	injector.injectFaults(s.listFaults(&injector), *loadDuration)
 	time.Sleep(time.Second)
 	stop()
 	group.Wait()

@@ -3,12 +3,15 @@ package blackbox
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -51,6 +54,14 @@ func runTests(m *testing.M) int {
 	}
 	return m.Run()
 }
+
+// listSourceDirectories makes the binary's sources inputs of the test cache, which tracks only the
+// files that a running test opens.
+var listSourceDirectories = sync.OnceValue(func() error {
+	visit := func(_ string, _ fs.DirEntry, err error) error { return err }
+	return errors.Join(filepath.WalkDir("../cmd", visit), filepath.WalkDir("../internal", visit), filepath.WalkDir("../jobqueue", visit),
+		filepath.WalkDir("../api", visit))
+})
 
 type commandResult struct {
 	stdout, stderr string

@@ -15,6 +15,7 @@ import (
 type node struct {
 	t             *testing.T
 	address       string
+	listenAddress string // Differs from address if a proxy listens there.
 	dataDirectory string
 	command       *exec.Cmd
 	exited        chan struct{} // nil while the node is stopped.
@@ -41,7 +42,7 @@ func (n *node) start(joinAddresses []string) {
 	logFile, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	requireNoError(n.t, err)
 	defer logFile.Close()
-	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.address,
+	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.listenAddress, "--advertise", n.address,
 		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit)
 	command.Env, command.Stderr = []string{}, logFile
 	requireNoError(n.t, command.Start())

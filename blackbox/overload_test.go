@@ -58,10 +58,10 @@ func loadColdKeys(t *testing.T, client *primakv.Client) []*txnRecord {
 }
 
 // updateUntilDone calls Update with timeouts from 160 ms to 5 s, so that the client refuses some calls.
-func (w *worker) updateUntilDone(done context.Context) {
+func (w *worker) updateUntilDone(done context.Context, generate func(*rand.Rand) program) {
 	for done.Err() == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout>>w.random.IntN(6))
-		if w.recordUpdate(ctx, generateUpdate(w.random)) != nil {
+		if w.recordUpdate(ctx, generate(w.random)) != nil {
 			time.Sleep(10 * time.Millisecond)
 		}
 		cancel()

@@ -92,7 +92,7 @@ func (w *worker) runInterruptedCommit(ctx context.Context, p program) {
 	invoked = getElapsedTime()
 	switch w.random.IntN(4) {
 	case 0:
-		r.recordCommit("repeated Commit", invoked, txn.Commit(ctx))
+		r.repeatCommit(txn)
 	case 1:
 		if err := txn.Rollback(ctx); err == nil {
 			r.setCannotCommit("Rollback succeeded")
@@ -101,6 +101,18 @@ func (w *worker) runInterruptedCommit(ctx context.Context, p program) {
 		}
 	case 2:
 		r.callAbort(ctx, w.chooseClient())
+	}
+}
+
+// repeatCommit calls Commit with a timeout that outlasts every fault, so it must report the outcome.
+func (r *txnRecord) repeatCommit(txn *primakv.Txn) {
+	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
+	defer cancel()
+	invoked := getElapsedTime()
+	err := txn.Commit(ctx)
+	r.recordCommit("repeated Commit", invoked, err)
+	if errors.Is(err, primakv.ErrOutcomeUnknown) {
+		r.addError("repeated Commit", err)
 	}
 }
 

@@ -1,0 +1,123 @@
+package blackbox
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// network has a TCP proxy at each node's advertised address, and can partition the nodes. Clients
+// and commands always reach every node. It needs Linux, where /proc names the process that dialed.
+type network struct {
+	t         *testing.T
+	partition atomic.Pointer[partition]
+}
+
+func newNetwork(t *testing.T) *network {
+	if runtime.GOOS != "linux" {
+		t.Skip("partitions need /proc")
+	}
+	return &network{t: t}
+}
+
+// partition maps the process ID of each node to its side. Traffic between sides waits until it ends.
+type partition struct {
+	sideByPID  map[int]bool
+	sideByNode map[*node]bool
+	ended      chan struct{}
+}
+
+// isolateNodes separates nodes from the other members until the returned function is called.
+func (n *network) isolateNodes(nodes, members []*node) (heal func()) {
+	p := &partition{map[int]bool{}, map[*node]bool{}, make(chan struct{})}
+	for _, member := range members {
+		side := slices.Contains(nodes, member)
+		p.sideByPID[member.command.Process.Pid], p.sideByNode[member] = side, side
+	}
+	n.partition.Store(p)
+	return func() {
+		n.partition.Store(nil)
+		close(p.ended)
+	}
+}
+
+func (n *network) startProxy(target *node) {
+	listener, err := net.Listen("tcp", target.address)
+	requireNoError(n.t, err)
+	n.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.forwardConnection(connection, target)
+		}
+	}()
+}
+
+func (n *network) forwardConnection(inbound net.Conn, target *node) {
+	defer inbound.Close()
+	outbound, err := net.DialTimeout("tcp", target.listenAddress, time.Second)
+	if err != nil {
+		return
+	}
+	defer outbound.Close()
+	findSocket := sync.OnceValue(func() string { return findDialerSocket(inbound) })
+	done := make(chan struct{}, 2)
+	forward := func(destination, source net.Conn) {
+		defer func() { done <- struct{}{} }()
+		var checked *partition
+		for buffer := make([]byte, 64<<10); ; {
+			size, err := source.Read(buffer)
+			if p := n.partition.Load(); p != nil && p != checked {
+				if checked = p; p.separates(findSocket(), target) {
+					<-p.ended
+				}
+			}
+			if _, writeErr := destination.Write(buffer[:size]); err != nil || writeErr != nil {
+				return
+			}
+		}
+	}
+	go forward(outbound, inbound)
+	go forward(inbound, outbound)
+	<-done
+}
+
+// separates reports whether socket belongs to a node on the other side than target.
+func (p *partition) separates(socket string, target *node) bool {
+	for pid, side := range p.sideByPID {
+		if side == p.sideByNode[target] {
+			continue
+		}
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.
+		for _, path := range paths {
+			if link, err := os.Readlink(path); err == nil && link == socket {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, or "" if it is closed.
+func findDialerSocket(connection net.Conn) string {
+	formatPort := func(address net.Addr) string { return fmt.Sprintf(":%04X", address.(*net.TCPAddr).Port) }
+	dialerPort, proxyPort := formatPort(connection.RemoteAddr()), formatPort(connection.LocalAddr())
+	table, _ := os.ReadFile("/proc/net/tcp") // TestOracleFaultHistory fails if no partition takes effect.
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); strings.HasSuffix(fields[1], dialerPort) && strings.HasSuffix(fields[2], proxyPort) {
+			return "socket:[" + fields[9] + "]"
+		}
+	}
+	return ""
+}
