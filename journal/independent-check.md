@@ -197,3 +197,44 @@ all fixes. No run is known to have reached the refusal of a full backlog, which 
 The review of the Go changes since `7962f57` covered the client, coordinator, router, transport, decoders, shard, store
 and Raft host, but not `internal/bench`, `internal/sim` and `internal/clusterstatus`. It found no reference to a reused
 record, command or response that outlives it.
+
+## Fourth check
+
+Commit `ffd2921`. **No history violated P1 to P7** in 4,320,136 attempts (734,682 committed) and 195 faults. **One bug
+of the client was found and fixed** (finding 10). The runs shared 8 CPUs, two or three at a time. `blackbox` now has:
+
+- `TestOracleFaultHistory`: kills, pauses and partitions of the oracle's leader, which the clients can still reach. A
+  TCP proxy at each advertised address makes the partitions. In seed 4007 the clients confirmed the leader themselves
+  7,128 times, and 25 of those confirmations failed.
+- `TestDeposedOracleIssuesNoStaleSnapshot`: idle clients ask a former leader that has just resumed. It fails if the
+  client accepts any leader. `TestOracleFaultHistory` passed with that mutation (seed 4101), probably because a running
+  leader steps down about when its successor is elected.
+- `TestDeletionHistory`: updaters that delete, refill, claim and scan ranges of the cold keys.
+- `TestRepeatedCommitReportsTheOutcome`, and the rule in every history that a repeated `Commit` reports the outcome.
+- `FirstAttemptDoesNotWait`, for the first attempt of an `Update` behind a lock.
+
+| seed | test | workers + updaters | setup | faults | attempts | committed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4001 | history | 96 + 16 | outages up to 1.5 s | 26 | 108,334 | 45,692 |
+| 4002 | history | 96 + 16 | outages up to 1.5 s | 28 | 96,769 | 40,581 |
+| 4003 | history | 32 + 4,000 | 200,000 values, 128 MiB | 4 | 545,052 | 99,658 |
+| 4004 | history | 96 + 16 | outages up to 15 s | 13 | 69,934 | 29,124 |
+| 4007 | oracle | 48 + 600 | | 22 | 1,018,663 | 101,358 |
+| 4008 | oracle | 48 + 600 | | 20 | 548,726 | 52,690 |
+| 4009 | deletion | 16 + 64 | 200,000 values, 128 MiB, 2 shards | 20 | 113,994 | 63,677 |
+| 4010 | deletion | 16 + 64 | 100,000 values, 128 MiB, outages up to 8 s | 18 | 126,220 | 72,922 |
+| 4011 | history | 16 + 32 | `-race` in nodes and clients, 30,000 values, 128 MiB | 9 | 42,402 | 28,725 |
+| 4012 | history | 96 + 16 | outages up to 15 s | 13 | 104,546 | 43,502 |
+| 4013 | deletion | 8 + 24 | `-race` in nodes, 40,000 values, 128 MiB, 2 shards | 8 | 32,830 | 18,694 |
+| 4014 | oracle | 32 + 3,000 | 20,000 values | 14 | 1,512,666 | 138,059 |
+
+All passed. Seeds 4001 to 4004 used the previous checker, and 4010 to 4014 had the fix. The contracts and the repeated
+commits after short outages passed with seed 4005, and the deposed oracle with seed 4102.
+
+10. **A repeated `Commit` of a single-shard transaction returned `ErrOutcomeUnknown` after 5 s of an outage, although
+    its context had not ended.** It sent one `Abort`, where the other paths repeat their request. No answer was wrong.
+    Found in review. `TestRepeatedCommitReportsTheOutcome` with an outage of 7 s (seed 4006) **failed** for 159 of 159
+    such calls, and passed after the fix. The unit test had expected the early return, and now expects the repetition.
+
+Not checked: packet loss, one-way partitions, partitions of clients, the nodes' memory use, and the list under
+[Not checked](#not-checked) apart from partitions. No run logged a transfer of leadership because of overload.

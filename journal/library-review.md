@@ -73,3 +73,24 @@ found. All of the following was checked by reading.
   `Commit` cannot overwrite an unflushed batch.
 - **Errors.** A failed commit reaches `Logger.Fatalf`, which the engine turns into `OnFailure`. That
   does not return, as Pebble requires.
+
+## Third review
+
+The changes from `191d233` to `ffd2921` in `multiraft`, `engine`, `wal` and `mvcc` were read, and those since `b576f1f` in
+the client, coordinator, router, shard and server. No mismatch with either library was found. The one defect is finding
+10 of [independent-check.md](independent-check.md).
+
+- **Buffered tables.** Pebble wraps a new table in `syncingFile`, which calls `Fd`, `Write`, `SyncTo`, `SyncData` and
+  `Close`. The last three flush the buffer first, and `bufio.Writer` keeps a write error, so `Finish` reports it. Nothing
+  reads or stats that handle. `TestPowerLossKeepsPrefixWithFlushedBatches` fails if `SyncData` omits the flush.
+- **Compaction priority.** Pebble calls `Started` only on a goroutine that it starts for one compaction, so the lowered
+  thread runs no flush or commit. It does hold `DB.mu` at times, so a starved compaction can delay them.
+- **Call queue.** It delays and refuses only requests, never Raft messages. A delayed `GetTerm` reads a later term, which
+  is safe. A refused prewrite that repeats an applied one-phase commit ends in an `Abort` at the primary.
+- **Leadership transfer.** Shedding uses the existing path: proposals stop until `LeadTransferee` is cleared, and the
+  successor is a trusted voter. A larger proposal window changes no order, since commands are decided when applied.
+- **Replacing a replica.** A response clears the mark of lost state but admits nobody, and the next rejoin request sets
+  the mark again.
+- **Deletions in the cache.** In any queue, a dirty item is dropped only if it has expired and hides no stored key.
+  A preload discards what it reads, and a loop's `Stop` waits for it.
+- **`FailFast`** only refuses, and only after the lookup of the transaction's own record.
