@@ -1,6 +1,8 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,8 +21,18 @@ func getCertificatePath(directory, name string) string { return filepath.Join(di
 
 func getKeyPath(directory, name string) string { return filepath.Join(directory, name+".key") }
 
-func loadKeyPair(directory, name string) (tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(getCertificatePath(directory, name), getKeyPath(directory, name))
+// readPEMFile drops the byte order mark that some editors add.
+func readPEMFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.TrimPrefix(content, []byte("\ufeff")), err
+}
+
+func loadKeyPair(directory, name string) (pair tls.Certificate, err error) {
+	certificate, certificateErr := readPEMFile(getCertificatePath(directory, name))
+	key, keyErr := readPEMFile(getKeyPath(directory, name))
+	if err = cmp.Or(certificateErr, keyErr); err == nil {
+		pair, err = tls.X509KeyPair(certificate, key)
+	}
 	if err != nil {
 		return pair, fmt.Errorf("load %s.crt and %s.key from %s: %w", name, name, directory, err)
 	}
@@ -30,7 +42,7 @@ func loadKeyPair(directory, name string) (tls.Certificate, error) {
 // loadCAs returns the certificates in ca.crt, which has several while a CA is being replaced.
 func loadCAs(directory string) (*x509.CertPool, error) {
 	path := getCertificatePath(directory, caName)
-	content, err := os.ReadFile(path)
+	content, err := readPEMFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load the CA certificate: %w", err)
 	}

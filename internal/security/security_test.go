@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,6 +136,19 @@ func TestOutputDirectoryGetsTheCACertificateButNotItsKey(t *testing.T) {
 
 func TestLoadClientConfigPrefersAdmin(t *testing.T) {
 	config, err := security.LoadClientConfig(createDirectory(t, allRoles...))
+	require.NoError(t, err)
+	require.Equal(t, []string{"admin"}, config.Certificates[0].Leaf.Subject.OrganizationalUnit)
+}
+
+func TestFilesSavedOnWindowsAreLoaded(t *testing.T) {
+	directory := createDirectory(t, allRoles...)
+	for _, name := range []string{"ca.crt", "admin.crt", "admin.key"} {
+		path := filepath.Join(directory, name)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+	}
+	config, err := security.LoadClientConfig(directory)
 	require.NoError(t, err)
 	require.Equal(t, []string{"admin"}, config.Certificates[0].Leaf.Subject.OrganizationalUnit)
 }
