@@ -168,6 +168,8 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.stepHeartbeat(message)
 	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
 		r.receiveSnapshotChunk(message)
+	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW && r.worker.isShuttingDown:
+		// Nodes that stop together would otherwise pass the leadership among themselves.
 	default:
 		r.step(decodeMessage(message))
 	}

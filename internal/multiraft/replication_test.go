@@ -108,6 +108,16 @@ func TestTransferLeaderships(t *testing.T) {
 	c.waitUntil(50*time.Millisecond, func() bool { return isDone && c.findLeader(0) > 1 && c.findLeader(1) > 1 })
 }
 
+func TestStoppingNodesTakeNoLeadership(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	term, doneCount := c.getReplica(1, 0).store.term, 0
+	for _, nodeID := range threeNodes {
+		c.getNode(nodeID).process.host.TransferLeaderships(func() { doneCount++ })
+	}
+	c.waitUntil(time.Second, func() bool { return doneCount == len(threeNodes) })
+	require.Equal(t, term, c.getReplica(1, 0).store.term)
+}
+
 func TestLogStaysBoundedWithIdleAndBlockedGroups(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 4, threeNodes, threeNodes, []uint32{1, 4})
 	c.crash(4)
