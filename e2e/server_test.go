@@ -45,8 +45,8 @@ func TestServerRefusesAnUnusableAddress(t *testing.T) {
 	t.Parallel()
 	cli := newCLI(t).withVariable("PRIMAKV_DATA_DIR", t.TempDir())
 	cli.requireFailure(exitFailure, "is in use", "server", "--listen", occupyAddress(t))
-	cli.requireFailure(exitFailure, "--insecure", "server", "--listen", "0.0.0.0:0")
-	cli.requireFailure(exitFailure, "--advertise", "server", "--listen", "0.0.0.0:0", "--insecure")
+	cli.requireFailure(exitUsage, "--insecure", "server", "--listen", "0.0.0.0:0")
+	cli.requireFailure(exitUsage, "--advertise", "server", "--listen", "0.0.0.0:0", "--insecure")
 }
 
 func TestServerRefusesAnUnusableDataDirectory(t *testing.T) {

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// ErrInvalidConfig matches the errors of Start for a Config that no retry can make usable.
+var ErrInvalidConfig = errors.New("invalid configuration")
+
 // Config configures Start.
 type Config struct {
 	DataDirectory string   // Created if absent.

@@ -18,7 +18,7 @@ func listen(config Config) (net.Listener, string, error) {
 	}
 	host, port, err := splitAdvertisedAddress(cmp.Or(config.Advertise, config.Listen))
 	if err != nil {
-		return nil, "", err
+		return nil, "", fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	var listener net.Listener
 	listener, err = net.ListenTCP("tcp", address)
@@ -45,8 +45,8 @@ func resolveListenAddress(config Config) (*net.TCPAddr, error) {
 	}
 	hasMutualTLS := config.TLS != nil && config.TLS.ClientAuth == tls.RequireAndVerifyClientCert
 	if !address.IP.IsLoopback() && !hasMutualTLS && !config.Insecure {
-		return nil, fmt.Errorf("listen address %q is not loopback: use mutual TLS (--cert-dir), "+
-			"or --insecure to give full access to whoever reaches it", config.Listen)
+		return nil, fmt.Errorf("%w: listen address %q is not loopback: use mutual TLS (--cert-dir), "+
+			"or --insecure to give full access to whoever reaches it", ErrInvalidConfig, config.Listen)
 	}
 	return address, nil
 }

@@ -9,6 +9,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"runtime"
 	"sync"
@@ -48,7 +49,7 @@ type Server struct {
 // for a cluster to be initialized or joins the one at config.Join.
 func Start(config Config) (*Server, error) {
 	if err := config.complete(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	listener, address, err := listen(config)
 	if err != nil {
