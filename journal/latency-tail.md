@@ -96,6 +96,28 @@ more. That suggested pacing Pebble's writes. On an otherwise idle machine, with 
 In every row the rate follows the host: the client used 2.9 to 3.2 of its 4 CPUs and the servers 9.1 to 9.5 of 12.
 Even no disk at all for Pebble is within that noise, so pacing was not kept.
 
+## A stall that the larger version budget exposed
+
+With the changes of this file and of [queue-backlog.md](queue-backlog.md), on an otherwise idle machine, three runs in turn:
+
+| | b576f1f | 4f05298 |
+| --- | --- | --- |
+| `claim` uniform, 960 workers, 20 s: txn/s | 50,913, 66,683, 73,380 | 73,400, 70,828, 72,220 |
+| p99 ms | 38.4, 27.3, 27.3 | 23.2, 24.4, 24.7 |
+| p99.9 ms | 54, 37, 81 | **145, 82, 131** |
+| `jobqueue`, backlog of 1 million, 576 workers, 23 s after 62 s: txn/s | 37,182, 37,863, 37,163 | 46,501, 46,943, 50,262 |
+| p99 ms | 27.6, 27.4, 27.6 | 24.6, 23.6, 21.5 |
+| p99.9 ms | 37, 39, 35 | **65, 118, 104** |
+| server µs | 264, 267, 271 | 201, 203, 186 |
+
+My guesses for the worse p99.9 were the buffered table writes, the additional processors and the timeout of the
+client's confirmation. Four runs each without the first or the second had the same stalls, and no client's
+confirmation failed. Logging slow batches showed that all loops of one node stopped together for up to 196 ms, and that
+a collection's mark phase lasted as long. So some goroutine could not be preempted. The likely one is a checkpoint:
+its batch of 27 MB grows by doubling, and copying 16 MB into untouched memory takes about that long on these machines.
+The batch is now reserved at its estimated size. The stall did not occur on a machine whose memory had been
+touched, so only the runs in [Performance](../docs/performance.md) test the cure.
+
 ## What remains
 
 - Three goroutine wake-ups per transaction are about 23% of the client's profile, and allocation 13%. Starting the
