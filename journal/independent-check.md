@@ -230,6 +230,8 @@ of the client was found and fixed** (finding 10). The runs shared 8 CPUs, two or
 
 All passed. Seeds 4001 to 4004 used the previous checker, and 4010 to 4014 had the fix. The contracts and the repeated
 commits after short outages passed with seed 4005, and the deposed oracle with seed 4102.
+At `79b5b51`, which also reserves a checkpoint's batch, `TestDeletionHistory` passed with seed 4015 (150,000 values,
+128 MiB): 19 faults and 182,299 attempts, of which 99,840 committed.
 
 10. **A repeated `Commit` of a single-shard transaction returned `ErrOutcomeUnknown` after 5 s of an outage, although
     its context had not ended.** It sent one `Abort`, where the other paths repeat their request. No answer was wrong.
