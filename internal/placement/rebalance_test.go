@@ -106,6 +106,13 @@ func TestOnlyDeadNodeIsReplaced(t *testing.T) {
 	require.LessOrEqual(t, getSpread(clusterMap, getAddress, 3), 1, "the node takes its share when it returns")
 }
 
+func TestGroupWithTooFewReplicasGainsOneBeforeItLosesOne(t *testing.T) {
+	clusterMap := topology{3, 1, 1, 1}.createMap()
+	clusterMap.Groups[1].NodeIds = []uint32{1, 2}
+	next := Rebalance(clusterMap, observeSettled(clusterMap, map[uint32]Health{2: Dead}), testMaxMoves)
+	require.ElementsMatch(t, []uint32{1, 2, 3}, next.Groups[1].NodeIds)
+}
+
 func TestMovesWaitForEarlierMovesAndForLeaders(t *testing.T) {
 	first := topology{3, 1, 1, 32}.createMap()
 	addNode(first, "0")
