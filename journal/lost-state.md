@@ -90,3 +90,21 @@ A replica that has really lost state answers no heartbeat and no append; it only
 such answer now clears the verdict, and the leader removes a replica only after 4 ticks without one. A
 delayed answer can clear a true verdict, but the next request restores it, and nothing is admitted in between.
 The seed passes with the fix, and `TestDelayedRejoinRequestRemovesNoHealthyReplica` fails without it.
+
+## Two more ways to lose a healthy replica
+
+Five of the simulator's seeds 4,000,001 to 4,100,000 ended with a group that had no leader. None lost data. In each,
+a healthy replica had been removed, and only one disk or machine had failed.
+
+- **Seed 4044907.** The fix above was incomplete. After a delayed rejoin request, a lossy network kept the healthy
+  replica silent for 4 ticks, and it then acknowledged its own removal while the third replica was gone for good. A
+  leader now proposes such a removal only while the other responsive voters are a majority. That costs nothing, since
+  a replica that has really lost state cannot help to commit it. A wrong verdict can still remove a replica of a
+  healthy group, which then has two voters until the replica is added again. A request that proves its own freshness
+  would close that, but needs a wire field; it was not built.
+- **Seeds 4014269, 4028000, 4065611 and 4067078.** A group had two replicas in the map, because the third node had
+  been judged dead while it was being rebuilt. When that node returned and a clock jump made another look dead,
+  placement *replaced* the healthy replica, so the group again had two voters, one on the unreliable disk. A group with too
+  few replicas now gains one before it loses one.
+
+The previous 110,000 seeds had shown neither. Why they did not is unknown: the code of both rules was the same.

@@ -35,7 +35,7 @@ func (r *replica) reconcile() {
 func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 	peers := r.leadership.peers
 	for _, p := range peers {
-		if p.needsReplacement() || r.isLearner(p.id) && !r.isDesired(p.id) {
+		if p.needsReplacement() && r.hasQuorumWithout(p) || r.isLearner(p.id) && !r.isDesired(p.id) {
 			return raftpb.ConfChangeRemoveNode, p.id
 		}
 	}
@@ -59,6 +59,18 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		return 0, 0
 	}
 	return raftpb.ConfChangeRemoveNode, surplus.id
+}
+
+// hasQuorumWithout reports whether the responsive voters can commit without excluded. Otherwise its
+// removal commits only if it has not lost state after all, and leaves the group without a majority.
+func (r *replica) hasQuorumWithout(excluded *peer) bool {
+	count := 1 // The leader.
+	for _, p := range r.leadership.peers {
+		if p != excluded && r.isVoter(p.id) && p.isResponsive() {
+			count++
+		}
+	}
+	return count > len(r.applied.Voters)/2
 }
 
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {

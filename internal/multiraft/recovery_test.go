@@ -217,3 +217,18 @@ func TestDelayedRejoinRequestRemovesNoHealthyReplica(t *testing.T) {
 	require.Contains(t, leader.applied.Voters, healthy.id)
 	c.write(0, 1)
 }
+
+func TestSuspectedReplicaIsNotRemovedWithoutAnotherQuorum(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 5)
+	leader, healthy := c.getReplica(1, 0), c.getReplica(2, 0)
+	c.crash(3)
+	c.Advance(time.Second)
+	// A delayed rejoin request has arrived, and the following heartbeats were lost.
+	suspected := leader.leadership.getPeer(healthy.id)
+	suspected.hasLostState, suspected.silentTicks = true, maxSilentTicks+1
+	leader.reconcile()
+	c.Advance(5 * time.Second)
+	require.Contains(t, leader.applied.Voters, healthy.id)
+	c.write(0, 1)
+}
