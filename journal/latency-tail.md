@@ -116,7 +116,8 @@ confirmation failed. Logging slow batches showed that all loops of one node stop
 a collection's mark phase lasted as long. So some goroutine could not be preempted. The likely one is a checkpoint:
 its batch of 27 MB grows by doubling, and copying 16 MB into untouched memory takes about that long on these machines.
 The batch is now reserved at its estimated size. The stall did not occur on a machine whose memory had been
-touched, so only the runs in [Performance](../docs/performance.md) test the cure.
+touched, so only a new machine tests the cure. There, the slowest transaction of three runs of 20 s took 49, 68 and
+55 ms, against 77 to 348 ms in the twelve runs before, and that of 5 minutes 113 ms. Those runs had fewer workers: 768 and 805.
 
 ## What remains
 
