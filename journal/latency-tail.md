@@ -119,8 +119,23 @@ The batch is now reserved at its estimated size. The stall did not occur on a ma
 touched, so only a new machine tests the cure. There, the slowest transaction of three runs of 20 s took 49, 68 and
 55 ms, against 77 to 348 ms in the twelve runs before, and that of 5 minutes 113 ms. Those runs had fewer workers: 768 and 805.
 
+## The cost on hot keys
+
+Zipf `claim` with 1,024 workers for 14 s, in turn on an otherwise idle machine:
+
+| | txn/s | one worker's p50, ms | share of the serial limit |
+| --- | --- | --- | --- |
+| b576f1f | 3,486, 3,799, 3,861 | 2.93, 2.66, 2.50 | 89%, 88%, 84% |
+| with all changes | 3,436, 3,704, 3,625 | 2.59, 2.37, 2.56 | 78%, 77%, 81% |
+| without the early refusal | 3,570, 3,335, 3,533 | 2.80, 2.53, 2.77 | 87%, 74%, 86% |
+| with 6 processors | 3,631, 3,670, 3,841 | 2.69, 2.70, 2.85 | 85%, 87%, 96% |
+
+The two additional processors may cost 3% here, which is within the old range. The share falls further because
+one worker was faster, and its runs of 3 s vary by 10% even where nothing that it uses has changed.
+
 ## What remains
 
+- 4 times PostgreSQL's 20,762 txn/s is 83,000, against 67,036 for 5 minutes.
 - Three goroutine wake-ups per transaction are about 23% of the client's profile, and allocation 13%. Starting the
   function before its timestamp arrives would save one wake-up, but the snapshot would no longer precede the function.
 - Sockets are 11% on both sides. One connection for both directions between nodes would save acknowledgements.

@@ -65,6 +65,16 @@ runtime grew by 45 MiB and then stayed at 1,789 MiB, while Pebble's block cache 
 That cache fills slowly, up to the engine's share, because compactions evict the blocks of deleted
 tables. With the backlog cached it stays empty. The run of 30 minutes that raised the question was not repeated.
 
+## Later measurements at full size
+
+On an otherwise idle machine with 12 + 4 CPUs, the backlog's rate rose by 26%; see [latency-tail.md](latency-tail.md),
+which also explains the slower slowest transaction. In 30 minutes at 12,000 txn/s, RSS stayed within 836-920 MiB from minute 7.
+
+The case of 100 million resident keys may have paid for it. One run reached 37,774 txn/s, 67% of the small-data rate, and
+its load took 325 s. An earlier one on another machine had 50,285 txn/s, over 90%, and 198 s. The two were not
+alternated, so the regression is not established. The suspects are Pebble's smaller share, which makes a
+memtable 80 instead of 128 MiB, and the compaction debt that the load left. Trying the larger memtable comes first.
+
 ## What did not work
 
 | change | result |
