@@ -82,3 +82,11 @@ figure of 8-33 ms came from runs in parallel.
 In the second row, six of the first seven runs exceeded 25 ms and none of the last 13 did. They had no probes,
 so their cause is not proven. The third row shows that it does not depend on the seed. One storm there took
 25 ms with a sync of 2.5 ms, which the probes do not explain. I found no cause in the product and changed nothing.
+
+With the machine to itself, seeds 1001 to 1020 had a p50 of 2.7-3.5 ms and a p99 of 7.9-11.5 ms.
+
+## Restarting all nodes replays the log first
+
+In the power loss of three machines with 2 cores, all groups had a leader within 6 s of each loss, but commits resumed only
+after about 9 s the first time and 13 s the second. The likely cause is that a leader serves nothing until it has applied its
+log, which no checkpoint had yet shortened and which was twice as long the second time. This was not profiled.

@@ -240,3 +240,6 @@ At `79b5b51`, which also reserves a checkpoint's batch, `TestDeletionHistory` pa
 
 Not checked: packet loss, one-way partitions, partitions of clients, the nodes' memory use, and the list under
 [Not checked](#not-checked) apart from partitions. No run logged a transfer of leadership because of overload.
+
+After the two fixes of [lost-state.md](lost-state.md#two-more-ways-to-lose-a-healthy-replica), `TestHistory` passed with
+seeds 4021 to 4023 (96 workers, 50 s each). Those fixes had no independent review.

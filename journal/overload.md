@@ -161,3 +161,8 @@ shard. The other 3,900 retries grow with the limit, which settles at 2,500 to 5,
 the default of 8,192, with 64 busy loops on 8 CPUs and a pause of 0.6 s. Three alternating runs had 0, 47 and 0
 failures, the first of them a timeout, and none with the bound. Three earlier ones showed 0, 35 and 5 in their
 last progress line, against none. The bound stays. With a pause of 2 s, both versions had failures.
+
+## Later runs
+
+Seeds 801 to 820 ran beside the simulator on 16 other CPUs and kept 72 to 130% of the peak, with a median of 91%
+and one seed below 80%. Seeds 1001 to 1020 ran alone and kept 79.7 to 98%, with a median of 92% and again one seed below.
