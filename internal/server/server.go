@@ -117,6 +117,7 @@ func (s *Server) startNode() error {
 		s.loops[index] = eventloop.StartPreciseRunner(s.store.log, transport.ProcessFlusher)
 		loops[index] = s.loops[index]
 	}
+	memory := splitMemory(s.config.MemoryLimit)
 	s.node, err = node.Start(node.Config{
 		Address:            s.address,
 		Zone:               s.config.Zone,
@@ -125,8 +126,8 @@ func (s *Server) startNode() error {
 		Log:                s.store.log,
 		Engine:             s.store.engine,
 		Sender:             s.network.pool,
-		MemoryLimit:        splitMemory(s.config.MemoryLimit).node,
-		VersionMemoryLimit: splitMemory(s.config.MemoryLimit).versions,
+		MemoryLimit:        memory.node,
+		VersionMemoryLimit: memory.versions,
 		Logger:             s.config.Logger,
 		OnFailure:          s.reportFailure,
 		OutcomeRetention:   s.config.OutcomeRetention,
