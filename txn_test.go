@@ -178,46 +178,47 @@ func TestLargestKeysAndValues(t *testing.T) {
 	require.NoError(t, txn.Rollback(f.ctx))
 }
 
-func TestCancelledCommitIsAtomicAndLeavesNoLock(t *testing.T) {
-	f := newFixture(t)
-	keys := f.makeKeys(10)
+// commitWithRisingTimeouts writes keys repeatedly, so that the timeout interrupts each step of a commit.
+// checkResult receives the result of each Commit, and reports whether the transaction has committed.
+func (f fixture) commitWithRisingTimeouts(keys [][]byte, checkResult func(*primakv.Txn, error) bool) {
+	f.Helper()
 	var expected []byte
 	for timeout := time.Microsecond; timeout < time.Second; timeout += timeout/2 + 1 {
 		txn := f.beginWrite(keys, timeout.String(), longTTL)
 		ctx, cancel := context.WithTimeout(f.ctx, timeout)
 		err := txn.Commit(ctx)
 		cancel()
+		if checkResult(txn, err) {
+			expected = []byte(timeout.String())
+		}
+		f.expectValues(keys, expected)
+		f.waitUntilUnlocked()
+	}
+	require.NotNil(f, expected)
+}
+
+func TestCancelledCommitIsAtomicAndLeavesNoLock(t *testing.T) {
+	f := newFixture(t)
+	f.commitWithRisingTimeouts(f.makeKeys(10), func(txn *primakv.Txn, err error) bool {
 		if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 			require.Equal(t, txn.ID(), unknown.ID)
 			err = txn.Commit(f.ctx)
 			require.NoError(t, err)
 		}
-		if err == nil {
-			expected = []byte(timeout.String())
-		} else {
+		if err != nil {
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 		}
-		f.expectValues(keys, expected)
-		f.waitUntilUnlocked()
-	}
-	require.NotNil(t, expected)
+		return err == nil
+	})
 }
 
 func TestRepeatedCommitOnOneShardReturnsTheOutcome(t *testing.T) {
 	f := newFixture(t)
-	keys := f.makeKeys(1)
-	var expected []byte
-	for timeout := time.Microsecond; timeout < time.Second; timeout += timeout/2 + 1 {
-		txn := f.beginWrite(keys, timeout.String(), longTTL)
-		ctx, cancel := context.WithTimeout(f.ctx, timeout)
-		_ = txn.Commit(ctx) // The repeated call reports the result.
-		cancel()
-		if err := txn.Commit(f.ctx); err == nil {
-			expected = []byte(timeout.String())
-		} else {
+	f.commitWithRisingTimeouts(f.makeKeys(1), func(txn *primakv.Txn, _ error) bool {
+		err := txn.Commit(f.ctx)
+		if err != nil {
 			require.ErrorIs(t, err, primakv.ErrTxnAborted)
 		}
-		f.expectValues(keys, expected)
-	}
-	require.NotNil(t, expected)
+		return err == nil
+	})
 }
