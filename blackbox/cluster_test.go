@@ -62,8 +62,7 @@ func (c *cluster) addMember() *node {
 	address := allocateAddress(c.t)
 	n := &node{t: c.t, address: address, listenAddress: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
 	if c.network != nil {
-		n.listenAddress = allocateAddress(c.t)
-		c.network.startProxy(n)
+		n.address = c.network.startProxy(n)
 	}
 	c.allNodes = append(c.allNodes, n)
 	c.setMembers(append(c.members, n))

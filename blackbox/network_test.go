@@ -49,9 +49,10 @@ func (n *network) isolateNodes(nodes, members []*node) (heal func()) {
 	}
 }
 
-func (n *network) startProxy(target *node) {
-	listener, err := net.Listen("tcp", target.address)
-	requireNoError(n.t, err)
+// startProxy returns the address that forwards to target. It binds its port only once, because a
+// process that another test is forking can keep a closed listener's port in use.
+func (n *network) startProxy(target *node) string {
+	listener := listenOnUnusedPort(n.t)
 	n.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -62,6 +63,7 @@ func (n *network) startProxy(target *node) {
 			go n.forwardConnection(connection, target)
 		}
 	}()
+	return listener.Addr().String()
 }
 
 func (n *network) forwardConnection(inbound net.Conn, target *node) {

@@ -25,15 +25,20 @@ var usedPortCount atomic.Int32
 
 // allocateAddress returns a free loopback address that this process has not used before.
 func allocateAddress(t *testing.T) string {
+	listener := listenOnUnusedPort(t)
+	requireNoError(t, listener.Close())
+	return listener.Addr().String()
+}
+
+func listenOnUnusedPort(t *testing.T) net.Listener {
 	for range 100 {
 		address := fmt.Sprintf("127.0.0.1:%d", *basePort+int(usedPortCount.Add(1))-1)
 		if listener, err := net.Listen("tcp", address); err == nil {
-			requireNoError(t, listener.Close())
-			return address
+			return listener
 		}
 	}
 	t.Fatalf("no free port from -base-port %d", *basePort)
-	return ""
+	return nil
 }
 
 func (n *node) getLogPath() string { return n.dataDirectory + ".log" }
