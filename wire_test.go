@@ -9,29 +9,22 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/caller"
 	internalclient "github.com/primakv/primakv/internal/client"
-	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/router"
-	"github.com/primakv/primakv/internal/transport"
 )
 
 // sendWireRead bypasses the checks of the coordinator.
 func (f fixture) sendWireRead(key []byte, ts keyspace.Timestamp) *wire.Error {
-	loop, receiver := eventloop.StartRunner(), new(router.Receiver)
-	pool := transport.NewPool(transport.PoolConfig{Receiver: receiver})
-	defer pool.Close()
-	defer loop.Stop()
-	receiver.Router = router.New(router.Config{Loop: loop, Sender: pool, Seeds: endpoints})
+	cluster := caller.Dial(endpoints, nil)
+	defer cluster.Close()
 	request := &wire.Request{
 		Group: keyspace.LocateKey(key, (*internalclient.Client)(client).ShardCount()),
 		Body:  &wire.Request_Read{Read: &wire.ReadRequest{Ts: ts, Keys: [][]byte{key}}},
 	}
-	failures := make(chan *wire.Error, 1)
-	loop.Post(func() {
-		receiver.Router.Call(request, testTimeout, func(response *wire.Response) { failures <- response.Error })
-	})
-	return <-failures
+	response, err := cluster.CallLeader(f.ctx, request, testTimeout)
+	require.NoError(f, err)
+	return response.Error
 }
 
 func TestWireReadFarAheadOfTheOracleIsRefused(t *testing.T) {

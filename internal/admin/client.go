@@ -10,16 +10,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/router"
-	"github.com/primakv/primakv/internal/transport"
 )
 
 const (
@@ -46,35 +43,20 @@ var (
 // Client sends administrative requests.
 type Client struct {
 	endpoints []string
-	loop      *eventloop.Runner
-	router    *router.Router // Used on loop only.
-	pool      *transport.Pool
-	closed    chan struct{}
-	closeOnce sync.Once
+	caller    *caller.Caller
 }
 
 // Dial returns a client that connects on demand. tlsConfig may be nil.
 func Dial(endpoints []string, tlsConfig *tls.Config) *Client {
-	c := &Client{endpoints: endpoints, loop: eventloop.StartRunner(), closed: make(chan struct{})}
-	receiver := new(router.Receiver)
-	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver})
-	c.router = router.New(router.Config{Loop: c.loop, Sender: c.pool, Seeds: endpoints})
-	receiver.Router = c.router
-	return c
+	return &Client{endpoints: endpoints, caller: caller.Dial(endpoints, tlsConfig)}
 }
 
 // Close closes the connections and fails the calls in progress.
-func (c *Client) Close() {
-	c.closeOnce.Do(func() {
-		close(c.closed)
-		c.loop.Stop()
-		c.pool.Close()
-	})
-}
+func (c *Client) Close() { c.caller.Close() }
 
 // callNode sends request to the node at address alone.
 func (c *Client) callNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
-	response, err := c.awaitResponse(ctx, func(done func(*wire.Response)) { c.router.CallNode(address, request, timeout, done) })
+	response, err := checkResponse(c.caller.CallNode(ctx, address, request, timeout))
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
@@ -83,29 +65,21 @@ func (c *Client) callNode(ctx context.Context, address string, request *wire.Req
 
 // callLeader sends request to the metadata group's leader.
 func (c *Client) callLeader(ctx context.Context, request *wire.AdminRequest, timeout time.Duration) (*wire.AdminResponse, error) {
-	response, err := c.awaitResponse(ctx, func(done func(*wire.Response)) { c.router.Call(wrapRequest(request), timeout, done) })
+	response, err := checkResponse(c.caller.CallLeader(ctx, wrapRequest(request), timeout))
 	return response.GetAdmin(), err
 }
 
-func (c *Client) awaitResponse(ctx context.Context, send func(done func(*wire.Response))) (*wire.Response, error) {
-	responses := make(chan *wire.Response, 1)
-	c.loop.Post(func() { send(func(response *wire.Response) { responses <- response }) })
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-c.closed:
-		return nil, errors.New("the admin client is closed")
-	case response := <-responses:
-		switch failure := response.Error; {
-		case failure == nil:
-			return response, nil
-		case failure.Code == wire.ErrorCode_UNAVAILABLE:
-			return nil, fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
-		case failure.Code == wire.ErrorCode_PERMISSION_DENIED:
-			return nil, fmt.Errorf("%w: %s", ErrPermissionDenied, failure.Message)
-		default:
-			return nil, errors.New(failure.Message)
-		}
+// checkResponse takes the result of a call, and converts a failure in response to an error.
+func checkResponse(response *wire.Response, err error) (*wire.Response, error) {
+	switch failure := response.GetError(); {
+	case failure == nil:
+		return response, err
+	case failure.Code == wire.ErrorCode_UNAVAILABLE:
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
+	case failure.Code == wire.ErrorCode_PERMISSION_DENIED:
+		return nil, fmt.Errorf("%w: %s", ErrPermissionDenied, failure.Message)
+	default:
+		return nil, errors.New(failure.Message)
 	}
 }
 

@@ -113,7 +113,7 @@ func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) 
 	for range c.endpoints {
 		switch next := <-results; {
 		case next.err == nil:
-			c.loop.Post(func() { c.router.SetClusterMap(next.clusterMap) })
+			c.caller.Loop.Post(func() { c.caller.Router.SetClusterMap(next.clusterMap) })
 			return next.clusterMap, nil
 		case !errors.Is(err, ErrNotInitialized):
 			err = next.err

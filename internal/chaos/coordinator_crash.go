@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/caller"
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/history"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -64,8 +67,8 @@ func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 		requestsByTxn[getStartTS(request)] = append(requestsByTxn[getStartTS(request)], request)
 	}
 	r.addFigure("txns_in_flight", float64(len(requestsByTxn)))
-	caller := dialCaller(r.Endpoints)
-	defer caller.close()
+	cluster := caller.Dial(r.Endpoints, nil)
+	defer cluster.Close()
 	var group errgroup.Group
 	group.SetLimit(256)
 	for _, startTS := range slices.Sorted(maps.Keys(requestsByTxn)) {
@@ -77,7 +80,7 @@ func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 			requests = append([]*wire.Request{r.newPrimaryAbort(requests[0])}, requests...)
 			r.addFigure("aborts_at_primary_only", 1)
 		}
-		group.Go(func() error { return r.sendInOrder(caller, startTS, requests) })
+		group.Go(func() error { return r.sendInOrder(cluster, startTS, requests) })
 	}
 	return group.Wait()
 }
@@ -89,12 +92,15 @@ func (r *run) newPrimaryAbort(withheld *wire.Request) *wire.Request {
 }
 
 // sendInOrder records each response that tells an outcome.
-func (r *run) sendInOrder(caller *caller, startTS uint64, requests []*wire.Request) error {
+func (r *run) sendInOrder(cluster *caller.Caller, startTS uint64, requests []*wire.Request) error {
 	isAborted := false
 	for _, request := range requests {
 		isForPrimary := request.Group == requests[0].Group
 		report := history.Report{StartTS: startTS, Invoked: readClock()}
-		response := caller.callLeader(request)
+		response, err := cluster.CallLeader(context.Background(), request, coordinator.RequestTimeout)
+		if err != nil {
+			return err
+		}
 		report.Returned, report.CommitTS = readClock(), response.GetStatus().GetCommitTs()
 		switch state, code := response.GetStatus().GetState(), response.Error.GetCode(); {
 		case state == wire.TxnState_COMMITTED:

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/history"
 	"github.com/primakv/primakv/internal/router"
 )
@@ -51,7 +53,7 @@ type stalledCommit struct {
 // stallingRouter implements coordinator.Router. It is used on the loop only.
 type stallingRouter struct {
 	*router.Router
-	caller  *caller
+	loop    *eventloop.Runner
 	events  *eventWriter
 	random  *rand.Rand
 	commits map[uint64]*stalledCommit // By start timestamp.
@@ -60,9 +62,9 @@ type stallingRouter struct {
 // stallCommits reports that it is ready once config.TxnCount commits are stalled. It then runs
 // commits without a stall, so that the kill also meets requests on the wire.
 func stallCommits(endpoints []string, config stallConfig, events *eventWriter) {
-	caller := dialCaller(endpoints)
-	s := &stallingRouter{Router: caller.router, caller: caller, events: events, random: rand.New(rand.NewPCG(config.Seed, 0)), commits: map[uint64]*stalledCommit{}}
-	txns := coordinator.New(coordinator.Config{Loop: caller.loop, Router: s, ShardCount: len(config.Tags)})
+	cluster := caller.Dial(endpoints, nil)
+	s := &stallingRouter{Router: cluster.Router, loop: cluster.Loop, events: events, random: rand.New(rand.NewPCG(config.Seed, 0)), commits: map[uint64]*stalledCommit{}}
+	txns := coordinator.New(coordinator.Config{Loop: s.loop, Router: s, ShardCount: len(config.Tags)})
 	slots := make(chan struct{}, stallConcurrency)
 	for index := 0; ; index++ {
 		slots <- struct{}{}
@@ -86,7 +88,7 @@ func (s *stallingRouter) startCommit(txns *coordinator.Coordinator, config stall
 		commit.onStalled()
 		return
 	}
-	s.caller.loop.Post(func() {
+	s.loop.Post(func() {
 		record.StartTS = txn.ID().StartTS
 		for _, shardIndex := range s.random.Perm(len(config.Tags))[:config.ShardsInTxn] {
 			key, list := fmt.Sprintf("%s%s%d", config.Prefix, config.Tags[shardIndex], record.StartTS), history.AppendElement("", record.StartTS)
@@ -154,7 +156,7 @@ func (s *stallingRouter) Call(request *wire.Request, timeout time.Duration, done
 		}
 	}
 	if s.withhold(commit, request) {
-		s.caller.loop.Post(checkStalled)
+		s.loop.Post(checkStalled)
 		return
 	}
 	commit.pendingCount++
