@@ -46,7 +46,7 @@ func startNode(t *testing.T, join ...string) *testNode {
 	pool := transport.NewPool(transport.PoolConfig{Receiver: n})
 	core, err := node.Start(node.Config{
 		Address: n.address, Join: join, Loops: []eventloop.Loop{loop}, Log: wal.NewMemory(loop.Post), Engine: engine.NewMemory(),
-		Sender: pool, MemoryLimit: 64 << 20, ReportInterval: 100 * time.Millisecond,
+		Sender: pool, MemoryLimit: 64 << 20, VersionMemoryLimit: 48 << 20, ReportInterval: 100 * time.Millisecond,
 	})
 	require.NoError(t, err)
 	n.node.Store(core)

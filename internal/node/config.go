@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -25,7 +24,7 @@ type Config struct {
 	Engine      engine.Engine
 	Sender      rpc.Sender // Its Receiver must be the Node.
 	MemoryLimit int64      // Scales the log retention and the caches of Raft entries, in bytes.
-	// VersionMemoryLimit is the budget of all shards' stores. The default is three quarters of MemoryLimit.
+	// VersionMemoryLimit is the budget of all shards' stores, in bytes. It must be positive.
 	VersionMemoryLimit int64
 	Logger             *slog.Logger
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
@@ -45,8 +44,4 @@ func (c Config) getSettings() metadata.Settings {
 		VersionRetention: c.VersionRetention, OutcomeRetention: c.OutcomeRetention, MaxPinAge: c.MaxPinAge,
 		ReportInterval: c.ReportInterval, ReplaceAfter: c.ReplaceAfter,
 	}.WithDefaults()
-}
-
-func (c Config) getVersionMemoryLimit() int64 {
-	return cmp.Or(c.VersionMemoryLimit, c.MemoryLimit-c.MemoryLimit/4)
 }

@@ -124,7 +124,7 @@ func getAddress(number int) string { return fmt.Sprintf("host%04d:7400", number)
 // startNodes starts uninitialized nodes numbered from 1, which all join the first.
 func startNodes(t *testing.T, nodeCount int, config Config) *cluster {
 	c := &cluster{t: t, scheduler: eventloop.NewScheduler(1), config: config, processes: make(map[string]*process)}
-	c.config.Join, c.config.MemoryLimit = []string{getAddress(1)}, 64<<20
+	c.config.Join, c.config.MemoryLimit, c.config.VersionMemoryLimit = []string{getAddress(1)}, 64<<20, 48<<20
 	c.client = router.New(router.Config{Loop: c.scheduler, Sender: endpoint{cluster: c}, Seeds: []string{getAddress(1), getAddress(2)}})
 	for number := 1; number <= nodeCount; number++ {
 		require.NoError(t, c.startNode(number, nil))

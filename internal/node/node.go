@@ -85,7 +85,7 @@ func newNode(config Config) *Node {
 	if config.OnFailure == nil {
 		config.OnFailure = func(err error) { panic(err) }
 	}
-	n := &Node{config: config, settings: config.getSettings(), budget: mvcc.NewBudget(config.getVersionMemoryLimit())}
+	n := &Node{config: config, settings: config.getSettings(), budget: mvcc.NewBudget(config.VersionMemoryLimit)}
 	for index, loop := range config.Loops {
 		n.workers = append(n.workers, &worker{
 			loop:   loop,
@@ -161,7 +161,7 @@ func (n *Node) GetStatus() Status {
 
 // GetVersionMemory returns the bytes that recent versions use, and their limit.
 func (n *Node) GetVersionMemory() (usage, limit int64) {
-	return n.budget.Usage(), n.config.getVersionMemoryLimit()
+	return n.budget.Usage(), n.config.VersionMemoryLimit
 }
 
 // Shutdown hands the node's leaderships to other replicas and then calls done, on any goroutine.

@@ -67,20 +67,21 @@ func (m *machine) start() {
 		loops = append(loops, m.loops[index])
 	}
 	started, err := node.Start(node.Config{
-		Address:          m.address,
-		Join:             s.listNodeAddresses(),
-		Loops:            loops,
-		Log:              countingLog{m.disk.log, s.coverage},
-		Engine:           m.disk.engine,
-		Sender:           m.endpoint,
-		MemoryLimit:      s.settings.memoryLimit,
-		Logger:           slog.New(logCounter{s, m.address}),
-		OnFailure:        func(err error) { panic(err) },
-		VersionRetention: s.settings.versionRetention,
-		OutcomeRetention: s.settings.outcomeRetention,
-		ReportInterval:   s.settings.reportInterval,
-		ReplaceAfter:     s.settings.replaceAfter,
-		Timing:           s.settings.timing,
+		Address:            m.address,
+		Join:               s.listNodeAddresses(),
+		Loops:              loops,
+		Log:                countingLog{m.disk.log, s.coverage},
+		Engine:             m.disk.engine,
+		Sender:             m.endpoint,
+		MemoryLimit:        s.settings.memoryLimit,
+		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,
+		Logger:             slog.New(logCounter{s, m.address}),
+		OnFailure:          func(err error) { panic(err) },
+		VersionRetention:   s.settings.versionRetention,
+		OutcomeRetention:   s.settings.outcomeRetention,
+		ReportInterval:     s.settings.reportInterval,
+		ReplaceAfter:       s.settings.replaceAfter,
+		Timing:             s.settings.timing,
 	})
 	if err != nil {
 		panic(fmt.Errorf("start %s: %w", m.address, err))
