@@ -44,6 +44,7 @@ func TestMutualTLS(t *testing.T) {
 		cli.withVariable("PRIMAKV_CERT_DIR", getPath("client")).requireFailure(exitFailure, "admin or node certificate", arguments...)
 	}
 	cli.requireFailure(exitUnavailable, "certificate", "get", "key", "--cert-dir", getPath("foreign"))
+	cli.requireFailure(exitUnavailable, "unknown authority", "get", "key", "--cert-dir", getPath("foreign"), "--timeout=2s")
 	require.Contains(t, cli.requireFailure(exitUnavailable, "HTTPS server", "get", "key").stderr, "--cert-dir")
 
 	url := "https://" + cluster.endpoints[0]

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/backup"
 	"github.com/primakv/primakv/internal/client"
 )
@@ -51,7 +53,7 @@ type transferFlags struct {
 func addTransferFlags(command *cobra.Command, concurrency int, concurrencyUsage string) *transferFlags {
 	transfer := &transferFlags{addConnectionFlags(command), backup.Options{Concurrency: concurrency, Timeout: time.Minute}}
 	command.Flags().Var(boundedCount{&transfer.options.Concurrency, maxTransferConcurrency}, "concurrency", concurrencyUsage)
-	command.Flags().Var((*positiveDuration)(&transfer.options.Timeout), "timeout", "time limit for a shard that makes no progress")
+	command.Flags().Var((*positiveDuration)(&transfer.options.Timeout), "timeout", "time limit for connecting, and for a shard that makes no progress")
 	return transfer
 }
 
@@ -59,7 +61,7 @@ func addTransferFlags(command *cobra.Command, concurrency int, concurrencyUsage 
 func (t *transferFlags) transferKeys(command *cobra.Command, description string, keyCount int64,
 	transfer func(context.Context, *client.Client, backup.Options) error,
 ) error {
-	opened, err := t.openClient(command.Context())
+	opened, err := t.connectWithinTimeout(command.Context(), command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -69,6 +71,20 @@ func (t *transferFlags) transferKeys(command *cobra.Command, description string,
 		options.OnProgress = onProgress
 		return transfer(command.Context(), (*client.Client)(opened), options)
 	}, progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+}
+
+// connectWithinTimeout retries until --timeout. It prints each failed attempt, which takes a few
+// seconds, so that a wrong address is reported long before that.
+func (t *transferFlags) connectWithinTimeout(ctx context.Context, diagnostics io.Writer) (opened *primakv.Client, err error) {
+	err = withTimeout(ctx, t.options.Timeout, func(ctx context.Context) (err error) {
+		for {
+			if opened, err = t.openClient(ctx); !errors.Is(err, primakv.ErrUnavailable) || ctx.Err() != nil {
+				return err
+			}
+			fmt.Fprintf(diagnostics, "retrying until --timeout %v: %s\n", t.options.Timeout, escapeControlCharacters(err.Error()))
+		}
+	})
+	return opened, err
 }
 
 func (t *transferFlags) printSummary(output io.Writer, verb, path string, summary backup.Summary, duration time.Duration) error {

@@ -28,7 +28,7 @@ func addRequestFlags(command *cobra.Command, defaultTimeout time.Duration) *requ
 
 // withClient calls operation with a connected client and a context that ends at --timeout.
 func (r *requestFlags) withClient(ctx context.Context, operation func(context.Context, *primakv.Client) error) error {
-	return r.withTimeout(ctx, func(ctx context.Context) error {
+	return withTimeout(ctx, r.timeout, func(ctx context.Context) error {
 		client, err := r.openClient(ctx)
 		if err != nil {
 			return err
@@ -45,15 +45,16 @@ func (r *requestFlags) withAdmin(ctx context.Context, operation func(context.Con
 		return err
 	}
 	defer client.Close()
-	return r.withTimeout(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+	return withTimeout(ctx, r.timeout, func(ctx context.Context) error { return operation(ctx, client) })
 }
 
-func (r *requestFlags) withTimeout(ctx context.Context, operation func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+// withTimeout calls operation with a context that ends after timeout, the value of --timeout.
+func withTimeout(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := operation(ctx)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("not finished within --timeout %v: %w", r.timeout, err)
+		return fmt.Errorf("not finished within --timeout %v: %w", timeout, err)
 	}
 	return err
 }

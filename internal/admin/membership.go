@@ -37,7 +37,7 @@ func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wir
 	var response *wire.Response
 	err := pollUntil(ctx, func() (isDone bool, err error) {
 		response, err = c.callNode(ctx, address, wrapRequest(request), updateTimeout)
-		return !errors.Is(err, ErrUnavailable), err
+		return err == nil || ctx.Err() == nil && !errors.Is(err, ErrUnavailable), err
 	})
 	return response.GetAdmin().GetRecover(), err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func describeProblems(problems []*wire.Problem) string {
 }
 
 // fetchClusterMap returns the map of the first initialized endpoint that answers, and passes it to
-// the router.
+// the router. The end of ctx does not replace the error of an endpoint that failed earlier.
 func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) {
 	type result struct {
 		clusterMap *wire.ClusterMap
@@ -109,17 +110,17 @@ func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) 
 			results <- result{clusterMap, err}
 		}()
 	}
-	err := errors.New("no endpoint is configured")
+	var err error
 	for range c.endpoints {
 		switch next := <-results; {
 		case next.err == nil:
 			c.caller.Loop.Post(func() { c.caller.Router.SetClusterMap(next.clusterMap) })
 			return next.clusterMap, nil
-		case !errors.Is(err, ErrNotInitialized):
+		case err == nil, ctx.Err() == nil && !errors.Is(err, ErrNotInitialized):
 			err = next.err
 		}
 	}
-	return nil, err
+	return nil, cmp.Or(err, errors.New("no endpoint is configured"))
 }
 
 func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.ClusterMap, error) {

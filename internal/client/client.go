@@ -6,6 +6,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -82,10 +83,12 @@ func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire
 		})
 	})
 	isDone, err := c.wait(ctx, w)
-	if !isDone {
-		return nil, fmt.Errorf("%w: no cluster map from %v: %w", coordinator.ErrUnavailable, endpoints, err)
+	if isDone {
+		return result, err
 	}
-	return result, err
+	causes := make(chan string, 1)
+	first.loop.Post(func() { causes <- cmp.Or(first.router.DescribeMapFailure(), "no node has responded") })
+	return nil, fmt.Errorf("%w: no cluster map from %v: %w: %s", coordinator.ErrUnavailable, endpoints, err, <-causes)
 }
 
 func checkEndpoints(endpoints []string) error {

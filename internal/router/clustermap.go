@@ -51,6 +51,9 @@ func (r *Router) WaitForClusterMap(timeout time.Duration, done func(*wire.Cluste
 	r.refreshMap()
 }
 
+// DescribeMapFailure returns why the latest request for the first cluster map failed, or "".
+func (r *Router) DescribeMapFailure() string { return r.maps.lastCause }
+
 // SetClusterMap installs clusterMap, unless it is empty, older than the current map or from another
 // cluster. The caller must not modify it afterward.
 func (r *Router) SetClusterMap(clusterMap *wire.ClusterMap) {

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShortTimeoutNamesTheCause(t *testing.T) {
+	t.Parallel()
+	refused := findFreeAddress(t)
+	for _, endpoints := range [][]string{{refused}, {refused, occupyAddress(t)}} {
+		var processes []*process
+		for _, commandLine := range []string{
+			"get key", "put key value", "scan", "locks", "status", "node drain 1", "recover --node " + refused,
+			"init --nodes 1 --shards 1", "backup " + filepath.Join(t.TempDir(), "backup.pkv"),
+		} {
+			processes = append(processes, newCLI(t).withEndpoints(endpoints...).start(strings.Fields(commandLine+" --timeout 900ms")...))
+		}
+		for _, process := range processes {
+			result := process.wait()
+			require.Equal(t, exitUnavailable, result.exitCode, "%s", result)
+			require.Contains(t, result.stderr, "connection refused", "%s", result)
+		}
+	}
+}
+
+func TestBackupConnectsUntilTimeout(t *testing.T) {
+	t.Parallel()
+	address, path := findFreeAddress(t), filepath.Join(t.TempDir(), "backup.pkv")
+	cli := newCLI(t).withEndpoints(address)
+	result := cli.requireFailure(exitUnavailable, "not finished within --timeout 300ms", "backup", path, "--timeout", "300ms")
+	require.NotContains(t, result.stderr, "retrying")
+
+	backup := cli.start("backup", path)
+	backup.waitForOutput("retrying until --timeout 1m0s")
+	require.Contains(t, backup.stderr.String(), "connection refused")
+	cli.start("server", "--data-dir", t.TempDir(), "--listen", address)
+	cli.requireSuccess("init", "--nodes", "1", "--shards", "1")
+	result = backup.wait()
+	require.Zero(t, result.exitCode, "%s", result)
+	require.FileExists(t, path)
+}
