@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -97,10 +98,26 @@ func waitUntilPortsAreFree(ctx context.Context, nodes []nodeAddresses) error {
 	return nil
 }
 
+// checkPortIsFree binds address but does not listen. A process that is being forked keeps a copy of
+// the socket until its exec, and a copy that listened would make the next bind of address fail.
 func checkPortIsFree(address string) error {
-	listener, err := net.Listen("tcp", address)
+	resolved, err := net.ResolveTCPAddr("tcp4", address)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return fmt.Errorf("create a socket for %s: %w", address, err)
+	}
+	defer syscall.Close(socket)
+	syscall.CloseOnExec(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return fmt.Errorf("set SO_REUSEADDR for %s: %w", address, err)
+	}
+	bound := &syscall.SockaddrInet4{Port: resolved.Port}
+	copy(bound.Addr[:], resolved.IP.To4())
+	if err := syscall.Bind(socket, bound); err != nil {
+		return fmt.Errorf("bind %s: %w", address, err)
+	}
+	return nil
 }

@@ -1,9 +1,14 @@
 package localcluster
 
 import (
+	"context"
 	"net"
+	"os/exec"
+	"runtime"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,4 +28,31 @@ func TestReservedPortIsExclusiveUntilReleased(t *testing.T) {
 	first.Release()
 	require.Error(t, second.reserveAddress(addresses[0]), "the port has a listener")
 	require.NoError(t, second.reserveAddress(addresses[1]))
+}
+
+// A child process holds a copy of each socket of its parent from the fork until the exec.
+func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a listener share its port with a socket that is merely bound")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var starters sync.WaitGroup
+	defer starters.Wait()
+	defer cancel()
+	for range 4 {
+		starters.Go(func() {
+			for ctx.Err() == nil {
+				assert.NoError(t, exec.Command("true").Run())
+			}
+		})
+	}
+	var ports PortReservations
+	defer ports.Release()
+	for range 200 {
+		addresses, err := ports.Reserve(1)
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", addresses[0])
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
+	}
 }
