@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/localcluster"
 )
 
 // cluster is a set of node processes. Only getEndpoints and run are safe for concurrent use.
@@ -22,6 +23,7 @@ type cluster struct {
 	allNodes  []*node // Includes the removed nodes.
 	endpoints atomic.Pointer[[]string]
 	network   *network // nil if the nodes are dialed directly.
+	ports     localcluster.PortReservations
 }
 
 func startCluster(t *testing.T, nodeCount, shardCount int) *cluster {
@@ -34,8 +36,8 @@ func startClusterOn(t *testing.T, network *network, nodeCount, shardCount int) *
 	requireNoError(t, err)
 	c := &cluster{t: t, directory: directory, network: network}
 	t.Cleanup(c.close)
-	for range nodeCount {
-		c.addMember()
+	for _, address := range c.reserveAddresses(nodeCount) {
+		c.addMemberAt(address)
 	}
 	c.startNodes(c.members)
 	c.mustRun("init", "--nodes", strconv.Itoa(nodeCount), "--shards", strconv.Itoa(shardCount), "--timeout", "100s")
@@ -47,6 +49,7 @@ func (c *cluster) close() {
 	for _, n := range c.allNodes {
 		n.stop(syscall.SIGKILL)
 	}
+	c.ports.Release()
 	for _, n := range c.allNodes {
 		n.checkLog()
 	}
@@ -57,12 +60,22 @@ func (c *cluster) close() {
 	requireNoError(c.t, os.RemoveAll(c.directory))
 }
 
+// reserveAddresses returns count free addresses in ascending order. No other test gets them until
+// the cluster is closed, even while their nodes are down.
+func (c *cluster) reserveAddresses(count int) []string {
+	addresses, err := c.ports.Reserve(count)
+	requireNoError(c.t, err)
+	return addresses
+}
+
 // addMember returns a new node that has not been started.
-func (c *cluster) addMember() *node {
-	address := allocateAddress(c.t)
+func (c *cluster) addMember() *node { return c.addMemberAt(c.reserveAddresses(1)[0]) }
+
+func (c *cluster) addMemberAt(address string) *node {
 	n := &node{t: c.t, address: address, listenAddress: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
 	if c.network != nil {
-		n.address = c.network.startProxy(n)
+		n.listenAddress = c.reserveAddresses(1)[0]
+		c.network.startProxy(n)
 	}
 	c.allNodes = append(c.allNodes, n)
 	c.setMembers(append(c.members, n))

@@ -29,7 +29,7 @@ func testCommandExitCodes(f fixture) {
 	f.expectExitCode(2, "", "resolve", "malformed")
 	f.expectExitCode(1, "", "init", "--nodes", "3", "--shards", "8")
 	f.expectExitCode(1, "", "node", "remove", f.cluster.members[0].address) // Three nodes must remain.
-	f.expectExitCode(4, "", "get", "k", "--timeout", "200ms", "--endpoints", allocateAddress(f.T))
+	f.expectExitCode(4, "", "get", "k", "--timeout", "200ms", "--endpoints", f.cluster.reserveAddresses(1)[0])
 
 	txn := f.begin(makePut("command/locked", "1"))
 	_, err := txn.Prepare(f.ctx)

@@ -2,7 +2,7 @@
 //
 // Its tests use only the public client, the HTTP gateway and the primakv command, on node processes
 // that they start on loopback. They were written from the documentation alone, and share no code with
-// the implementation or with its history checker.
+// the implementation or with its history checker, except the reservation of ports.
 //
 //	go test ./blackbox
 //	go test ./blackbox -run TestHistory -v -timeout 30m -duration 5m -seed 7 -workers 64 -max-outage 15s

@@ -25,7 +25,6 @@ var (
 	coldKeyCount      = flag.Int("cold-keys", 1000, "number of 1 KiB values that TestHistory loads for the updaters")
 	historyShardCount = flag.Int("shards", 8, "number of shards in TestHistory; only a node that leads none takes over from an overloaded one")
 	memoryLimit       = flag.String("memory-limit", "512MiB", "--memory-limit of each node")
-	basePort          = flag.Int("base-port", 9300, "first of the loopback ports that the nodes may use; keep them below the ephemeral range")
 	binaryPath        = flag.String("binary", "", "primakv command to check (default: build ../cmd/primakv)")
 )
 

@@ -49,10 +49,10 @@ func (n *network) isolateNodes(nodes, members []*node) (heal func()) {
 	}
 }
 
-// startProxy returns the address that forwards to target. It binds its port only once, because a
-// process that another test is forking can keep a closed listener's port in use.
-func (n *network) startProxy(target *node) string {
-	listener := listenOnUnusedPort(n.t)
+// startProxy forwards the connections to target.address to target.listenAddress.
+func (n *network) startProxy(target *node) {
+	listener, err := net.Listen("tcp", target.address)
+	requireNoError(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -63,7 +63,6 @@ func (n *network) startProxy(target *node) string {
 			go n.forwardConnection(connection, target)
 		}
 	}()
-	return listener.Addr().String()
 }
 
 func (n *network) forwardConnection(inbound net.Conn, target *node) {

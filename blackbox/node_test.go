@@ -2,11 +2,9 @@ package blackbox
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 )
@@ -19,26 +17,6 @@ type node struct {
 	dataDirectory string
 	command       *exec.Cmd
 	exited        chan struct{} // nil while the node is stopped.
-}
-
-var usedPortCount atomic.Int32
-
-// allocateAddress returns a free loopback address that this process has not used before.
-func allocateAddress(t *testing.T) string {
-	listener := listenOnUnusedPort(t)
-	requireNoError(t, listener.Close())
-	return listener.Addr().String()
-}
-
-func listenOnUnusedPort(t *testing.T) net.Listener {
-	for range 100 {
-		address := fmt.Sprintf("127.0.0.1:%d", *basePort+int(usedPortCount.Add(1))-1)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			return listener
-		}
-	}
-	t.Fatalf("no free port from -base-port %d", *basePort)
-	return nil
 }
 
 func (n *node) getLogPath() string { return n.dataDirectory + ".log" }
