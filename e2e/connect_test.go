@@ -8,6 +8,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestUnreachableCluster(t *testing.T) {
+	for name, address := range map[string]string{"refused": findFreeAddress(t), "silent": occupyAddress(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var processes []*process
+			for _, commandLine := range []string{
+				"get key", "put key value", "scan", "locks", "status", "node drain 1",
+				"recover --node " + address, "init --nodes 1 --shards 1 --timeout 3s",
+			} {
+				processes = append(processes, newCLI(t).withEndpoints(address).start(strings.Fields(commandLine)...))
+			}
+			for _, process := range processes {
+				result := process.wait()
+				require.Equal(t, exitUnavailable, result.exitCode, "%s", result)
+				require.Contains(t, result.stderr, address, "%s", result)
+			}
+		})
+	}
+}
+
 func TestShortTimeoutNamesTheCause(t *testing.T) {
 	t.Parallel()
 	refused := findFreeAddress(t)

@@ -68,23 +68,3 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 	cli.withVariable("PRIMAKV_TIMEOUT", "soon").requireFailure(exitUsage, "PRIMAKV_TIMEOUT", "get", "key")
 	require.NotContains(t, cli.requireFailure(exitUsage, `\x1b`, "get", "--\x1b[2J").stderr, "\x1b")
 }
-
-func TestUnreachableCluster(t *testing.T) {
-	for name, address := range map[string]string{"refused": findFreeAddress(t), "silent": occupyAddress(t)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var processes []*process
-			for _, commandLine := range []string{
-				"get key", "put key value", "scan", "locks", "status", "node drain 1",
-				"recover --node " + address, "init --nodes 1 --shards 1 --timeout 3s",
-			} {
-				processes = append(processes, newCLI(t).withEndpoints(address).start(strings.Fields(commandLine)...))
-			}
-			for _, process := range processes {
-				result := process.wait()
-				require.Equal(t, exitUnavailable, result.exitCode, "%s", result)
-				require.Contains(t, result.stderr, address, "%s", result)
-			}
-		})
-	}
-}
