@@ -3,7 +3,9 @@ package e2e
 import (
 	"crypto/tls"
 	"net/http"
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +61,35 @@ func TestMutualTLS(t *testing.T) {
 		requireResponse(t, newHTTPSClient(&tls.Config{RootCAs: clientTLS.RootCAs}), url+path, 0, "")
 	}
 	load.stopAndVerify()
+}
+
+func TestSIGHUPReloadsTheCertificate(t *testing.T) {
+	t.Parallel()
+	directory, renewed, address := t.TempDir(), t.TempDir(), findFreeAddress(t)
+	cli := newCLI(t).withEndpoints(address).withVariable("PRIMAKV_CERT_DIR", directory)
+	cli.requireSuccess("cert", "ca")
+	cli.requireSuccess("cert", "admin")
+	cli.requireSuccess("cert", "node", "127.0.0.1")
+	cli.requireSuccess("cert", "node", "--ca-dir", directory, "--cert-dir", renewed, "127.0.0.1", "renewed.example")
+	server := cli.start("server", "--data-dir", t.TempDir(), "--listen", address)
+	cli.requireSuccess("init", "--nodes=1", "--shards=1")
+	adminTLS, err := security.LoadClientConfig(directory)
+	require.NoError(t, err)
+	installAndReload := func(fileName, expectedLog string, expectedNames []string) {
+		require.NoError(t, os.Rename(filepath.Join(renewed, fileName), filepath.Join(directory, fileName)))
+		require.NoError(t, server.command.Process.Signal(syscall.SIGHUP))
+		server.waitForOutput(expectedLog)
+		connection, err := tls.Dial("tcp", address, adminTLS)
+		require.NoError(t, err)
+		defer connection.Close()
+		require.Equal(t, expectedNames, connection.ConnectionState().PeerCertificates[0].DNSNames)
+		cli.requireSuccess("put", "key", "value")
+	}
+	installAndReload("node.crt", "private key does not match", nil)
+	installAndReload("node.key", "reloaded the TLS certificate", []string{"renewed.example"})
+
+	// For the status page, the node connects to itself with its certificate.
+	requireResponse(t, newHTTPSClient(adminTLS), "https://"+address+"/status/cluster.json", http.StatusOK, "")
 }
 
 func newHTTPSClient(config *tls.Config) *http.Client {

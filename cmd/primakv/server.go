@@ -1,9 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,7 +75,8 @@ func newServerCommand() *cobra.Command {
 
 A new node waits until "primakv init" creates a cluster, or joins the one that --join names. It refuses
 to listen on an address other than loopback without --cert-dir or --insecure. On SIGINT or SIGTERM it
-hands over its leaderships and exits; a second signal ends it at once.`,
+hands over its leaderships and exits; a second signal ends it at once. With --cert-dir, SIGHUP
+reloads node.crt and node.key.`,
 		Example: `  primakv server --data-dir /var/lib/primakv
   primakv server --data-dir /var/lib/primakv --cert-dir /etc/primakv/certs --zone a \
     --listen :7400 --advertise 10.0.0.1:7400 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
@@ -91,20 +96,35 @@ hands over its leaderships and exits; a second signal ends it at once.`,
 			return err
 		}
 		config.Logger = settings.newLogger(command.ErrOrStderr())
-		server.TuneGarbageCollector(config.MemoryLimit)
-		running, err := server.Start(config)
-		if err != nil {
-			return err
-		}
+		return runServer(command.Context(), config, settings.certificateDirectory)
+	}
+	return command
+}
+
+// runServer runs a node until ctx ends or the node fails.
+func runServer(ctx context.Context, config server.Config, certificateDirectory string) error {
+	var reloader *security.Reloader
+	reloadSignals := make(chan os.Signal, 1)
+	if config.TLS != nil {
+		reloader = security.EnableReload(config.TLS, certificateDirectory)
+		signal.Notify(reloadSignals, syscall.SIGHUP) // Before Start, so that SIGHUP does not end a recovery.
+	}
+	server.TuneGarbageCollector(config.MemoryLimit)
+	running, err := server.Start(config)
+	if err != nil {
+		return err
+	}
+	for {
 		select {
-		case <-command.Context().Done():
+		case <-reloadSignals:
+			reloadCertificate(reloader, running.Address(), config.Logger)
+		case <-ctx.Done():
 			config.Logger.Info("stopping on a signal")
 			return running.Close()
 		case <-running.Done():
 			return running.Err()
 		}
 	}
-	return command
 }
 
 func completeServerConfig(config *server.Config, settings *nodeSettings) error {

@@ -38,16 +38,25 @@ func LoadRoleConfig(directory string, role Role) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair, err := loadKeyPair(directory, string(role))
+	pair, err := loadRoleKeyPair(directory, role, roots)
 	if err != nil {
 		return nil, err
 	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, RootCAs: roots}, nil
+}
+
+// loadRoleKeyPair checks that the certificate has role and is valid under roots.
+func loadRoleKeyPair(directory string, role Role, roots *x509.CertPool) (tls.Certificate, error) {
+	pair, err := loadKeyPair(directory, string(role))
+	if err != nil {
+		return pair, err
+	}
 	path := getCertificatePath(directory, string(role))
 	if actual := parseRole(pair.Leaf); actual != role {
-		return nil, fmt.Errorf("%s has role %q, expected %q", path, actual, role)
+		return pair, fmt.Errorf("%s has role %q, expected %q", path, actual, role)
 	}
 	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-		return nil, fmt.Errorf("verify %s against ca.crt: %w", path, err)
+		return pair, fmt.Errorf("verify %s against ca.crt: %w", path, err)
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, RootCAs: roots}, nil
+	return pair, nil
 }
