@@ -105,7 +105,7 @@ func (l *layout) repairMembers(g *group) bool {
 		return true
 	case source != nil || len(g.members) < replicaCount:
 		target := l.chooseNode(g, source)
-		if len(g.members) < replicaCount {
+		if len(g.members) < min(replicaCount, shardReplicaCount) {
 			source = nil // It may be alive after all, and the group cannot spare a replica.
 		}
 		if target != nil {

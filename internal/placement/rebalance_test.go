@@ -113,6 +113,14 @@ func TestGroupWithTooFewReplicasGainsOneBeforeItLosesOne(t *testing.T) {
 	require.ElementsMatch(t, []uint32{1, 2, 3}, next.Groups[1].NodeIds)
 }
 
+// Four voters with a dead one tolerate no further failure, whereas three live voters tolerate one.
+func TestGrowingMetadataGroupReplacesADeadReplicaFirst(t *testing.T) {
+	clusterMap := topology{5, 1, 1, 1}.createMap()
+	clusterMap.Groups[0].NodeIds = []uint32{1, 2, 3}
+	clusterMap, _ = rebalanceFully(t, clusterMap, map[uint32]Health{3: Dead, 5: Dead})
+	require.ElementsMatch(t, []uint32{1, 2, 4}, clusterMap.Groups[0].NodeIds)
+}
+
 func TestMovesWaitForEarlierMovesAndForLeaders(t *testing.T) {
 	first := topology{3, 1, 1, 32}.createMap()
 	addNode(first, "0")
