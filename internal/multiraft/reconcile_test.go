@@ -46,3 +46,27 @@ func TestLeaderWithAnOldMapChangesNothing(t *testing.T) {
 	c.Advance(10 * time.Second)
 	require.Equal(t, lastIndex, leader.store.lastIndex())
 }
+
+// Node 4 loses its disk just after its promotion, while the responses of node 3 are delayed.
+func TestMoveKeepsItsSourceWhileAnotherVoterHasLostState(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.setPlacement(0, 1, 2, 4)
+	leader := c.getReplica(1, 0)
+	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
+	// The leader makes no change while its cluster map is older than its configuration.
+	currentTopology := leader.worker.topology
+	leader.worker.topology = &topology{groups: currentTopology.groups, addresses: currentTopology.addresses}
+	target := leader.leadership.getPeer(c.getReplica(4, 0).id)
+	c.wipe(4)
+	c.start(4)
+	c.getNode(3).isIsolated = true
+	c.Advance(500 * time.Millisecond)
+	require.True(t, target.hasLostState)
+
+	leader.worker.topology = currentTopology
+	leader.reconcile()
+	c.getNode(3).isIsolated = false
+	c.waitUntil(time.Second, func() bool { return len(leader.applied.Voters) == 3 })
+	require.Equal(t, []uint64{1, 2, 3}, leader.applied.Voters)
+	c.waitUntilConverged()
+}
