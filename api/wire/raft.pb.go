@@ -251,6 +251,9 @@ type RaftMessage struct {
 	Ack      *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
 	// The sender has recently been overloaded, and should not be given the leadership.
 	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
+	// A random number that the reply repeats, which proves that the reply is not a delayed one. A
+	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT.
+	Challenge     uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +412,13 @@ func (x *RaftMessage) GetWasOverloaded() bool {
 		return x.WasOverloaded
 	}
 	return false
+}
+
+func (x *RaftMessage) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -1075,7 +1085,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xc4\x04\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xe2\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1096,7 +1106,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x06rejoin\x18\x0f \x01(\v2\x14.primakv.wire.RejoinR\x06rejoin\x121\n" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
 	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12%\n" +
-	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\"k\n" +
+	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\x12\x1c\n" +
+	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +

@@ -55,14 +55,12 @@ type peer struct {
 	wasOverloaded bool
 
 	pendingNonce, admittedNonce uint64
-	hasLostState                bool
+	// challenge is 0 or was drawn after the peer's last response, and so after its Match last changed.
+	challenge    uint64
+	hasLostState bool
 
 	snapshot *outgoingSnapshot // nil unless a snapshot is being sent.
 }
-
-// needsReplacement waits for an unanswered heartbeat, because the rejoin request that showed the loss
-// may be a delayed one from before the peer caught up.
-func (p *peer) needsReplacement() bool { return p.hasLostState && p.silentTicks > maxSilentTicks }
 
 func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxSilentTicks }
 
@@ -155,7 +153,7 @@ func (r *replica) tickLeader() {
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
 		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Nonce == 0, response.WasOverloaded
-		p.hasLostState = false // Such a replica only repeats its rejoin request.
+		p.challenge, p.hasLostState = 0, false // Such a replica only repeats its rejoin request.
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 			r.leadership.isProbeDue = true

@@ -35,10 +35,10 @@ func (r *replica) reconcile() {
 func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 	peers := r.leadership.peers
 	for _, p := range peers {
-		if p.needsReplacement() && !r.hasQuorumWithout(p) {
+		if p.hasLostState && !r.hasQuorumWithout(p) {
 			return 0, 0 // The steps below would take p for a working replica.
 		}
-		if p.needsReplacement() || r.isLearner(p.id) && !r.isDesired(p.id) {
+		if p.hasLostState || r.isLearner(p.id) && !r.isDesired(p.id) {
 			return raftpb.ConfChangeRemoveNode, p.id
 		}
 	}

@@ -14,14 +14,17 @@ type recovery struct {
 
 	admittedTerm uint64 // The term whose leader has admitted nonce, or 0.
 	targetIndex  uint64 // That leader's last index at the admission.
-	// requestedTerm limits rejoin requests to one per tick and term.
+	// requestedTerm limits rejoin requests to one per tick and term, apart from replies to a challenge.
 	requestedTerm uint64
 	// isVouched holds from Host.Vouch until the replica follows a leader, or serves as one with a
 	// trusted voter. Until it serves, an inherited configuration change may remove its electors.
 	isVouched bool
 }
 
-func newRecovery(loop eventloop.Loop) recovery { return recovery{nonce: loop.Rand().Uint64() | 1} }
+// drawNonce returns a random number other than 0.
+func drawNonce(loop eventloop.Loop) uint64 { return loop.Rand().Uint64() | 1 }
+
+func newRecovery(loop eventloop.Loop) recovery { return recovery{nonce: drawNonce(loop)} }
 
 func (c *recovery) isTrusted() bool { return c.nonce == 0 }
 
@@ -55,13 +58,13 @@ func (r *replica) reportLostEntries(heartbeat *wire.RaftMessage) {
 
 // requestRejoin asks the sender of leaderMessage for admission.
 func (r *replica) requestRejoin(leaderMessage *wire.RaftMessage) {
-	if r.recovery.requestedTerm == leaderMessage.Term {
+	if r.recovery.requestedTerm == leaderMessage.Term && leaderMessage.Challenge == 0 {
 		return
 	}
 	r.recovery.requestedTerm = leaderMessage.Term
 	s := r.store
 	r.send(&wire.RaftMessage{
-		Type: wire.RaftMessageType_RAFT_REJOIN, To: leaderMessage.From, Term: leaderMessage.Term,
+		Type: wire.RaftMessageType_RAFT_REJOIN, To: leaderMessage.From, Term: leaderMessage.Term, Challenge: leaderMessage.Challenge,
 		Rejoin: &wire.Rejoin{
 			Nonce: r.recovery.nonce, LastIndex: s.lastIndex(), LastTerm: s.lastTerm(),
 			CommitIndex: s.commit, CommitTerm: s.termAt(s.commit),
@@ -93,8 +96,7 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 		r.admitPeer(p, nonce)
 	case nonce == p.pendingNonce:
 	case r.hasLostState(p.id, request.Rejoin, isElector):
-		r.logger.Warn("replacing a replica that lost state", "node", keyspace.GetNodeID(p.id), "last_index", request.Rejoin.LastIndex)
-		p.hasLostState = true
+		r.confirmLostState(p, request)
 	case isElector:
 		r.admitPeer(p, nonce)
 	default:
@@ -115,6 +117,20 @@ func (r *replica) hasLostState(id uint64, log *wire.Rejoin, isElector bool) bool
 	}
 	// Committed entries differ only after an operator has vouched for an old copy.
 	return r.store.contradicts(log.CommitIndex, log.CommitTerm)
+}
+
+// confirmLostState marks p for replacement if request repeats its challenge, and otherwise sends
+// that challenge. Any other request may be a delayed one from before p acknowledged more entries.
+func (r *replica) confirmLostState(p *peer, request *wire.RaftMessage) {
+	if p.challenge == 0 {
+		p.challenge = drawNonce(r.worker.loop)
+	}
+	if request.Challenge != p.challenge {
+		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, To: p.id, Term: r.store.term, Challenge: p.challenge})
+		return
+	}
+	r.logger.Warn("replacing a replica that lost state", "node", keyspace.GetNodeID(p.id), "last_index", request.Rejoin.LastIndex)
+	p.hasLostState = true
 }
 
 func (r *replica) admitPeer(p *peer, nonce uint64) {

@@ -160,15 +160,34 @@ func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
 	}
 }
 
-// The leader proposes to remove one of the wiped voters before it loses its quorum. That voter may
-// later be the only one that elects it.
-func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
+func TestVouchRestoresAGroupAfterTwoDisksAreWipedUnderItsLeader(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startCluster(t, seed, Timing{}, 3, threeNodes)
 		c.write(0, 10)
 		c.wipe(2, 3)
 		c.start(2, 3)
 		c.requireNoLeader()
+		c.vouch(1)
+		c.waitUntilConverged()
+	}
+}
+
+// The leader proposes to remove one of the wiped voters before it loses its quorum. That voter may
+// later be the only one that elects it.
+func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startCluster(t, seed, Timing{}, 3, threeNodes)
+		c.write(0, 10)
+		leader := c.getReplica(1, 0)
+		c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_APPEND }
+		c.wipe(2)
+		c.start(2)
+		c.waitUntil(time.Second, func() bool { return leader.store.lastChange != nil })
+		c.wipe(3)
+		c.start(3)
+		c.filter = nil
+		c.requireNoLeader()
+		require.Equal(t, []uint64{1, 3}, leader.listNextVoters())
 		c.vouch(1)
 		c.waitUntilConverged()
 	}
@@ -224,11 +243,67 @@ func TestSuspectedReplicaIsNotRemovedWithoutAnotherQuorum(t *testing.T) {
 	leader, healthy := c.getReplica(1, 0), c.getReplica(2, 0)
 	c.crash(3)
 	c.Advance(time.Second)
-	// A delayed rejoin request has arrived, and the following heartbeats were lost.
+	// The verdict is wrong, or the node has since returned to its current disk.
 	suspected := leader.leadership.getPeer(healthy.id)
 	suspected.hasLostState, suspected.silentTicks = true, maxSilentTicks+1
 	leader.reconcile()
 	c.Advance(5 * time.Second)
 	require.Contains(t, leader.applied.Voters, healthy.id)
 	c.write(0, 1)
+}
+
+// The third replica is responsive, so the leader has a quorum for the removal.
+func TestDelayedRejoinRequestAndLostHeartbeatsRemoveNoHealthyReplica(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	var delayedRequests []*wire.RaftMessage
+	c.filter = func(message *wire.RaftMessage) bool {
+		if message.Type == wire.RaftMessageType_RAFT_REJOIN {
+			delayedRequests = append(delayedRequests, message)
+		}
+		return true
+	}
+	for range 2 {
+		c.crash(2)
+		c.start(2)
+		c.write(0, 5)
+		c.waitUntilConverged()
+	}
+	require.NotEmpty(t, delayedRequests)
+
+	c.getNode(2).isIsolated = true
+	c.Advance(10 * time.Millisecond)
+	for range 2 {
+		c.getNode(1).process.host.HandleFrame(&wire.Frame{RaftMessages: delayedRequests[:1]}, nil)
+		c.Advance(time.Second)
+	}
+	require.Equal(t, []uint64{1, 2, 3}, c.getReplica(1, 0).applied.Voters)
+}
+
+// Node 2 starts once on an old copy, and is back on its current disk when its reply arrives.
+func TestDelayedReplyToAChallengeRemovesNoHealthyReplica(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	restoreOldDisk := c.copyDisk(2)
+	c.write(0, 5)
+	c.Advance(time.Second)
+	restoreCurrentDisk := c.copyDisk(2)
+	var delayedReplies []*wire.RaftMessage
+	c.filter = func(message *wire.RaftMessage) bool {
+		isReply := message.Type == wire.RaftMessageType_RAFT_REJOIN && message.Challenge != 0
+		if isReply {
+			delayedReplies = append(delayedReplies, message)
+		}
+		return !isReply
+	}
+	restoreOldDisk()
+	c.start(2)
+	c.waitUntil(time.Second, func() bool { return len(delayedReplies) > 0 })
+	restoreCurrentDisk()
+	c.start(2)
+	c.waitUntilConverged()
+
+	c.getNode(2).isIsolated = true
+	c.Advance(10 * time.Millisecond)
+	c.getNode(1).process.host.HandleFrame(&wire.Frame{RaftMessages: delayedReplies}, nil)
+	c.Advance(time.Second)
+	require.Equal(t, []uint64{1, 2, 3}, c.getReplica(1, 0).applied.Voters)
 }
