@@ -74,7 +74,8 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 ## Limits
 
 - With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
-- Two disks that lose state before either has caught up can lose committed entries.
+- Two disks that lose state before either has caught up can lose committed entries. The last section says
+  when a loss ends on a node that has left the group.
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.
 
@@ -108,3 +109,76 @@ a healthy replica had been removed, and only one disk or machine had failed.
   few replicas now gains one before it loses one.
 
 The previous 110,000 seeds had shown neither. Why they did not is unknown: the code of both rules was the same.
+
+## Review of those two fixes
+
+Neither can lose data: they only delay or reorder single-step configuration changes. Each cost redundancy in
+a case that it was not meant for, and one disabled a test.
+
+| finding | test that failed | fix |
+| --- | --- | --- |
+| "Add before replace" also applied to a metadata group growing from 3 to 5. With one free node it stayed at three live voters and a dead one, which tolerates no failure. Replacing gives three live voters, which tolerate one. | `TestGrowingMetadataGroupReplacesADeadReplicaFirst` | The rule applies below 3 replicas only. |
+| Without a quorum to remove a lost replica, `planChange` went on to its later steps, which take that replica for a working voter. It removed the healthy source of a move, and left two copies instead of three. | `TestMoveKeepsItsSourceWhileAnotherVoterHasLostState` | No other change until that removal. |
+| `TestVouchOutlastsThePendingRemovalOfItsElector` wiped two disks at once, so the leader no longer proposed the removal. It passed with the rule that it guards removed. | that mutant | It wipes them in turn and asserts the pending removal. The old scenario remains as its own test. |
+
+## A verdict needs a new round trip
+
+The quorum check relies on responses that are up to 3 ticks old, and does nothing for a group whose third replica
+is healthy. `TestDelayedRejoinRequestAndLostHeartbeatsRemoveNoHealthyReplica` replays a real request and lost a voter.
+
+A verdict compares the described log with `Match`, and is wrong only if `Match` rose after the description.
+
+- Remember the admitted nonces: misses a request that is delayed past the next restart, which the leader never saw.
+- Let the follower compare a heartbeat's commit index with its log: misses acknowledged entries above the commit
+  index, and a conflicting suffix.
+- Put a random number in the heartbeat's `context`: a healthy follower returns it, and Raft takes it for a read round.
+- Chosen: a request that shows a loss only makes the leader send a heartbeat with a random `challenge`. The verdict needs
+  a request that repeats it. Every append or heartbeat response discards the challenge, and only those change `Match`.
+
+This replaces the wait of 4 ticks, which was the first attempt at the same problem. The quorum check stays, for a node
+that returns to its current disk after a true verdict. Such a node may still be rebuilt.
+
+## A lost tombstone lost committed entries
+
+It was listed as outside the fault model, but is within the stated tolerance. Voters {1,2,3} move to {1,4,5} while
+node 2 is stopped. Node 3 is wiped, which costs the group nothing, and the cluster is healthy for any length of time.
+Node 1 then returns to an old copy as node 2 starts. Both grant, node 3 abstains for a replica that it knows nothing of,
+and the stale leader commits over acknowledged entries. No tombstone need ever have existed: a node that is wiped while
+it is down, and replaced in the meantime, has none either.
+
+An abstention claims "the one lost disk is mine, so yours are intact". The node has to check that claim.
+
+- Abstain only if the map names the node: a wiped source of a move then blocks the election, and a node that is the
+  target of a move back still abstains for its old ID.
+- Rebuild all tombstones at each start: up to 3 queries and a write for each of 4,096 groups on every node, and the
+  bug stays open until that ends. Not built.
+- Ask the desired nodes whether they have applied the removal: deadlocks if one has and the longest log has not,
+  since that candidate needs the abstention. Reasoned, not built.
+- Ask whether the candidate is behind their last entry: a learner's uncommitted entry blocks every candidate. Likewise.
+- Chosen (`abstention.go`): ask whether the candidate is behind their last *committed* entry. A candidate that may win
+  never is. One that holds the removal unapplied must already cover the next configuration without the abstainer.
+
+Once all desired nodes have applied a removal, each later map names at most two nodes that do not know of it: the
+target of a move, and the one lost disk. So 3 answers suffice, the abstainer's own included if it is desired. A node
+without data answers only if its map is no newer than the abstainer's, since it may otherwise have deleted its replica.
+
+The first version stayed silent until it had the answers. `TestGroupWaitsForTheOnlyCompleteReplica` then failed, because
+`status` told the operator to start the wiped node, which was running. The node now sends a provisional abstention at
+once, which serves `status` and a vouched candidate, and a final one after the answers.
+
+| rule removed | tests that failed |
+| --- | --- |
+| all of it | 6 scripted cases, and 22 of 1,000 seeds of `TestMovesUnderSequentialDiskLosses` (0 of 2,000 with it) |
+| 3 answers (2 instead) | 6 cases |
+| a node without data compares map versions | 1 |
+| an answer repeats the query's challenge | 1 |
+
+The first version of the random test failed 1 of 1,000 seeds without the fix and then 0 of 3,000: it seldom kept a node
+stopped through two moves and took the old copy from that time. It now does both on purpose.
+
+The costs: an election that needs an abstention takes two more round trips, and during a move it waits for the target.
+
+What no rule can close: a wiped node that has only ever heard from the stale nodes has their map, and the three cannot
+be told from a cluster that restarted with one wiped disk. A loss therefore lasts until the node has the current map,
+and until every desired node has applied its removal, which is also how long a removed replica keeps its log. `recover`
+on a stale node still counts a provisional abstention.

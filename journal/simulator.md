@@ -36,8 +36,8 @@ of 1,000 seeds fail without the fixes for 1, 3 and 4, and 0 of 20,000 with them 
   drain only 2 may remain. The first version lacked this and failed 56 of 1,000 seeds as "not ready".
 - With one replica gone and another restarted, a group waits by design. After 10 s the operator runs
   `recover` on the nodes that report an unconfirmed replica, and only in runs with a lost machine.
-- Not simulated, and not safe: a tombstone is lost with its disk. If a second node later returns to a
-  state from before that removal, while a third has been away since then, they can repeat bug 3.
+- Not simulated: a tombstone is lost with its disk, and a second node later returns to a state from
+  before that removal. That repeated bug 3; [lost-state.md](lost-state.md) has the fix and its tests.
 - A tombstone also refuses a vouched copy whose configuration still has the removed replica.
 
 ## Coverage

@@ -47,6 +47,10 @@ const (
 	RaftMessageType_RAFT_VOTE_QUERY RaftMessageType = 16
 	// The sender has durably voted for the recipient in term.
 	RaftMessageType_RAFT_VOTE_PROOF RaftMessageType = 17
+	// An empty replica asks a node about a candidate's log, which ends at index and log_term.
+	RaftMessageType_RAFT_LOG_QUERY RaftMessageType = 18
+	// The sending node knows of no committed entry that this log lacks.
+	RaftMessageType_RAFT_LOG_PROOF RaftMessageType = 19
 )
 
 // Enum value maps for RaftMessageType.
@@ -70,6 +74,8 @@ var (
 		15: "RAFT_REMOVAL_PROOF",
 		16: "RAFT_VOTE_QUERY",
 		17: "RAFT_VOTE_PROOF",
+		18: "RAFT_LOG_QUERY",
+		19: "RAFT_LOG_PROOF",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -90,6 +96,8 @@ var (
 		"RAFT_REMOVAL_PROOF":      15,
 		"RAFT_VOTE_QUERY":         16,
 		"RAFT_VOTE_PROOF":         17,
+		"RAFT_LOG_QUERY":          18,
+		"RAFT_LOG_PROOF":          19,
 	}
 )
 
@@ -252,8 +260,12 @@ type RaftMessage struct {
 	// The sender has recently been overloaded, and should not be given the leadership.
 	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
 	// A random number that the reply repeats, which proves that the reply is not a delayed one. A
-	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT.
-	Challenge     uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, and a RAFT_LOG_PROOF that of a RAFT_LOG_QUERY.
+	Challenge uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// With abstains: the sender lacks the RAFT_LOG_PROOF messages for the candidate's log.
+	IsProvisional bool `protobuf:"varint,20,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// In a RAFT_LOG_QUERY: the version of the sender's cluster map.
+	MapVersion    uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +429,20 @@ func (x *RaftMessage) GetWasOverloaded() bool {
 func (x *RaftMessage) GetChallenge() uint64 {
 	if x != nil {
 		return x.Challenge
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *RaftMessage) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -1085,7 +1111,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xe2\x04\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xaa\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1107,7 +1133,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
 	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12%\n" +
 	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\x12\x1c\n" +
-	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\"k\n" +
+	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\x12%\n" +
+	"\x0eis_provisional\x18\x14 \x01(\bR\risProvisional\x12\x1f\n" +
+	"\vmap_version\x18\x15 \x01(\x04R\n" +
+	"mapVersion\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +
@@ -1176,7 +1205,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
-	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xa4\x03\n" +
+	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xcc\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1196,7 +1225,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x12RAFT_REMOVAL_QUERY\x10\x0e\x12\x16\n" +
 	"\x12RAFT_REMOVAL_PROOF\x10\x0f\x12\x13\n" +
 	"\x0fRAFT_VOTE_QUERY\x10\x10\x12\x13\n" +
-	"\x0fRAFT_VOTE_PROOF\x10\x11*Z\n" +
+	"\x0fRAFT_VOTE_PROOF\x10\x11\x12\x12\n" +
+	"\x0eRAFT_LOG_QUERY\x10\x12\x12\x12\n" +
+	"\x0eRAFT_LOG_PROOF\x10\x13*Z\n" +
 	"\x0eSnapshotResult\x12\x1a\n" +
 	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
 	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +

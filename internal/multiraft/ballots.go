@@ -26,6 +26,8 @@ type tally struct {
 	grantCount      int // From replicas with state, trusted or not.
 	trustedCount    int
 	abstentionCount int
+	// provisionalCount is the part of abstentionCount that may come from removed replicas.
+	provisionalCount int
 }
 
 func countBallots(ballots []*wire.RaftMessage, voters []uint64) tally {
@@ -36,6 +38,9 @@ func countBallots(ballots []*wire.RaftMessage, voters []uint64) tally {
 		}
 		if ballot.Abstains {
 			result.abstentionCount++
+			if ballot.IsProvisional {
+				result.provisionalCount++
+			}
 			continue
 		}
 		result.grantCount++
@@ -61,7 +66,7 @@ func (t tally) meetsEveryMajority() bool {
 	minority := (t.voterCount - 1) / 2
 	// This many voters share two with every majority, so one of the two may have lost state.
 	required := min(t.voterCount, minority+2)
-	return t.trustedCount > minority || t.grantCount+min(t.abstentionCount, 1) >= required
+	return t.trustedCount > minority || t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
 }
 
 // listNextVoters returns the voters after the configuration change that the log holds and the

@@ -91,14 +91,20 @@ func (r *replica) campaignSoon() {
 	})
 }
 
+// isLogBehind reports whether the log that ends at the Index and LogTerm of message is less up to date
+// than this replica's log through index.
+func (r *replica) isLogBehind(message *wire.RaftMessage, index uint64) bool {
+	term := r.store.termAt(index)
+	return message.LogTerm < term || message.LogTerm == term && message.Index < index
+}
+
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	if r.store.isEmpty() {
 		r.timer.silentTicks = 0
-		r.send(makeAbstention(request))
+		r.beginAbstention(request)
 		return
 	}
-	lastTerm := r.store.lastTerm()
-	isCandidateBehind := request.LogTerm < lastTerm || request.LogTerm == lastTerm && request.Index < r.store.lastIndex()
+	isCandidateBehind := r.isLogBehind(request, r.store.lastIndex())
 	switch {
 	case request.Type == wire.RaftMessageType_RAFT_VOTE:
 		if !isCandidateBehind && request.Term > r.store.term {

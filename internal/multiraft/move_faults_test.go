@@ -15,7 +15,14 @@ var moveSeedCount = flag.Uint64("move-seeds", 40, "the number of seeds of TestMo
 
 // TestMovesUnderRandomFaults keeps one group moving while links fail, nodes restart and node 1
 // returns to any of its earlier states. Its faults are much denser than those of the simulator.
-func TestMovesUnderRandomFaults(t *testing.T) {
+func TestMovesUnderRandomFaults(t *testing.T) { runMoveFaults(t, (*moveFaults).injectFault) }
+
+// TestMovesUnderSequentialDiskLosses lets any node lose state once the previous loss is repaired.
+func TestMovesUnderSequentialDiskLosses(t *testing.T) {
+	runMoveFaults(t, (*moveFaults).injectSequentialLoss)
+}
+
+func runMoveFaults(t *testing.T, injectFault func(*moveFaults)) {
 	for seed := range *moveSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -25,7 +32,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 				return faults.cutLinks>>(keyspace.GetNodeID(message.From)*8+keyspace.GetNodeID(message.To))&1 == 0
 			}
 			for range 150 {
-				faults.injectFault()
+				injectFault(faults)
 				faults.sendWrites()
 				c.Advance(c.drawDelay(time.Second >> c.Rand().IntN(8)))
 			}
@@ -41,7 +48,73 @@ type moveFaults struct {
 	*testCluster
 	cutLinks uint64   // Has the bit 8*from + to for each.
 	restores []func() // Each returns node 1 to another state, once.
+
+	copies     []func() // Each returns a node to its state when a node was last stopped. Indexed by node ID - 1.
+	lostNodeID uint32   // The last node that lost state, or 0.
 }
+
+// injectSequentialLoss keeps one node stopped, so that it misses moves, until another gets an old copy.
+func (f *moveFaults) injectSequentialLoss() {
+	node := f.drawNode()
+	switch choice := f.Rand().IntN(10); {
+	case node.process == nil:
+	case f.copies == nil:
+		for _, other := range f.nodes {
+			f.copies = append(f.copies, f.copyDisk(other.id))
+		}
+		f.crash(node.id)
+	case choice < 5:
+		f.moveReplica(node.id)
+		f.Advance(f.drawDelay(2 * time.Second))
+	case !f.isLossRepaired():
+		if choice == 5 {
+			f.copies = nil
+			f.startStoppedNodes()
+		}
+	case choice < 9:
+		f.lostNodeID = node.id
+		f.wipe(node.id)
+		f.start(node.id)
+	default:
+		f.copies[node.id-1]()
+		f.lostNodeID, f.copies = node.id, nil
+		// The old copy meets the stopped node, and none of the desired nodes that could refute it.
+		for _, nodeID := range f.clusterMap.Groups[0].NodeIds {
+			if nodeID != node.id {
+				f.cutLinks |= getLinks(nodeID)
+			}
+		}
+		f.startStoppedNodes()
+		f.Advance(3 * time.Second)
+		f.sendWrites()
+		f.Advance(time.Second)
+		f.cutLinks = 0
+	}
+}
+
+// isLossRepaired reports whether each desired node is a trusted voter that has applied the current
+// configuration, and the last node that lost state holds no other replica.
+func (f *moveFaults) isLossRepaired() bool {
+	desired, leaderID := f.clusterMap.Groups[0].NodeIds, f.findLeader(0)
+	if leaderID == 0 {
+		return false
+	}
+	voters := f.getReplica(leaderID, 0).applied.Voters
+	for _, node := range f.nodes {
+		r := f.getReplica(node.id, 0)
+		if slices.Contains(desired, node.id) {
+			if r == nil || !r.recovery.isTrusted() || !r.isVoter(r.id) || !slices.Equal(r.applied.Voters, voters) {
+				return false
+			}
+		} else if node.id == f.lostNodeID && (node.process == nil || r != nil) {
+			return false
+		}
+	}
+	return len(voters) == len(desired)
+}
+
+// getLinks returns the bits of cutLinks that isolate nodeID.
+func getLinks(nodeID uint32) uint64 { return 0xff<<(nodeID*8) | 0x0101010101010101<<nodeID }
 
 func (f *moveFaults) injectFault() {
 	random := f.Rand()
@@ -64,7 +137,7 @@ func (f *moveFaults) injectFault() {
 	case 9, 10:
 		f.restores = append(f.restores, f.copyDisk(1))
 	case 11, 12:
-		f.cutLinks = 0xff<<(node.id*8) | 0x0101010101010101<<node.id // Isolates node.
+		f.cutLinks = getLinks(node.id)
 	case 13:
 		f.cutLinks = 0
 		f.cutAtChange()

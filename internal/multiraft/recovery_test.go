@@ -214,6 +214,7 @@ func TestQuorumRule(t *testing.T) {
 		{tally{voterCount: 3, grantCount: 2, trustedCount: 2}, true},
 		{tally{voterCount: 3, grantCount: 2, trustedCount: 1}, false},
 		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1}, true},
+		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1, provisionalCount: 1}, false},
 		{tally{voterCount: 3, grantCount: 1, trustedCount: 1, abstentionCount: 2}, false},
 		{tally{voterCount: 5, grantCount: 3, trustedCount: 2}, false},
 		{tally{voterCount: 5, grantCount: 3, abstentionCount: 1}, true},

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,139 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 			c.waitUntilConverged()
 		})
 	}
+}
+
+// As above, but node 3 has lost its tombstone with its disk, long before node 1 returns to its old state.
+func TestWipedNodeDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstNodes []uint32
+		moves      [][]uint32
+		awayNodes  []uint32
+		lastMove   []uint32 // It has not begun when node 1 returns to its old state.
+	}{
+		"node is not desired":   {threeNodes, [][]uint32{{1, 3, 4}, {1, 4, 5}}, []uint32{2}, []uint32{1, 4, 5}},
+		"node is desired again": {threeNodes, [][]uint32{{1, 3, 4}, {1, 4, 5}}, []uint32{2}, []uint32{1, 4, 3}},
+		"target has no replica": {threeNodes, [][]uint32{{1, 3, 4}, {1, 4, 5}}, []uint32{2}, []uint32{1, 4, 6}},
+		"target was away":       {threeNodes, [][]uint32{{1, 3, 4}, {1, 4, 5}}, []uint32{2}, []uint32{1, 4, 2}},
+		"five voters": {
+			[]uint32{1, 2, 3, 4, 5}, [][]uint32{{1, 2, 3, 4, 6}, {1, 3, 4, 6, 7}, {1, 4, 6, 7, 8}}, []uint32{2, 5}, []uint32{1, 4, 6, 7, 2},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 8, test.firstNodes)
+			c.crash(test.awayNodes...)
+			restore := c.copyDisk(1)
+			for _, nodeIDs := range test.moves {
+				c.setPlacement(0, nodeIDs...)
+				c.waitUntil(time.Minute, func() bool { return slices.Equal(listNodes(c.getReplica(1, 0).applied.Voters), nodeIDs) })
+			}
+			c.waitUntilConverged()
+			c.wipe(3)
+			c.start(3)
+			c.write(0, 10)
+			c.Advance(time.Minute)
+			c.waitUntilConverged()
+
+			currentNodes := c.clusterMap.Groups[0].NodeIds[1:]
+			c.crash(currentNodes...)
+			restore()
+			c.setPlacement(0, test.lastMove...)
+			c.start(1)
+			c.start(test.awayNodes...)
+			c.requireNoLeader()
+			c.start(currentNodes...)
+			c.write(0, 1)
+			c.waitUntilConverged()
+			require.Len(t, c.histories[0], 11)
+		})
+	}
+}
+
+// The cluster map of the wiped node 3 names nodes 4 and 5, which have since deleted their replicas.
+func TestWipedNodeWithAnOldMapDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 7, threeNodes)
+	c.crash(2)
+	restore := c.copyDisk(1)
+	var oldMap *wire.ClusterMap
+	for index, nodeIDs := range [][]uint32{{1, 3, 4}, {1, 4, 5}, {1, 5, 6}, {1, 6, 7}} {
+		c.setPlacement(0, nodeIDs...)
+		c.waitUntilConverged()
+		if index == 1 {
+			c.wipe(3)
+			oldMap = c.clusterMap
+		}
+	}
+	c.write(0, 10)
+	c.crash(6, 7)
+	restore()
+	currentMap := c.clusterMap
+	c.clusterMap = oldMap
+	c.start(1, 2, 3)
+	c.requireNoLeader()
+	c.clusterMap = currentMap
+	c.setPlacement(0, 1, 6, 7)
+	c.start(6, 7)
+	c.waitUntilConverged()
+}
+
+func TestAbstentionWaitsForTheTargetOfAMove(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.crash(1, 2, 4)
+	c.wipe(3)
+	c.setPlacement(0, 1, 2, 4)
+	c.start(1, 2, 3)
+	c.requireNoLeader()
+	candidate := c.getReplica(1, 0)
+	c.waitUntil(time.Minute, func() bool { return len(candidate.ballots.preVotes) == 3 })
+	require.Contains(t, candidate.getStatus().WaitReason, "start all nodes that are down")
+	c.start(4)
+	c.waitUntilConverged()
+}
+
+func TestWipedVoterAbstainsDuringAMove(t *testing.T) {
+	for name, nodeIDs := range map[string][]uint32{"source is wiped": {1, 2, 4}, "other voter is wiped": {1, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 4, threeNodes)
+			c.write(0, 10)
+			c.crash(1, 2)
+			c.wipe(3)
+			c.setPlacement(0, nodeIDs...)
+			c.start(1, 2, 3)
+			c.waitUntilConverged()
+		})
+	}
+}
+
+// The replies of nodes 1 and 2 to an earlier query arrive, but node 2 is down.
+func TestDelayedLogProofLeavesAnAbstentionProvisional(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	var delayedProofs []*wire.RaftMessage
+	c.filter = func(message *wire.RaftMessage) bool {
+		require.Equal(t, message.Abstains, message.IsProvisional)
+		if message.Type == wire.RaftMessageType_RAFT_LOG_PROOF {
+			delayedProofs = append(delayedProofs, message)
+		}
+		return message.Type != wire.RaftMessageType_RAFT_LOG_PROOF
+	}
+	c.crash(1, 2)
+	c.wipe(3)
+	c.start(1, 2, 3)
+	c.waitUntil(time.Second, func() bool { return len(delayedProofs) == 2 })
+	c.crash(2)
+	c.Advance(time.Second)
+	c.getNode(3).process.host.HandleFrame(&wire.Frame{RaftMessages: delayedProofs}, nil)
+	c.requireNoLeader()
+}
+
+func TestVouchCountsAnAbstentionWhileADesiredNodeIsDown(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 10)
+	c.crash(1, 2)
+	c.wipe(3)
+	c.start(1, 3)
+	c.requireNoLeader()
+	c.vouch(1)
+	c.write(0, 1)
 }
 
 // Nodes 1 and 4 commit entries under a configuration that node 2 holds but has not applied. Node 1

@@ -49,6 +49,7 @@ type replica struct {
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
 	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
 	removalWitnesses []uint32
+	abstention       *pendingAbstention // nil unless the replica's last abstention is provisional.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
@@ -144,6 +145,8 @@ func (r *replica) receive(message *wire.RaftMessage) {
 		r.receiveRemovalQuery(message)
 	case wire.RaftMessageType_RAFT_REMOVAL_PROOF:
 		r.receiveRemovalProof(message)
+	case wire.RaftMessageType_RAFT_LOG_PROOF:
+		r.receiveLogProof(message)
 	default:
 		r.receiveFromLeader(message)
 	}

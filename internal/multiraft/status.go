@@ -64,6 +64,8 @@ func (r *replica) explainElection() string {
 	action := "run `primakv recover` on the restarted nodes whose disks are current"
 	if len(missing) > 0 {
 		action = fmt.Sprintf("nodes %v have not granted their vote: start them, or %s", listNodes(missing), action)
+	} else if result.abstentionCount == 1 && result.provisionalCount == 1 {
+		action = "start all nodes that are down, which may have later entries, and only if that fails " + action
 	}
 	return fmt.Sprintf("no leader: of %d voters, %d have restarted and may have an old disk, and %d have no data; %s",
 		result.voterCount, result.grantCount-result.trustedCount, result.abstentionCount, action)

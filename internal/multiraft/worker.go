@@ -146,6 +146,8 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	}
 	r := w.replicasByGroup[message.Group]
 	switch {
+	case message.Type == wire.RaftMessageType_RAFT_LOG_QUERY:
+		w.receiveLogQuery(r, message)
 	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
 		r.receive(message)
 	case r != nil && r.id > message.To, message.To <= w.removedIDs[message.Group]:
