@@ -168,13 +168,17 @@ once, which serves `status` and a vouched candidate, and a final one after the a
 
 | rule removed | tests that failed |
 | --- | --- |
-| all of it | 6 scripted cases, and 22 of 1,000 seeds of `TestMovesUnderSequentialDiskLosses` (0 of 2,000 with it) |
+| all of it | 6 scripted cases, and 22 of 1,000 seeds of `TestMovesUnderSequentialDiskLosses` (0 of 10,000 with it) |
 | 3 answers (2 instead) | 6 cases |
 | a node without data compares map versions | 1 |
 | an answer repeats the query's challenge | 1 |
 
 The first version of the random test failed 1 of 1,000 seeds without the fix and then 0 of 3,000: it seldom kept a node
 stopped through two moves and took the old copy from that time. It now does both on purpose.
+
+With the challenge and this fix, simulator seeds 4,000,001 to 4,040,000 passed (44,087 verdicts of lost state), as did
+10,000 seeds of `TestMovesUnderRandomFaults` and 400 of `TestRandomFaults`. That cannot show that failures at the
+earlier rate of 5 in 100,000 are gone; the scripted tests are the evidence for those.
 
 The costs: an election that needs an abstention takes two more round trips, and during a move it waits for the target.
 
