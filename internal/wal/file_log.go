@@ -39,7 +39,7 @@ type Config struct {
 }
 
 // FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
-// sync, and another recycles released segments.
+// sync, and another prepares spare segments.
 //
 // Append never blocks, so its callers bound the queue, by limiting the data that awaits a Sync.
 type FileLog struct {
@@ -54,7 +54,8 @@ type FileLog struct {
 	durable    Position
 	released   Position   // The segments that end at or below it can be recycled.
 	segments   []*segment // In position order, never empty. All but the last are completely durable.
-	spares     []*segment // Released segments that await reuse.
+	spares     []*segment // Released segments and a new file, which await use.
+	needsSpare bool       // The latest segment took the last spare, or found none.
 	isClosing  bool
 	batchCount int // The calls of BeginBatch without an EndBatch.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,8 +27,9 @@ var padding [paddingSize]byte
 // Zeros or stale frames may follow them.
 type segment struct {
 	start    Position
+	path     string
 	file     vfs.File
-	fileSize int64          // Only the writer uses it.
+	fileSize int64          // Only the writer uses it, or the recycler while it creates a spare.
 	readers  sync.WaitGroup // Calls of Read, which delay recycling.
 }
 
@@ -44,9 +46,13 @@ func (l *FileLog) getSegmentPath(start Position) string {
 	return l.getPath(formatSegmentName(start))
 }
 
-// openSegment creates the file if it does not exist.
 func (l *FileLog) openSegment(start Position) (*segment, error) {
-	file, err := l.config.fileSystem.OpenReadWrite(l.getSegmentPath(start), vfs.WriteCategoryUnspecified)
+	return l.openFile(l.getSegmentPath(start), start)
+}
+
+// openFile creates the file at path if it does not exist.
+func (l *FileLog) openFile(path string, start Position) (*segment, error) {
+	file, err := l.config.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +60,7 @@ func (l *FileLog) openSegment(start Position) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &segment{start: start, file: file, fileSize: info.Size()}, nil
+	return &segment{start: start, path: path, file: file, fileSize: info.Size()}, nil
 }
 
 func (s *segment) write(data []byte, position Position) error {
@@ -75,9 +81,25 @@ func (s *segment) write(data []byte, position Position) error {
 	return err
 }
 
+// fillWithZeros extends the file to size. It writes back in small steps, between which the disk
+// serves the syncs of the current segment.
+func (s *segment) fillWithZeros(size int64) error {
+	for s.fileSize < size {
+		count, err := s.file.WriteAt(padding[:min(paddingSize, size-s.fileSize)], s.fileSize)
+		if err != nil {
+			return err
+		}
+		s.fileSize += int64(count)
+		if _, err := s.file.SyncTo(s.fileSize); err != nil {
+			return err
+		}
+	}
+	return s.sync()
+}
+
 func (s *segment) sync() error {
 	if err := s.file.SyncData(); err != nil {
-		return fmt.Errorf("sync segment %s: %w", formatSegmentName(s.start), err)
+		return fmt.Errorf("sync segment %s: %w", filepath.Base(s.path), err)
 	}
 	return nil
 }

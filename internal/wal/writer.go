@@ -1,16 +1,11 @@
 package wal
 
 import (
-	"slices"
-
 	"github.com/primakv/primakv/internal/durable"
 )
 
-const (
-	// maxRetainedQueueSize bounds the buffer that is kept after a burst.
-	maxRetainedQueueSize = 4 << 20
-	maxSpareCount        = 8
-)
+// maxRetainedQueueSize bounds the buffer that is kept after a burst.
+const maxRetainedQueueSize = 4 << 20
 
 // writeGroup is the work that the writer takes from the queue at once.
 type writeGroup struct {
@@ -88,7 +83,7 @@ func (l *FileLog) startSegment(start Position) {
 	fileSystem := l.config.fileSystem
 	if spare := l.takeSpare(); spare != nil {
 		l.check(spare.file.Close())
-		l.check(fileSystem.Rename(l.getSegmentPath(spare.start), l.getSegmentPath(start)))
+		l.check(fileSystem.Rename(spare.path, l.getSegmentPath(start)))
 	}
 	next, err := l.openSegment(start)
 	l.check(err)
@@ -97,46 +92,6 @@ func (l *FileLog) startSegment(start Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, next)
-}
-
-func (l *FileLog) takeSpare() *segment {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.spares) == 0 {
-		return nil
-	}
-	spare := l.spares[0]
-	l.spares = slices.Delete(l.spares, 0, 1)
-	return spare
-}
-
-// runRecycler keeps the deletion of files, which takes milliseconds, off the writer's path.
-func (l *FileLog) runRecycler() {
-	for range l.recyclerWakeup {
-		l.mutex.Lock()
-		count := l.findSegment(l.released)
-		released, firstStart := slices.Clone(l.segments[:count]), l.segments[count].start
-		l.segments = slices.Delete(l.segments, 0, count)
-		l.mutex.Unlock()
-		if count > 0 {
-			l.updateManifest(func(m *manifest) { m.firstStart = firstStart })
-		}
-		for _, segment := range released {
-			segment.readers.Wait()
-			if !l.tryKeepSpare(segment) {
-				l.check(segment.file.Close())
-				l.check(l.config.fileSystem.Remove(l.getSegmentPath(segment.start)))
-			}
-		}
-	}
-}
-
-func (l *FileLog) tryKeepSpare(spare *segment) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.spares) == maxSpareCount {
-		return false
-	}
-	l.spares = append(l.spares, spare)
-	return true
+	l.needsSpare = len(l.spares) == 0
+	wake(l.recyclerWakeup)
 }
