@@ -213,7 +213,9 @@ func (l *leadership) getProposalWindow() uint64 {
 // propose reports whether it asked the state machine for an entry. Raft must have no Ready.
 func (r *replica) propose() bool {
 	l := r.leadership
-	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 ||
+	// An entry after an unapplied change could commit on a majority of the old voters, which may share
+	// only one disk with a majority of the new ones.
+	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 || l.changeIndex > r.applied.AppliedIndex ||
 		r.store.lastIndex()-r.store.commit >= l.getProposalWindow() {
 		return false
 	}

@@ -108,3 +108,43 @@ func TestForgottenVoteDoesNotElectACandidate(t *testing.T) {
 	c.waitUntilConverged()
 	require.Len(t, c.histories[0], 2)
 }
+
+// startPromotion returns once the learner 4 has caught up. Its promotion is the entry at index.
+func startPromotion(t *testing.T) (c *testCluster, leader *replica, index uint64) {
+	c = startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.setPlacement(0, 1, 2, 3, 4)
+	leader = c.getReplica(1, 0)
+	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Learners) == 1 })
+	return c, leader, leader.store.lastIndex() + 1
+}
+
+// Nodes 1 and 2 are a majority before the promotion, and nodes 1, 3 and 4 after it. They share only
+// node 1, which forgets an urgent write that followed the promotion and reached only node 2.
+func TestEntryAfterAChangeNeedsAMajorityOfTheNewVoters(t *testing.T) {
+	c, leader, index := startPromotion(t)
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.Index < index
+	}
+	c.waitUntil(time.Second, func() bool { return leader.store.lastIndex() == index })
+	c.Advance(10 * time.Millisecond)
+	restore := c.copyDisk(1)
+	c.filter = func(message *wire.RaftMessage) bool {
+		if message.Type == wire.RaftMessageType_RAFT_APPEND && message.To != 2 {
+			message.Entries = message.Entries[:min(len(message.Entries), max(0, int(index)-int(message.Index)))]
+		}
+		// No other response commits the promotion before the leader has synced the write.
+		return message.From == 1 || leader.store.commit >= index || message.From == 2 && !leader.lastWrite.isPending()
+	}
+	response := c.call(1, c.makeWrite(0, 0))
+	leader.RequestUrgentProposal()
+	c.Advance(500 * time.Millisecond)
+	require.Len(t, c.getReplica(3, 0).applied.Voters, 4)
+	require.Greater(t, c.getReplica(2, 0).store.lastIndex(), index)
+
+	c.crash(2)
+	restore()
+	c.filter = nil
+	c.start(1)
+	c.write(0, 1)
+	require.Nil(t, *response)
+}
