@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -17,9 +18,10 @@ import (
 // candidate. Two may not know of a removal: the target of a move, and one on an old copy.
 const maxWitnessCount = 3
 
-// pendingAbstention is the last vote or pre-vote request to an empty replica, while its answer is provisional.
+// pendingAbstention is a vote or pre-vote request to an empty replica, while its answer is provisional.
 type pendingAbstention struct {
 	request   *wire.RaftMessage
+	expiresAt time.Duration
 	challenge uint64
 	unproven  []uint32 // The desired nodes that have not sent a RAFT_LOG_PROOF.
 	// allowedUnprovenCount is the length of unproven at which the abstention becomes final.
@@ -31,19 +33,21 @@ func (r *replica) beginAbstention(request *wire.RaftMessage) {
 	provisional := makeAbstention(request)
 	provisional.IsProvisional = true
 	r.send(provisional)
-	desired := r.getDesiredNodes()
-	r.abstention = &pendingAbstention{
-		request: request, challenge: drawNonce(r.worker.loop),
+	desired, now := r.getDesiredNodes(), r.worker.loop.Now()
+	pending := &pendingAbstention{
+		request: request, expiresAt: now + r.worker.config.Timing.ElectionTimeout, challenge: drawNonce(r.worker.loop),
 		unproven:             slices.DeleteFunc(slices.Clone(desired), func(nodeID uint32) bool { return nodeID == keyspace.GetNodeID(r.id) }),
 		allowedUnprovenCount: max(0, len(desired)-maxWitnessCount),
 	}
-	for _, nodeID := range r.abstention.unproven {
+	// Earlier requests remain, because candidates may repeat theirs faster than the proofs arrive.
+	r.abstentions = append(slices.DeleteFunc(r.abstentions, func(earlier *pendingAbstention) bool { return earlier.expiresAt < now }), pending)
+	for _, nodeID := range pending.unproven {
 		r.send(&wire.RaftMessage{
-			Type: wire.RaftMessageType_RAFT_LOG_QUERY, To: keyspace.MakeReplicaID(0, nodeID), Challenge: r.abstention.challenge,
+			Type: wire.RaftMessageType_RAFT_LOG_QUERY, To: keyspace.MakeReplicaID(0, nodeID), Challenge: pending.challenge,
 			Index: request.Index, LogTerm: request.LogTerm, MapVersion: r.worker.topology.version,
 		})
 	}
-	r.abstainIfProven()
+	r.abstainIfProven(len(r.abstentions) - 1)
 }
 
 // receiveLogQuery answers for the node, whose replica r may be nil.
@@ -59,15 +63,17 @@ func (w *worker) receiveLogQuery(r *replica, query *wire.RaftMessage) {
 }
 
 func (r *replica) receiveLogProof(proof *wire.RaftMessage) {
-	if pending := r.abstention; pending != nil && proof.Challenge == pending.challenge {
+	if index := slices.IndexFunc(r.abstentions, func(pending *pendingAbstention) bool { return pending.challenge == proof.Challenge }); index >= 0 {
+		pending := r.abstentions[index]
 		pending.unproven = slices.DeleteFunc(pending.unproven, func(nodeID uint32) bool { return nodeID == keyspace.GetNodeID(proof.From) })
-		r.abstainIfProven()
+		r.abstainIfProven(index)
 	}
 }
 
-func (r *replica) abstainIfProven() {
-	if pending := r.abstention; len(pending.unproven) <= pending.allowedUnprovenCount {
-		r.abstention = nil
+// abstainIfProven sends the final answer for r.abstentions[index] if it has enough proofs.
+func (r *replica) abstainIfProven(index int) {
+	if pending := r.abstentions[index]; len(pending.unproven) <= pending.allowedUnprovenCount {
+		r.abstentions = slices.Delete(r.abstentions, index, index+1)
 		r.send(makeAbstention(pending.request))
 	}
 }

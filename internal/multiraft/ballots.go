@@ -118,6 +118,9 @@ func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 	if round == nil || !r.isVoter(ballot.From) && !r.isLearner(ballot.From) {
 		return
 	}
+	if ballot.IsProvisional && containsBallot(*round, ballot.From, ballot.Nonce) {
+		return // It must not replace the final abstention for an earlier copy of the request.
+	}
 	*round = append(slices.DeleteFunc(*round, func(other *wire.RaftMessage) bool { return other.From == ballot.From }), ballot)
 	// The replica's own vote proves that its term is durable.
 	hasOwnVote := slices.ContainsFunc(*round, func(other *wire.RaftMessage) bool { return other.From == r.id })

@@ -49,7 +49,7 @@ type replica struct {
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
 	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
 	removalWitnesses []uint32
-	abstention       *pendingAbstention // nil unless the replica's last abstention is provisional.
+	abstentions      []*pendingAbstention // The oldest first.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64

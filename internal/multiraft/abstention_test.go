@@ -1,0 +1,40 @@
+package multiraft
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// Only node 1 has all entries. As the preferred leader, it repeats its pre-vote every 200 ms.
+func TestAbstentionBecomesFinalOnASlowNetwork(t *testing.T) {
+	for _, nodeIDs := range [][]uint32{threeNodes, {1, 2, 3, 4, 5}} {
+		for roundTrip := 30 * time.Millisecond; roundTrip <= 270*time.Millisecond; roundTrip += 40 * time.Millisecond {
+			t.Run(fmt.Sprintf("%d voters, round trip of %v", len(nodeIDs), roundTrip), func(t *testing.T) {
+				c := startCluster(t, 1, Timing{}, uint32(len(nodeIDs)), nodeIDs)
+				c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_APPEND }
+				c.call(1, c.makeWrite(0, 0))
+				c.Advance(10 * time.Millisecond)
+				c.crash(nodeIDs...)
+				c.wipe(3)
+				c.filter = func(message *wire.RaftMessage) bool {
+					delay := roundTrip / 2
+					if keyspace.GetNodeID(message.From) == 3 {
+						delay -= time.Millisecond // Its answers precede the grants.
+					}
+					if target := c.getNode(keyspace.GetNodeID(message.To)).process; target != nil {
+						c.After(delay, func() { target.host.HandleFrame(&wire.Frame{RaftMessages: []*wire.RaftMessage{message}}, nil) })
+					}
+					return false
+				}
+				c.start(nodeIDs[:min(len(nodeIDs), 4)]...)
+				c.waitUntil(10*time.Second, func() bool { return c.findLeader(0) != 0 })
+			})
+		}
+	}
+}
