@@ -38,3 +38,37 @@ func TestAbstentionBecomesFinalOnASlowNetwork(t *testing.T) {
 		}
 	}
 }
+
+// Each committed entry is on both voters. A group has two while a third replica is rebuilt.
+func TestOneOfTwoVotersMayBeWiped(t *testing.T) {
+	for wipedID := uint32(1); wipedID <= 2; wipedID++ {
+		c := startCluster(t, 1, smallTiming, 2, []uint32{1, 2})
+		c.write(0, 100)
+		c.wipe(wipedID)
+		c.start(wipedID)
+		c.waitUntilConverged()
+		require.Len(t, c.histories[0], 100)
+		c.write(0, 1)
+	}
+}
+
+// Node 1 returns to a state in which its only other voter was node 2, which has since lost its tombstone.
+func TestWipedNodeDoesNotAbstainForAnOldConfigurationOfTwo(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, []uint32{1, 2})
+	restore := c.copyDisk(1)
+	for _, nodeIDs := range [][]uint32{{1, 2, 3}, {1, 3, 4}} {
+		c.setPlacement(0, nodeIDs...)
+		c.waitUntilConverged()
+	}
+	c.wipe(2)
+	c.start(2)
+	c.write(0, 10)
+	c.crash(3, 4)
+	restore()
+	c.setPlacement(0, 1, 3, 2)
+	c.start(1)
+	c.requireNoLeader()
+	c.start(3, 4)
+	c.waitUntilConverged()
+	require.Len(t, c.histories[0], 10)
+}

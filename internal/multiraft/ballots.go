@@ -58,15 +58,9 @@ func (t tally) isWon(isVouched bool) bool {
 	if t.trustedCount >= majority || isVouched && t.trustedCount+t.abstentionCount >= majority {
 		return true
 	}
-	return t.grantCount >= majority && t.meetsEveryMajority()
-}
-
-// meetsEveryMajority reports whether each majority has a granting member that has not lost state.
-func (t tally) meetsEveryMajority() bool {
-	minority := (t.voterCount - 1) / 2
 	// This many voters share two with every majority, so one of the two may have lost state.
-	required := min(t.voterCount, minority+2)
-	return t.trustedCount > minority || t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
+	required := min(t.voterCount, t.voterCount-majority+2)
+	return t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
 }
 
 // listNextVoters returns the voters after the configuration change that the log holds and the
@@ -99,7 +93,7 @@ func (r *replica) requestVote(request *raftpb.Message) {
 
 func (r *replica) hasWon(ballots []*wire.RaftMessage) bool {
 	isVouched := r.recovery.isVouched
-	return countBallots(ballots, r.applied.Voters).isWon(isVouched) && (isVouched || countBallots(ballots, r.listNextVoters()).meetsEveryMajority())
+	return countBallots(ballots, r.applied.Voters).isWon(isVouched) && (isVouched || countBallots(ballots, r.listNextVoters()).isWon(false))
 }
 
 // containsBallot reports whether ballots has one from the replica id during the recovery nonce.
@@ -133,11 +127,10 @@ func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 	}
 }
 
+// stepBallots passes ballots that have won to Raft, which takes an abstention for a grant.
 func (r *replica) stepBallots(ballots []*wire.RaftMessage) {
 	for _, ballot := range ballots {
-		if !ballot.Abstains || r.recovery.isVouched {
-			r.step(decodeMessage(ballot))
-		}
+		r.step(decodeMessage(ballot))
 	}
 }
 

@@ -148,3 +148,42 @@ func TestEntryAfterAChangeNeedsAMajorityOfTheNewVoters(t *testing.T) {
 	c.write(0, 1)
 	require.Nil(t, *response)
 }
+
+// Nodes 2 and 3 are a majority before the promotion, which only nodes 1 and 4 have applied. If they
+// elect node 2 and node 3 forgets its vote, nodes 1, 3 and 4 elect another leader in the same term.
+func TestElectionNeedsAMajorityOfAnUnappliedConfiguration(t *testing.T) {
+	c, leader, index := startPromotion(t)
+	isWithLeader := func(id uint64) bool { return id == 1 || keyspace.GetNodeID(id) == 4 }
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || isWithLeader(message.To) }
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	c.Advance(10 * time.Millisecond)
+	restores := map[uint32]func(){2: c.copyDisk(2), 3: c.copyDisk(3)}
+	c.filter = func(message *wire.RaftMessage) bool { return isWithLeader(message.From) == isWithLeader(message.To) }
+	candidateID, voterID := uint32(2), uint32(3)
+	if c.advanceUntil(5*time.Second, func() bool { return c.findLeader(0) > 1 }) && c.findLeader(0) == 3 {
+		candidateID, voterID = 3, 2
+	}
+	c.call(candidateID, c.makeWrite(0, 0))
+	c.Advance(10 * time.Millisecond)
+
+	c.getNode(candidateID).isIsolated = true
+	restores[voterID]()
+	c.start(voterID)
+	c.Advance(3 * time.Second)
+	c.filter = nil
+	c.write(0, 1)
+	c.getNode(candidateID).isIsolated = false
+	c.waitUntilConverged()
+}
+
+func TestLearnerHelpsToElectALeaderDuringItsPromotion(t *testing.T) {
+	c, leader, index := startPromotion(t)
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	c.Advance(10 * time.Millisecond)
+	c.crash(1)
+	c.filter = nil
+	require.Len(t, c.getReplica(2, 0).listNextVoters(), 4)
+	require.Len(t, c.getReplica(2, 0).applied.Voters, 3)
+	c.write(0, 1)
+}

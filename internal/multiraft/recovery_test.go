@@ -148,7 +148,7 @@ func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
 }
 
 func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
-	for _, nodeIDs := range [][]uint32{{1, 2}, {1, 2, 3}, {1, 2, 3, 4, 5}} {
+	for _, nodeIDs := range [][]uint32{{1, 2, 3}, {1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		c := startCluster(t, 1, smallTiming, uint32(len(nodeIDs)), nodeIDs)
 		c.write(0, 100)
 		c.crash(1)
@@ -185,7 +185,8 @@ func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
 		c.waitUntil(time.Second, func() bool { return leader.store.lastChange != nil })
 		c.wipe(3)
 		c.start(3)
-		c.filter = nil
+		// No abstention becomes final, so node 3 can elect the leader again only while it is vouched.
+		c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_LOG_PROOF }
 		c.requireNoLeader()
 		require.Equal(t, []uint64{1, 3}, leader.listNextVoters())
 		c.vouch(1)
@@ -210,12 +211,17 @@ func TestQuorumRule(t *testing.T) {
 	}{
 		{tally{voterCount: 1, grantCount: 1}, true},
 		{tally{voterCount: 2, grantCount: 2}, true},
-		{tally{voterCount: 2, grantCount: 1, trustedCount: 1, abstentionCount: 1}, false},
+		{tally{voterCount: 2, grantCount: 1, trustedCount: 1}, false},
+		{tally{voterCount: 2, grantCount: 1, abstentionCount: 1}, true},
+		{tally{voterCount: 2, grantCount: 1, trustedCount: 1, abstentionCount: 1, provisionalCount: 1}, false},
 		{tally{voterCount: 3, grantCount: 2, trustedCount: 2}, true},
 		{tally{voterCount: 3, grantCount: 2, trustedCount: 1}, false},
 		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1}, true},
 		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1, provisionalCount: 1}, false},
 		{tally{voterCount: 3, grantCount: 1, trustedCount: 1, abstentionCount: 2}, false},
+		{tally{voterCount: 4, grantCount: 2, trustedCount: 2}, false},
+		{tally{voterCount: 4, grantCount: 2, abstentionCount: 1}, true},
+		{tally{voterCount: 4, grantCount: 1, abstentionCount: 2}, false},
 		{tally{voterCount: 5, grantCount: 3, trustedCount: 2}, false},
 		{tally{voterCount: 5, grantCount: 3, abstentionCount: 1}, true},
 		{tally{voterCount: 5, grantCount: 4}, true},
@@ -251,6 +257,16 @@ func TestSuspectedReplicaIsNotRemovedWithoutAnotherQuorum(t *testing.T) {
 	c.Advance(5 * time.Second)
 	require.Contains(t, leader.applied.Voters, healthy.id)
 	c.write(0, 1)
+}
+
+// While the verdict stands, the leader changes nothing, and so cannot replace the dead node 3.
+func TestResponseClearsAVerdictOfLostState(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.crash(3)
+	c.Advance(time.Second)
+	c.getReplica(1, 0).leadership.getPeer(2).hasLostState = true
+	c.setPlacement(0, 1, 2, 4)
+	c.waitUntilConverged()
 }
 
 // The third replica is responsive, so the leader has a quorum for the removal.

@@ -66,8 +66,13 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 			c.getNode(3).engine.Flush()
 			c.crash(3, 4, 5)
 			restore()
+			c.filter = func(message *wire.RaftMessage) bool {
+				require.False(t, message.Abstains, "a vouched candidate would count even a provisional abstention")
+				return true
+			}
 			c.start(1, 2, 3)
 			c.requireNoLeader()
+			c.filter = nil
 			c.start(4, 5)
 			c.waitUntilConverged()
 		})
