@@ -37,8 +37,9 @@ func (c *recovery) recordMatch(term, index uint64) {
 	}
 }
 
+// vouch skips a replica that is known to be removed: its disk is current, but its log is not.
 func (r *replica) vouch() {
-	if r.store.isEmpty() {
+	if r.store.isEmpty() || len(r.removalWitnesses) > 0 {
 		return
 	}
 	r.recovery = recovery{isVouched: true}

@@ -19,13 +19,15 @@ func (r *replica) hasRemoved(id uint64) bool {
 }
 
 // checkRemoval looks for proof that a replica that hears no leader has been removed. If its node is
-// still desired, the first message to its next incarnation destroys it instead.
+// desired, the first message to its next incarnation destroys it, and the proof only prevents a vouch.
 func (r *replica) checkRemoval() {
-	if r.destroyIfUnneeded() || r.isDesired(r.id) {
+	if r.destroyIfUnneeded() || r.isDesired(r.id) && (r.recovery.isTrusted() || r.store.isEmpty()) {
 		return
 	}
 	for _, nodeID := range r.getDesiredNodes() {
-		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: keyspace.MakeReplicaID(0, nodeID)})
+		if nodeID != keyspace.GetNodeID(r.id) {
+			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_REMOVAL_QUERY, To: keyspace.MakeReplicaID(0, nodeID)})
+		}
 	}
 }
 

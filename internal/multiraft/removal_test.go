@@ -243,3 +243,29 @@ func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 has its own current disk, with a replica that was removed while it was stopped. It keeps that
+// replica because node 1 is down, and the wiped node 3 abstains for the same old configuration.
+func TestVouchSkipsARemovedReplica(t *testing.T) {
+	for name, lastMove := range map[string][]uint32{"node is not desired": {1, 4, 5}, "node is desired again": {1, 4, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 5, threeNodes)
+			c.crash(2)
+			for _, nodeIDs := range [][]uint32{{1, 3, 4}, {1, 4, 5}} {
+				c.setPlacement(0, nodeIDs...)
+				c.waitUntilConverged()
+			}
+			c.wipe(3)
+			c.write(0, 10)
+			c.crash(1, 5)
+			c.setPlacement(0, lastMove...)
+			c.start(2, 3, 5)
+			c.requireNoLeader()
+			c.vouch(2)
+			c.requireNoLeader()
+			c.vouch(5)
+			c.write(0, 1)
+			require.Len(t, c.histories[0], 11)
+		})
+	}
+}
