@@ -44,7 +44,7 @@ func (s *simulation) checkRecovery() error {
 // waitForRecovery runs `primakv recover` only where it is documented as necessary: a group waits if
 // one replica is gone for good and another has restarted. All other disks are current.
 func (s *simulation) waitForRecovery() error {
-	if !s.unreliableDisk.isLost {
+	if s.damaged == nil || !s.damaged.isLost {
 		return s.waitUntil(recoveryTimeout, s.checkReplicas)
 	}
 	s.addSpareMachines()

@@ -17,16 +17,15 @@ type Coverage map[string]int
 // observer infers events from the messages that processes send.
 type observer struct {
 	coverage Coverage
-	leaders  map[keyspace.GroupID]leaderTerm // The leader of each group's highest term.
+	groups   []groupHistory // Indexed by group.
 }
 
-type leaderTerm struct {
-	address string
-	term    uint64
-}
-
-func newObserver(coverage Coverage) *observer {
-	return &observer{coverage: coverage, leaders: map[keyspace.GroupID]leaderTerm{}}
+func newObserver(coverage Coverage, shardCount int) *observer {
+	o := &observer{coverage: coverage}
+	for range shardCount + 1 {
+		o.groups = append(o.groups, groupHistory{incarnations: map[uint32]uint64{}})
+	}
+	return o
 }
 
 func (o *observer) countRequest(request *wire.Request) {
@@ -36,9 +35,8 @@ func (o *observer) countRequest(request *wire.Request) {
 }
 
 func (o *observer) countRaftMessage(sender string, message *wire.RaftMessage) {
-	switch {
-	case message.Type == wire.RaftMessageType_RAFT_APPEND && message.Term > o.leaders[message.Group].term:
-		o.leaders[message.Group] = leaderTerm{sender, message.Term}
+	switch isNewLeader := o.groups[message.Group].recordMessage(sender, message); {
+	case isNewLeader:
 		o.coverage["raft: new leader"]++
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		o.coverage["raft: leadership transfer"]++
@@ -54,7 +52,7 @@ func (o *observer) countResponse(sender string, request *wire.Request, response 
 	switch status := response.GetStatus(); {
 	case response.Error != nil:
 		o.coverage[wire.ErrorCode_name[int32(response.Error.Code)]]++
-	case (response.GetRead() != nil || response.GetScan() != nil) && o.leaders[request.Group].address != sender:
+	case (response.GetRead() != nil || response.GetScan() != nil) && o.groups[request.Group].getLeaderAddress() != sender:
 		o.coverage["read served by a deposed leader"]++
 	case isOnePhase && status.GetState() == wire.TxnState_COMMITTED:
 		o.coverage["one-phase prewrite: committed"]++

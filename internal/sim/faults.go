@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/keyspace"
 )
+
+// maxMachineCount limits the machines that faults add, apart from those that replace lost ones.
+const maxMachineCount = 6
 
 // fault starts a disturbance and returns the function that ends it, or nil.
 type fault struct {
@@ -24,6 +26,7 @@ var faults = []fault{
 	{"stalled loop", (*simulation).stallLoop},
 	{"graceful restart", (*simulation).restartGracefully},
 	{"lost machine", (*simulation).loseMachine},
+	{"stale majority", (*simulation).assembleStaleMajority},
 	{"partition", (*simulation).partitionNetwork},
 	{"isolated node", (*simulation).isolateNode},
 	{"isolated node", (*simulation).isolateNode},
@@ -41,13 +44,15 @@ func (s *simulation) injectFaults() {
 	for index := range enabled {
 		enabled[index] = drawOne(random, faults)
 	}
-	s.unreliableDisk = drawOne(random, s.machines)
 	activeCount := 0
 	for end := s.scheduler.Now() + s.settings.duration; s.scheduler.Now() < end; {
-		if m := s.unreliableDisk; m.oldCopy == nil || random.IntN(3) == 0 {
-			m.oldCopy = new(m.captureDisk())
+		for _, m := range s.machines {
+			if m.oldCopy == nil || random.IntN(3) == 0 {
+				m.oldCopy = new(m.captureDisk())
+			}
 		}
 		s.scheduler.Advance(drawDuration(random, s.settings.faultInterval))
+		s.detectRepair()
 		chosen, target := drawOne(random, enabled), s.drawTarget()
 		s.logf("fault: %s (%s)", chosen.name, target.address)
 		s.coverage["fault: "+chosen.name]++
@@ -68,9 +73,9 @@ func (s *simulation) injectFaults() {
 // drawTarget prefers a machine that leads a group.
 func (s *simulation) drawTarget() *machine {
 	random := s.scheduler.Rand()
-	leader := s.network.observer.leaders[keyspace.GroupID(random.IntN(s.settings.shardCount+1))]
-	if index := slices.Index(s.listNodeAddresses(), leader.address); index >= 0 && random.IntN(2) == 0 {
-		return s.machines[index]
+	address := s.network.observer.groups[random.IntN(s.settings.shardCount+1)].getLeaderAddress()
+	if leader := s.findMachine(address); leader != nil && random.IntN(2) == 0 {
+		return leader
 	}
 	return drawOne(random, s.machines)
 }
@@ -95,32 +100,6 @@ func (s *simulation) crashAllNodes(*machine) func() {
 			restart()
 		}
 	}
-}
-
-func (s *simulation) replaceDisk(*machine) func() {
-	m := s.unreliableDisk
-	restart := s.crashNode(m)
-	if restart == nil {
-		return nil
-	}
-	if s.scheduler.Rand().IntN(2) == 0 {
-		s.logf("%s gets an empty disk", m.address)
-		m.disk = m.newEmptyDisk()
-	} else {
-		s.logf("%s gets an old copy", m.address)
-		m.disk, m.oldCopy = *m.oldCopy, nil
-	}
-	return restart
-}
-
-// loseMachine ends a node for good, and adds a machine that can take its replicas.
-func (s *simulation) loseMachine(*machine) func() {
-	if s.crashNode(s.unreliableDisk) != nil {
-		s.logf("%s is lost", s.unreliableDisk.address)
-		s.unreliableDisk.isLost = true
-		s.addMachine().start()
-	}
-	return nil
 }
 
 // restartGracefully lets the node transfer its leaderships before it stops.
@@ -205,9 +184,17 @@ func (s *simulation) isolateNode(target *machine) func() {
 			}
 		}
 	}
+	return s.isolateMachines(target)
+}
+
+// isolateMachines cuts the links between the nodes of side and the other nodes.
+func (s *simulation) isolateMachines(side ...*machine) func() {
+	isInside := func(e *endpoint) bool {
+		return slices.ContainsFunc(side, func(m *machine) bool { return m.endpoint == e })
+	}
 	return s.cutLinks(func(fromIndex, toIndex int) bool {
 		from, to := s.network.endpoints[fromIndex], s.network.endpoints[toIndex]
-		return from.handler != nil && to.handler != nil && (from == target.endpoint || to == target.endpoint)
+		return from.handler != nil && to.handler != nil && isInside(from) != isInside(to)
 	})
 }
 
@@ -227,7 +214,6 @@ func (s *simulation) crashClient(*machine) func() {
 
 // changeMembership adds a node, or drains one once there are enough.
 func (s *simulation) changeMembership(*machine) func() {
-	const maxMachineCount = 6
 	random := s.scheduler.Rand()
 	if len(s.machines) > 3 && !s.isDraining && random.IntN(2) == 0 {
 		s.isDraining = true

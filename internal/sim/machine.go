@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -43,6 +44,14 @@ func (s *simulation) listNodeAddresses() (addresses []string) {
 		addresses = append(addresses, m.address)
 	}
 	return addresses
+}
+
+// findMachine returns the machine at address, or nil.
+func (s *simulation) findMachine(address string) *machine {
+	if index := slices.Index(s.listNodeAddresses(), address); index >= 0 {
+		return s.machines[index]
+	}
+	return nil
 }
 
 func (m *machine) scheduleSync(complete func()) {

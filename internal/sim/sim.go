@@ -83,9 +83,10 @@ type simulation struct {
 	clientCount       int
 	elementCount      uint64
 	isWorkloadStopped bool
-	// unreliableDisk is the one machine that may be lost for good, or get an empty or old disk.
-	unreliableDisk *machine
-	isDraining     bool
+	isDraining        bool
+	// damaged is the last machine that was lost for good or got an empty or old disk, or nil.
+	damaged    *machine
+	isRepaired bool // The loss of damaged no longer counts against any group.
 }
 
 // Run simulates seed. Unless logOutput is nil, it gets the faults and the nodes' logs.
@@ -97,7 +98,7 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 		latency:   drawOne(scheduler.Rand(), []time.Duration{200 * time.Microsecond, time.Millisecond, 5 * time.Millisecond}),
 		cuts:      map[link]int{},
 		trace:     xxh3.New(),
-		observer:  newObserver(s.coverage),
+		observer:  newObserver(s.coverage, s.settings.shardCount),
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -118,7 +119,7 @@ func (s *simulation) run() error {
 	}
 	s.injectFaults()
 	s.isWorkloadStopped = true
-	return errors.Join(s.checkRecovery(), s.checkHistory())
+	return errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeaders())
 }
 
 func (s *simulation) logf(format string, arguments ...any) {
