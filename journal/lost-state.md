@@ -24,8 +24,8 @@ acknowledged the leader's last index as of the admission. The leader replaces th
 if the described log lacks what the replica acknowledged, or if a voter is empty.
 
 **Elections** (`ballots.go`). The candidate withholds grants from Raft until trusted grants are a
-majority, or until grants are a majority and, with at most one abstention of an empty replica, reach
-`min(n, n - majority + 2)`: 3 of 3, 4 of 5. Such a set shares two voters with every majority, so one
+majority, or until grants, with at most one abstention of an empty replica, reach
+`min(n, n - majority + 2)`: 2 of 2, 3 of 3, 3 of 4, 4 of 5. Such a set shares two voters with every majority, so one
 lost disk is tolerated. The voters that were counted are admitted without a round, because the leader
 may have no other quorum.
 
@@ -74,8 +74,8 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 ## Limits
 
 - With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
-- Two disks that lose state before either has caught up can lose committed entries. The last section says
-  when a loss ends on a node that has left the group.
+- Two disks that lose state before either has caught up can lose committed entries. "A lost tombstone lost
+  committed entries" says when a loss ends on a node that has left the group.
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.
 
@@ -185,4 +185,58 @@ The costs: an election that needs an abstention takes two more round trips, and 
 What no rule can close: a wiped node that has only ever heard from the stale nodes has their map, and the three cannot
 be told from a cluster that restarted with one wiped disk. A loss therefore lasts until the node has the current map,
 and until every desired node has applied its removal, which is also how long a removed replica keeps its log. `recover`
-on a stale node still counts a provisional abstention.
+on a stale node counts a provisional abstention, unless the node has learned of its removal (see below).
+
+## Second review: four more bugs
+
+The challenge, the halt in `planChange` and the placement rule held. The confirmed abstention was safe but not live.
+The other three bugs are older. Each test failed before its fix.
+
+| bug | found by | test | fix |
+| --- | --- | --- | --- |
+| **An acknowledged write was lost with one old disk.** An urgent entry follows a promotion before the leader has applied it, and commits on {1,2} of the old voters. Node 1 forgets it, and {1,3,4} are a majority of the new voters. | reasoning | `TestEntryAfterAChangeNeedsAMajorityOfTheNewVoters` | No proposal while a change is unapplied. Only urgent entries did not already wait. |
+| **Two leaders in one term, and diverged replicas.** {2,3} elect node 2, which holds the promotion unapplied. Node 3 forgets its vote, and {1,3,4} elect node 1. Two trusted voters of four *meet* every majority, but in one disk only. | reasoning | `TestElectionNeedsAMajorityOfAnUnappliedConfiguration` | The candidate must win in the next configuration by the same rule. |
+| **`recover` on a current disk elected a stale leader.** The node held a replica that had been removed while it was down, and kept it because a desired node was dead. A wiped former member abstained provisionally. | 2 of 30,000 simulator seeds | `TestVouchSkipsARemovedReplica` | A replica with any removal proof is not vouched for. A recovering replica asks for proofs also on a desired node. |
+| **No leader after a restart of all nodes with one wiped disk**, at round trips of 110 to 270 ms, if only the preferred leader can win. It repeats its pre-vote every 200 ms. Each request discarded the pending proofs, and each provisional answer replaced a final one. | reasoning | `TestAbstentionBecomesFinalOnASlowNetwork` | Requests stay pending for an election timeout, and a provisional answer replaces nothing. |
+
+Raft's proof of single-step changes needs only that the old and new majorities intersect. The first two bugs are the
+cases where that intersection is the lost disk. No random test had found either.
+
+Options that were not taken:
+
+- For the slow network, keep one challenge while the candidate's log is unchanged: proofs could then accumulate across
+  several losses. Reasoned, not built. Keeping the last 16 requests worked, but let a proof count after any delay, which
+  `TestDelayedLogProofLeavesAnAbstentionProvisional` refuses. Without the rule for provisional answers, 1 of 14 cases
+  still failed, against 10 before.
+- For `recover`, stop abstaining once a desired node refutes the candidate: a learner that is ahead of the last disk would
+  then block the rebuild from that disk. Count a provisional abstention only from a desired node: a wiped source of a
+  move would block it. Both reasoned.
+
+What remains:
+
+- A vouch within about 1 s of the node's start, or while no desired node is reachable, precedes the removal proof.
+- With a promotion unapplied, an election needs the learner or all three voters. A learner that alone holds the first entry of
+  a second failed leader rejects the others and cannot campaign, so the group waits for that leader or a vouch. Reasoned.
+
+## One of two voters may abstain
+
+A loss ends when the rebuilt replica has caught up, which is one or more ticks before its promotion. With losses in
+sequence, 3 of the first 2,000 simulator seeds hit that interval and left a group of two voters without a leader. No data was lost.
+
+- Redefine the end of a loss as the promotion: changes the promise to fit the code.
+- Chosen: drop the condition that grants alone are a majority. It only mattered for 2 and 4 voters, where one intact voter
+  of each majority still grants. This needs the first fix above, without which an entry could commit on {1,3} after the
+  removal of 3. A cluster of two nodes now also rebuilds a wiped disk without `recover`.
+
+Two of those three seeds lost one of the two voters for good. No rule can help there, since it looks like a partition.
+
+## Which rewritten tests still guard their rules
+
+| rule removed | tests that failed | now |
+| --- | --- | --- |
+| a vouch outlasts the first heartbeat response | `TestVouchOutlastsThePendingRemovalOfItsElector`, so its rewrite was as strict | The rule for two voters made it pass again, also with 5 voters. It now drops all log proofs, and fails. |
+| only one of that rule's two conditions (serving; a trusted voter) | none | None: in these tests each condition covers the other. |
+| a tombstone silences its replica | none, since the witnesses also prevent that election | `TestRemovedReplicaDoesNotAbstainForAnOldConfiguration` refuses a provisional abstention too. |
+| a response clears a verdict | none, since the challenge prevents the wrong verdict | `TestResponseClearsAVerdictOfLostState` |
+| the challenge; its reset; the quorum for a removal; the halt in `planChange` | 2; 1; 1; 1 | |
+| a final abstention; 3 witnesses; the map version; the proof's challenge | 5; 4; 1; 2 | |

@@ -30,15 +30,40 @@ of 1,000 seeds fail without the fixes for 1, 3 and 4, and 0 of 20,000 with them 
 
 ## Where the fault model ends
 
-- One machine per run may get an empty disk or an old copy, any number of times, or be lost for good.
+- Any machine may get an empty disk or an old copy, or be lost for good, once the previous machine's loss is
+  repaired. Until then such faults hit that same machine. A permanent loss is never repaired.
+- No machine is lost for good while it is one of two voters.
 - After a permanent loss, the simulated operator adds machines until each replica has a usable node. A
   lost node counts as active, so with 4 live nodes the metadata group waits for a fifth, and with a
   drain only 2 may remain. The first version lacked this and failed 56 of 1,000 seeds as "not ready".
 - With one replica gone and another restarted, a group waits by design. After 10 s the operator runs
   `recover` on the nodes that report an unconfirmed replica, and only in runs with a lost machine.
-- Not simulated: a tombstone is lost with its disk, and a second node later returns to a state from
-  before that removal. That repeated bug 3; [lost-state.md](lost-state.md) has the fix and its tests.
 - A tombstone also refuses a vouched copy whose configuration still has the removed replica.
+
+## Losses on several machines
+
+With one damaged machine per run, the simulator could not lose a tombstone with one disk and later rewind another, which
+repeated bug 3. [lost-state.md](lost-state.md) has that fix, and the bugs that this extension found.
+
+- **Repair** is read from the nodes' last reports and from the highest replica ID in any message, by the three conditions
+  of `docs/architecture.md`. Asking whether the cluster is ready would have been simpler, but skips the interval before a
+  promotion, where the first failures were.
+- **A directed fault.** The bug needs two replacements, a wipe, an old copy and a partition, in that order, and a run
+  lasts 2 to 6 s. `assembleStaleMajority` performs them, only with 5 nodes and the short `ReplaceAfter`.
+- **A check of the leaders.** A stale leader without a path to the oracle serves no client, so the history can be clean. Appends
+  show each leader's term, last index at its election and commit index, which `checkLeaders` compares. It alone found both
+  seeds of the `recover` bug.
+- **A wrong guess.** A permanent loss first counted as repaired once no group named the machine. In 1 of 30,000 seeds the
+  machine still looked live and became the target of a move. A wiped disk and a restart followed, and the group waited for
+  that target, as `docs/operations.md` says. The documented definition never ends such a loss, and the simulator now follows it.
+
+| measure | result |
+| --- | --- |
+| seeds 7,000,001 to 7,030,000 | none failed; 4,523,507 transactions checked |
+| of those, with a loss after that of another machine | 2,965 |
+| with a stale majority assembled | 447 |
+| with every abstention final at once, as before that fix | 11 of 1,000 fail, 4 of them only in `checkLeaders` |
+| CPU seconds for 500 seeds, alternately before and after | 47.0, 50.0, 50.4 and 48.1, 51.1, 47.2 |
 
 ## Coverage
 
