@@ -25,9 +25,7 @@ type applyBatch struct {
 func (r *replica) queueApply(message *raftpb.Message) {
 	r.pendingApplies = append(r.pendingApplies, message)
 	batch := &r.applyBatch
-	// Raft yields no more entries until it is told that a truncated result of store.Entries is
-	// applied, so a delay would limit a backlog to maxReadsPerCall records per burst.
-	batch.isDue = batch.isDue || message.Entries[0].GetIndex() < r.store.firstCachedIndex()
+	batch.isDue = batch.isDue || r.isBacklog(message)
 	for _, entry := range message.Entries {
 		batch.size += measureEntry(entry)
 		batch.isDue = batch.isDue || batch.size >= applyBurstSize || entry.GetType() != raftpb.EntryNormal
@@ -42,4 +40,13 @@ func (r *replica) queueApply(message *raftpb.Message) {
 	}
 }
 
-func (r *replica) isApplyDue() bool { return r.leadership != nil || r.applyBatch.isDue }
+// isBacklog reports whether the entries of a MsgStorageApply were read from the disk. They are applied
+// at once, on the loop: Raft yields no more entries until a truncated result of store.Entries is
+// applied, so any delay would recur every maxReadsPerCall records.
+func (r *replica) isBacklog(message *raftpb.Message) bool {
+	return message.Entries[0].GetIndex() < r.store.firstCachedIndex()
+}
+
+func (r *replica) isApplyDue() bool {
+	return !r.background.isRunning && (r.leadership != nil || r.applyBatch.isDue)
+}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -53,7 +54,7 @@ func (r *replica) drawCheckpointAge() {
 }
 
 func (r *replica) mayCheckpoint() bool {
-	return r.machine != nil && !r.isCheckpointing && r.worker.checkpointCount < maxCheckpointsPerLoop
+	return r.machine != nil && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
 }
 
 func (r *replica) isMemoryShort() bool {
@@ -117,17 +118,22 @@ func (r *replica) startCheckpoint() {
 		write(batch)
 		commitState(batch, state)
 	}, func() {
-		r.isCheckpointing = false
-		w.checkpointCount--
-		if r.isClosed {
-			w.dropReplicaSpace(r)
-		} else {
-			r.store.checkpoint = state
-			r.drawCheckpointAge()
-			end()
-		}
-		w.continueCheckpoints(r)
+		r.runWhenMachineIsIdle(func() { r.endCheckpoint(state, end) })
 	})
+}
+
+func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
+	w := r.worker
+	r.isCheckpointing = false
+	w.checkpointCount--
+	if r.isClosed {
+		w.dropReplicaSpace(r)
+	} else {
+		r.store.checkpoint = state
+		r.drawCheckpointAge()
+		end()
+	}
+	w.continueCheckpoints(r)
 }
 
 // continueCheckpoints offers the capacity that finished has freed to all replicas in turn.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,9 +21,10 @@ type listMachine struct {
 
 	values          []uint64
 	checkpointCount int // The length of values in the last checkpoint.
+	backgroundCount int // The values from ApplyInBackground.
 
-	queued, proposed           []rpc.Call
-	isLeading, isCheckpointing bool
+	queued, proposed                     []rpc.Call
+	isLeading, isCheckpointing, isClosed bool
 }
 
 func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.Space, replica Replica) *listMachine {
@@ -47,6 +49,23 @@ func (m *listMachine) appendValue(value uint64) {
 	m.values = append(m.values, value)
 }
 
+// requireExclusiveUse fails if another goroutine may be using the machine.
+func (m *listMachine) requireExclusiveUse() {
+	if m.replica.(*replica).background.isRunning {
+		m.cluster.t.Fatalf("the loop called the machine of group %d during a background apply", m.group)
+	}
+}
+
+func (m *listMachine) ApplyInBackground(data []byte, _ time.Duration) bool {
+	require.False(m.cluster.t, m.isLeading || m.isClosed)
+	if m.countUnsaved() >= m.cluster.memoryLimit {
+		return false
+	}
+	m.appendValue(binary.BigEndian.Uint64(data))
+	m.backgroundCount++
+	return true
+}
+
 func (m *listMachine) Apply(data []byte, isLocal bool) {
 	require.False(m.cluster.t, m.IsFull())
 	value := binary.BigEndian.Uint64(data)
@@ -64,6 +83,7 @@ func (m *listMachine) replyWithLength(call rpc.Call) {
 }
 
 func (m *listMachine) StartLeading() {
+	m.requireExclusiveUse()
 	require.False(m.cluster.t, m.isLeading)
 	m.isLeading = true
 }
@@ -100,14 +120,21 @@ func (m *listMachine) TakeProposal() []byte {
 	return data
 }
 
+func (m *listMachine) countUnsaved() int { return len(m.values) - m.checkpointCount }
+
 func (m *listMachine) NeedsCheckpoint() bool {
-	return len(m.values)-m.checkpointCount >= m.cluster.memoryLimit/2
+	m.requireExclusiveUse()
+	return m.countUnsaved() >= m.cluster.memoryLimit/2
 }
 
-func (m *listMachine) IsFull() bool { return len(m.values)-m.checkpointCount >= m.cluster.memoryLimit }
+func (m *listMachine) IsFull() bool {
+	m.requireExclusiveUse()
+	return m.countUnsaved() >= m.cluster.memoryLimit
+}
 
 func (m *listMachine) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	require.False(m.cluster.t, m.isCheckpointing)
+	m.requireExclusiveUse()
 	m.isCheckpointing = true
 	values, start := m.values, m.checkpointCount
 	write = func(batch engine.Batch) {
@@ -115,7 +142,14 @@ func (m *listMachine) BeginCheckpoint() (write func(engine.Batch), end func()) {
 			batch.Set(binary.BigEndian.AppendUint64([]byte{1}, uint64(index)), binary.BigEndian.AppendUint64(nil, values[index]))
 		}
 	}
-	return write, func() { m.checkpointCount, m.isCheckpointing = len(values), false }
+	return write, func() {
+		m.requireExclusiveUse()
+		m.checkpointCount, m.isCheckpointing = len(values), false
+	}
 }
 
-func (m *listMachine) Close() { require.False(m.cluster.t, m.isLeading) }
+func (m *listMachine) Close() {
+	m.requireExclusiveUse()
+	require.False(m.cluster.t, m.isLeading)
+	m.isClosed = true
+}

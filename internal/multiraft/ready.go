@@ -1,21 +1,14 @@
 package multiraft
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/primakv/primakv/internal/wal"
 )
 
-const (
-	// maxRoundsPerBatch bounds the time for which a replica with a backlog occupies its loop.
-	maxRoundsPerBatch = 8
-	// leaderCacheSize bounds the applied entries that a leader caches for its slower followers.
-	leaderCacheSize = 128 << 10
-)
+// maxRoundsPerBatch bounds the time for which a replica with a backlog occupies its loop.
+const maxRoundsPerBatch = 8
 
 // process does the work that Raft and the state machine have queued.
 func (r *replica) process() {
@@ -121,81 +114,5 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 			r.recovery.recordMatch(response.GetTerm(), response.GetIndex())
 		}
 		r.send(encodeMessage(response))
-	}
-}
-
-// applyCommitted applies pending entries until the state machine is full, and reports whether it
-// applied any.
-func (r *replica) applyCommitted() bool {
-	previousIndex := r.applied.AppliedIndex
-	for len(r.pendingApplies) > 0 && r.applyEntries(r.pendingApplies[0].Entries) {
-		for _, response := range r.pendingApplies[0].Responses {
-			r.step(response)
-		}
-		r.pendingApplies[0], r.pendingApplies = nil, r.pendingApplies[1:]
-	}
-	r.applyBatch.size, r.applyBatch.isDue = 0, len(r.pendingApplies) > 0
-	r.trackMemoryStall(len(r.pendingApplies) > 0)
-	hasApplied := r.applied.AppliedIndex > previousIndex
-	if hasApplied || len(r.pendingApplies) > 0 {
-		retainedSize := 0
-		if r.leadership != nil {
-			retainedSize = leaderCacheSize
-		}
-		r.store.evict(r.applied.AppliedIndex, retainedSize)
-		r.checkpointIfMemoryIsShort()
-	}
-	return hasApplied
-}
-
-// applyEntries reports whether all of entries are now applied.
-func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
-	for _, entry := range entries {
-		if entry.GetIndex() <= r.applied.AppliedIndex {
-			continue
-		}
-		isOwnTerm := r.leadership != nil && entry.GetTerm() == r.store.term
-		switch {
-		case entry.GetType() == raftpb.EntryConfChange:
-			r.applyConfigurationChange(entry)
-		case len(entry.Data) == 0:
-		case r.machine.IsFull():
-			return false
-		default:
-			r.machine.Apply(entry.Data, isOwnTerm)
-		}
-		r.applied.AppliedIndex, r.applied.AppliedTerm = entry.GetIndex(), entry.GetTerm()
-		if isOwnTerm && !r.leadership.isServing {
-			r.leadership.isServing = true
-			r.machine.StartLeading()
-		}
-	}
-	return true
-}
-
-// resumeApplying retries the entries that wait for memory.
-func (r *replica) resumeApplying() {
-	if len(r.pendingApplies) > 0 {
-		r.worker.markDirty(r)
-	}
-}
-
-func (r *replica) decodeChange(entry *raftpb.Entry) *raftpb.ConfChange {
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		panic(fmt.Sprintf("decode configuration change at index %d of group %d: %v", entry.GetIndex(), r.group, err))
-	}
-	return change
-}
-
-func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
-	change := r.decodeChange(entry)
-	configuration := r.raft.ApplyConfChange(change)
-	r.applied.Voters, r.applied.Learners = configuration.Voters, configuration.Learners
-	r.applied.MapVersion = max(r.applied.MapVersion, change.GetId())
-	// Saving the commit index keeps a restart from returning to a configuration whose nodes are gone.
-	r.writeRecord(nil)
-	if r.leadership != nil {
-		r.updatePeers()
 	}
 }

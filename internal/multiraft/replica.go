@@ -35,6 +35,7 @@ type replica struct {
 	// pendingApplies holds the MsgStorageApply messages that are not completely applied.
 	pendingApplies []*raftpb.Message
 	applyBatch     applyBatch
+	background     backgroundApply
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 
@@ -104,7 +105,7 @@ func (r *replica) close() {
 	r.endLeadership()
 	r.abortIncomingSnapshot()
 	if r.machine != nil {
-		r.machine.Close()
+		r.runWhenMachineIsIdle(r.machine.Close)
 	}
 }
 

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
@@ -8,7 +10,8 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// StateMachine is the replicated service of one group. All methods run on the replica's loop.
+// StateMachine is the replicated service of one group. All methods run on the replica's loop,
+// except as BackgroundApplier states.
 //
 // It may use every key of its space that does not start with byte 0, and writes them only through
 // checkpoints. A snapshot is a copy of the space, on which a new StateMachine is then opened.
@@ -41,6 +44,14 @@ type StateMachine interface {
 
 	// Close releases the state machine. It follows StopLeading if the replica was leading.
 	Close()
+}
+
+// BackgroundApplier is a StateMachine whose replica may apply entries outside the loop while it does
+// not lead. Meanwhile the replica calls no other method.
+type BackgroundApplier interface {
+	// ApplyInBackground is Apply for an entry that is not local, but changes nothing and returns false
+	// if IsFull. now is a recent time of the loop.
+	ApplyInBackground(data []byte, now time.Duration) bool
 }
 
 // Replica is what a StateMachine may ask of its Raft replica, on the replica's loop.

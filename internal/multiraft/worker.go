@@ -91,7 +91,7 @@ func (w *worker) destroyReplica(r *replica) {
 	delete(w.replicasByGroup, r.group)
 	w.host.replicaCount.Add(-1)
 	if !r.isCheckpointing {
-		w.dropReplicaSpace(r)
+		r.runWhenMachineIsIdle(func() { w.dropReplicaSpace(r) })
 	}
 }
 

@@ -2,12 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
 // Apply implements multiraft.StateMachine.
 func (s *Shard) Apply(data []byte, isLocal bool) {
+	s.appliedAt = s.config.Loop.Now()
 	if isLocal {
 		s.applyProposal(s.leader.proposals.entries[0])
 		s.leader.proposals.removeOldest()
@@ -15,6 +17,19 @@ func (s *Shard) Apply(data []byte, isLocal bool) {
 		s.applyEncoded(data)
 	}
 	s.locks.recycleRemoved()
+}
+
+// ApplyInBackground implements multiraft.BackgroundApplier.
+func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
+	s.backgroundMutex.Lock()
+	defer s.backgroundMutex.Unlock()
+	if s.IsFull() {
+		return false
+	}
+	s.appliedAt = now
+	s.applyEncoded(data)
+	s.locks.recycleRemoved()
+	return true
 }
 
 func (s *Shard) applyProposal(entry *proposal) {

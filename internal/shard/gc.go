@@ -7,10 +7,13 @@ import (
 
 // SetWatermarks replicates the metadata group's watermarks if this replica leads and they rose.
 func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
+	if s.leader == nil {
+		return
+	}
 	current := s.watermarks
 	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
 		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon
-	if s.leader != nil && hasRisen {
+	if hasRisen {
 		s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
 	}
 }

@@ -35,7 +35,7 @@ func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Re
 	txn := takeSpare(&s.locks.spares)
 	txn.prewrite.CopyFrom(prewrite)
 	record.Participants = txn.prewrite.Participants
-	txn.record, txn.createdAt = record, s.config.Loop.Now()
+	txn.record, txn.createdAt = record, s.appliedAt
 	s.locks.add(txn)
 	return txn
 }

@@ -55,6 +55,8 @@ type Report struct {
 
 // Report returns the replica's current report.
 func (s *Shard) Report() Report {
+	s.backgroundMutex.Lock()
+	defer s.backgroundMutex.Unlock()
 	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters, WriteLatency: s.writeLatency.encode()}
 	for _, txn := range s.locks.txns {
 		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.createdAt)
@@ -69,6 +71,8 @@ func (s *Shard) Report() Report {
 // Checksum hashes the latest values of one page of keys from start. next starts the following page,
 // and is nil after the last. Replicas with equal data have equal pages and sums.
 func (s *Shard) Checksum(start []byte) (sum uint64, next []byte) {
+	s.backgroundMutex.Lock()
+	defer s.backgroundMutex.Unlock()
 	hasher, keyCount := xxh3.New(), 0
 	var buffer []byte
 	visit := func(key, value []byte) bool {

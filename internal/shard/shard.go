@@ -4,12 +4,15 @@
 // Replicated state changes only in Apply, from the entry and replicated state alone. Everything in
 // the leader type is advisory or tied to one term, and is discarded when the term ends. A request
 // that must wait is parked and later dispatched again from the start, so no handler has a
-// continuation. The package performs no I/O of its own and runs on one event loop.
+// continuation. The package performs no I/O of its own and runs on one event loop, except
+// for a follower's ApplyInBackground.
 package shard
 
 import (
 	"fmt"
 	"log/slog"
+	"sync"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/decode"
@@ -44,12 +47,18 @@ type Shard struct {
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
 
+	// backgroundMutex orders ApplyInBackground and the methods that the node may call at any time.
+	backgroundMutex sync.Mutex
+	appliedAt       time.Duration // The loop's time for the entry that is being applied.
+
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
 	prefetcher    prefetcher
 	commandBuffer decode.CommandBuffer
 	writeLatency  latencyHistogram
 }
+
+var _ multiraft.BackgroundApplier = (*Shard)(nil)
 
 // Open loads the last checkpoint in config.Space.
 func Open(config Config) *Shard {
@@ -58,7 +67,7 @@ func Open(config Config) *Shard {
 	if err := state.UnmarshalVT(encodedState); err != nil {
 		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
 	}
-	s := &Shard{config: config, store: store, leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
+	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
 	for _, prewrite := range state.Prepared {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}

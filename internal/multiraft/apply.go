@@ -1,0 +1,105 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// leaderCacheSize bounds the applied entries that a leader caches for its slower followers.
+const leaderCacheSize = 128 << 10
+
+// applyCommitted applies pending entries until the state machine is full, and reports whether it
+// applied any. It may instead start to apply them in the background.
+func (r *replica) applyCommitted() bool {
+	r.applyBatch.size, r.applyBatch.isDue = 0, false
+	if len(r.pendingApplies) == 0 || r.startBackgroundApply() {
+		return false
+	}
+	previousIndex := r.applied.AppliedIndex
+	for len(r.pendingApplies) > 0 && r.applyEntries(r.pendingApplies[0].Entries) {
+		r.acknowledgeApplied()
+	}
+	isFull := len(r.pendingApplies) > 0
+	r.applyBatch.isDue = isFull
+	r.trackMemoryStall(isFull)
+	r.releaseApplied()
+	return r.applied.AppliedIndex > previousIndex
+}
+
+// acknowledgeApplied tells Raft of the pending messages that are completely applied, and removes them.
+func (r *replica) acknowledgeApplied() {
+	for len(r.pendingApplies) > 0 {
+		message := r.pendingApplies[0]
+		if message.Entries[len(message.Entries)-1].GetIndex() > r.applied.AppliedIndex {
+			return
+		}
+		for _, response := range message.Responses {
+			r.step(response)
+		}
+		r.pendingApplies[0], r.pendingApplies = nil, r.pendingApplies[1:]
+	}
+}
+
+// releaseApplied frees the memory of applied entries and of their effects.
+func (r *replica) releaseApplied() {
+	retainedSize := 0
+	if r.leadership != nil {
+		retainedSize = leaderCacheSize
+	}
+	r.store.evict(r.applied.AppliedIndex, retainedSize)
+	r.checkpointIfMemoryIsShort()
+}
+
+// applyEntries reports whether all of entries are now applied.
+func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
+	for _, entry := range entries {
+		if entry.GetIndex() <= r.applied.AppliedIndex {
+			continue
+		}
+		isOwnTerm := r.leadership != nil && entry.GetTerm() == r.store.term
+		switch {
+		case entry.GetType() == raftpb.EntryConfChange:
+			r.applyConfigurationChange(entry)
+		case len(entry.Data) == 0:
+		case r.machine.IsFull():
+			return false
+		default:
+			r.machine.Apply(entry.Data, isOwnTerm)
+		}
+		r.applied.AppliedIndex, r.applied.AppliedTerm = entry.GetIndex(), entry.GetTerm()
+		if isOwnTerm && !r.leadership.isServing {
+			r.leadership.isServing = true
+			r.machine.StartLeading()
+		}
+	}
+	return true
+}
+
+// resumeApplying retries the entries that wait for memory.
+func (r *replica) resumeApplying() {
+	if len(r.pendingApplies) > 0 {
+		r.worker.markDirty(r)
+	}
+}
+
+func (r *replica) decodeChange(entry *raftpb.Entry) *raftpb.ConfChange {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		panic(fmt.Sprintf("decode configuration change at index %d of group %d: %v", entry.GetIndex(), r.group, err))
+	}
+	return change
+}
+
+func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
+	change := r.decodeChange(entry)
+	configuration := r.raft.ApplyConfChange(change)
+	r.applied.Voters, r.applied.Learners = configuration.Voters, configuration.Learners
+	r.applied.MapVersion = max(r.applied.MapVersion, change.GetId())
+	// Saving the commit index keeps a restart from returning to a configuration whose nodes are gone.
+	r.writeRecord(nil)
+	if r.leadership != nil {
+		r.updatePeers()
+	}
+}

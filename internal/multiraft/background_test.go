@@ -1,0 +1,37 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startWithBusyFollower returns once the result, a follower on node 2, is applying in the background.
+func startWithBusyFollower(t *testing.T) (*testCluster, *replica) {
+	c := startCluster(t, 1, Timing{}, 3, []uint32{1, 2, 3})
+	c.write(0, 10)
+	follower := c.getReplica(2, 0)
+	c.waitUntil(time.Second, func() bool { return follower.background.isRunning })
+	return c, follower
+}
+
+func TestOnlyFollowersApplyInBackground(t *testing.T) {
+	c, follower := startWithBusyFollower(t)
+	c.waitUntilConverged()
+	require.Equal(t, 10, follower.machine.(*listMachine).backgroundCount)
+	require.Zero(t, c.getReplica(1, 0).machine.(*listMachine).backgroundCount)
+}
+
+func TestDestructionWaitsForBackgroundApply(t *testing.T) {
+	c, follower := startWithBusyFollower(t)
+	machine, storage := follower.machine.(*listMachine), c.getNode(2).engine
+	follower.worker.destroyReplica(follower)
+	c.waitUntil(time.Second, func() bool {
+		require.Contains(t, storage.ListSpaces(), follower.store.space)
+		return machine.isClosed
+	})
+	require.False(t, follower.background.isRunning)
+	c.Advance(time.Second)
+	require.NotContains(t, storage.ListSpaces(), follower.store.space)
+}
