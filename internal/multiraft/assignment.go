@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -11,24 +10,37 @@ import (
 // Every transaction waits for the oracle, which would otherwise wait for a shard's batch.
 const minLoopsToIsolateMetadata = 3
 
+// loopsPerFollowerLoop sets the share of loops that hold only followers. An append then waits for
+// no leader's batch, and the appends of one frame wake fewer loops.
+const loopsPerFollowerLoop = 4
+
 // assignLoops returns the loop index of each group of t on the node nodeID. The metadata group has
-// loop 0. A leader does several times the work of a follower, so the shards are assigned round-robin
-// in the order of getRole: first those that the node should lead. See journal/latency-under-load.md.
+// loop 0. The shards that the node should lead are spread evenly, and so are those that it should
+// follow. See journal/latency-under-load.md and journal/background-apply.md.
 func assignLoops(t *topology, nodeID uint32, loopCount int) []int {
-	var shards []keyspace.GroupID
+	var shardsByRole [desiredNonMember + 1][]keyspace.GroupID
 	for shard := keyspace.MetadataGroup + 1; t.hasGroup(shard); shard++ {
-		shards = append(shards, shard)
-	}
-	slices.SortStableFunc(shards, func(a, b keyspace.GroupID) int {
-		return cmp.Compare(t.getRole(a, nodeID), t.getRole(b, nodeID))
-	})
-	shardLoopCount := loopCount
-	if loopCount >= minLoopsToIsolateMetadata {
-		shardLoopCount--
+		role := t.getRole(shard, nodeID)
+		shardsByRole[role] = append(shardsByRole[role], shard)
 	}
 	loopIndexes := make([]int, len(t.groups))
-	for rank, shard := range shards {
-		loopIndexes[shard] = loopCount - 1 - rank%shardLoopCount
+	spread := func(shards []keyspace.GroupID, firstLoop, endLoop int) {
+		for rank, shard := range shards {
+			loopIndexes[shard] = firstLoop + rank%(endLoop-firstLoop)
+		}
 	}
+	firstLoop := 0
+	if loopCount >= minLoopsToIsolateMetadata {
+		firstLoop = 1
+	}
+	followerLoopCount := min((loopCount-firstLoop+1)/loopsPerFollowerLoop, len(shardsByRole[desiredFollower]))
+	if followerLoopCount == 0 {
+		spread(slices.Concat(shardsByRole[:]...), firstLoop, loopCount)
+		return loopIndexes
+	}
+	firstFollowerLoop := min(firstLoop+len(shardsByRole[desiredLeader]), loopCount-followerLoopCount)
+	spread(shardsByRole[desiredLeader], firstLoop, firstFollowerLoop)
+	spread(shardsByRole[desiredFollower], firstFollowerLoop, loopCount)
+	spread(shardsByRole[desiredNonMember], firstLoop, loopCount)
 	return loopIndexes
 }

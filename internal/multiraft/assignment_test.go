@@ -18,33 +18,36 @@ func newRotatingTopology(nodeCount, shardCount uint32) *topology {
 	return newTopology(clusterMap)
 }
 
-func TestAssignLoopsSpreadsLeadersAndReplicas(t *testing.T) {
-	const nodeID = 2
-	for nodeCount := uint32(3); nodeCount <= 8; nodeCount++ {
-		topology := newRotatingTopology(nodeCount, 64)
-		for loopCount := 1; loopCount <= 9; loopCount++ {
-			loopIndexes := assignLoops(topology, nodeID, loopCount)
-			require.Zero(t, loopIndexes[0], "loop of the metadata group")
-			leaderCounts, replicaCounts := make([]int, loopCount), make([]int, loopCount)
-			for shard := uint32(1); topology.hasGroup(shard); shard++ {
-				switch topology.getRole(shard, nodeID) {
-				case desiredLeader:
-					leaderCounts[loopIndexes[shard]]++
-					replicaCounts[loopIndexes[shard]]++
-				case desiredFollower:
-					replicaCounts[loopIndexes[shard]]++
-				case desiredNonMember:
-				}
-			}
-			if loopCount >= minLoopsToIsolateMetadata {
-				require.NotContains(t, loopIndexes[1:], 0)
-				leaderCounts, replicaCounts = leaderCounts[1:], replicaCounts[1:]
-			}
-			for _, counts := range [][]int{leaderCounts, replicaCounts} {
-				for _, count := range counts {
-					require.InDelta(t, counts[0], count, 1, "%d nodes, %d loops: %v", nodeCount, loopCount, counts)
-				}
-			}
+func TestAssignLoopsSpreadsLeadersAndFollowers(t *testing.T) {
+	const nodeID = 1
+	for _, test := range []struct {
+		nodeCount, shardCount        uint32
+		leaderCounts, followerCounts []int // By loop.
+	}{
+		{3, 16, []int{5}, []int{11}},
+		{3, 16, []int{3, 2}, []int{5, 6}},
+		{3, 16, []int{0, 3, 2}, []int{0, 5, 6}},
+		{3, 16, []int{0, 3, 2, 0}, []int{0, 0, 0, 11}},
+		{3, 16, []int{0, 2, 2, 1, 0}, []int{0, 0, 0, 0, 11}},
+		{3, 64, []int{0, 4, 4, 4, 3, 3, 3, 0, 0}, []int{0, 0, 0, 0, 0, 0, 0, 22, 21}},
+		{8, 8, []int{0, 1, 0, 0, 0}, []int{0, 0, 1, 1, 0}},
+		{8, 7, []int{0, 0, 0, 0, 0}, []int{0, 1, 1, 0, 0}},
+		{1, 8, []int{0, 2, 2, 2, 2}, []int{0, 0, 0, 0, 0}},
+	} {
+		topology, loopCount := newRotatingTopology(test.nodeCount, test.shardCount), len(test.leaderCounts)
+		loopIndexes := assignLoops(topology, nodeID, loopCount)
+		require.Zero(t, loopIndexes[0], "loop of the metadata group")
+		var counts [desiredNonMember + 1][]int
+		for role := range counts {
+			counts[role] = make([]int, loopCount)
+		}
+		for shard := uint32(1); topology.hasGroup(shard); shard++ {
+			counts[topology.getRole(shard, nodeID)][loopIndexes[shard]]++
+		}
+		require.Equal(t, test.leaderCounts, counts[desiredLeader], "%+v", test)
+		require.Equal(t, test.followerCounts, counts[desiredFollower], "%+v", test)
+		if loopCount >= minLoopsToIsolateMetadata {
+			require.NotContains(t, loopIndexes[1:], 0)
 		}
 	}
 }
