@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -60,53 +59,6 @@ func TestHeartbeatDoesNotCommitAConflictingSuffix(t *testing.T) {
 	})
 	c.Advance(10 * time.Millisecond)
 	require.Equal(t, commit, stale.store.commit)
-}
-
-// Node 3 votes for node 2 and forgets it, so nodes 1, 3 and 4 commit a value in the previous term.
-// Node 5, which confirmed that term but lacks the value, then completes the majority of node 2.
-func TestForgottenVoteDoesNotElectACandidate(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5})
-	restore := c.copyDisk(3)
-	leader, candidate := c.getReplica(1, 0), c.getReplica(2, 0)
-	involves := func(message *wire.RaftMessage, id uint32) bool {
-		return keyspace.GetNodeID(message.From) == id || keyspace.GetNodeID(message.To) == id
-	}
-	var delayedRequest *wire.RaftMessage
-	c.filter = func(message *wire.RaftMessage) bool {
-		if message.Type == wire.RaftMessageType_RAFT_VOTE && message.To == 5 {
-			delayedRequest = message
-			return false
-		}
-		return !involves(message, 1) && !involves(message, 4)
-	}
-	c.Advance(time.Millisecond)
-	c.getReplica(3, 0).forgetLeader()
-	c.getReplica(5, 0).forgetLeader()
-	candidate.campaign()
-	c.waitUntil(time.Second, func() bool { return len(candidate.ballots.votes) == 2 })
-
-	restore()
-	c.start(3)
-	c.filter = func(message *wire.RaftMessage) bool {
-		return !involves(message, 2) && (message.To != 5 || message.Type != wire.RaftMessageType_RAFT_APPEND)
-	}
-	c.Advance(0)
-	c.waitUntil(time.Second, c.getReplica(3, 0).recovery.isTrusted)
-	c.write(0, 1)
-	require.True(t, leader.isServing())
-	require.Equal(t, raft.StateCandidate, candidate.role)
-
-	c.filter = func(message *wire.RaftMessage) bool { return !involves(message, 1) }
-	c.Advance(time.Millisecond)
-	c.getReplica(5, 0).forgetLeader()
-	c.getReplica(5, 0).receive(delayedRequest)
-	c.Advance(10 * time.Millisecond)
-	require.Len(t, candidate.ballots.votes, 3)
-	require.Nil(t, candidate.leadership)
-	c.write(0, 1)
-	c.filter = nil
-	c.waitUntilConverged()
-	require.Len(t, c.histories[0], 2)
 }
 
 // startPromotion returns once the learner 4 has caught up. Its promotion is the entry at index.

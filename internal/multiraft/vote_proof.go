@@ -14,12 +14,13 @@ import (
 // another of them. See journal/lost-state.md.
 
 // minQueriedVoterCount is the smallest group in which a majority can exclude both the candidate and
-// the recovering voter.
+// the recovering voter. So can a majority of any next configuration that lacks the candidate.
 const minQueriedVoterCount = 5
 
 // queryVotes reports whether the votes, which suffice to win, must wait for proofs.
 func (r *replica) queryVotes() bool {
-	if max(len(r.applied.Voters), len(r.listNextVoters())) < minQueriedVoterCount {
+	nextVoters := r.listNextVoters()
+	if max(len(r.applied.Voters), len(nextVoters)) < minQueriedVoterCount && slices.Contains(nextVoters, r.id) {
 		return false
 	}
 	box := &r.ballots
@@ -45,6 +46,9 @@ func (r *replica) receiveVoteProof(proof *wire.RaftMessage) {
 	index := slices.Index(box.unproven, proof.From)
 	if index < 0 || proof.Term != box.term || status.GetTerm() != box.term || status.RaftState != raft.StateCandidate {
 		return
+	}
+	if !containsBallot(box.votes, proof.From, proof.Nonce) {
+		return // The voter has restarted, and may have run on another disk since its vote.
 	}
 	if box.unproven = slices.Delete(box.unproven, index, index+1); len(box.unproven) == 0 {
 		r.stepBallots(box.votes)

@@ -1,0 +1,104 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+func involves(message *wire.RaftMessage, nodeID uint32) bool {
+	return keyspace.GetNodeID(message.From) == nodeID || keyspace.GetNodeID(message.To) == nodeID
+}
+
+// forgottenVote is an election in which node 3 votes for node 2 and forgets it. Node 1 then admits
+// node 3 in the previous term, and they commit a value that the node lateID lacks.
+type forgottenVote struct {
+	*testCluster
+	candidate      *replica
+	lateID         uint32
+	delayedRequest *wire.RaftMessage // The vote request to lateID.
+	restoreVote    func()            // Returns node 3 to the disk that has its vote.
+}
+
+func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
+	f := &forgottenVote{testCluster: c, candidate: c.getReplica(2, 0), lateID: lateID}
+	restore := c.copyDisk(3)
+	c.filter = func(message *wire.RaftMessage) bool {
+		if message.Type == wire.RaftMessageType_RAFT_VOTE && involves(message, lateID) {
+			f.delayedRequest = message
+			return false
+		}
+		return involves(message, 2) && (involves(message, 3) || involves(message, lateID))
+	}
+	c.Advance(time.Millisecond)
+	c.getReplica(3, 0).forgetLeader()
+	c.getReplica(lateID, 0).forgetLeader()
+	f.candidate.campaign()
+	c.waitUntil(time.Second, func() bool { return len(f.candidate.ballots.votes) == 2 })
+
+	f.restoreVote = c.copyDisk(3)
+	restore()
+	c.start(3)
+	c.filter = func(message *wire.RaftMessage) bool {
+		return !involves(message, 2) && (!involves(message, lateID) || message.Type != wire.RaftMessageType_RAFT_APPEND)
+	}
+	c.Advance(0)
+	c.waitUntil(time.Second, c.getReplica(3, 0).recovery.isTrusted)
+	c.write(0, 1)
+	require.True(c.t, c.getReplica(1, 0).isServing())
+	require.Equal(c.t, raft.StateCandidate, f.candidate.role)
+	return f
+}
+
+// requireLateVoteElectsNobody completes the majority of node 2, which lacks the committed value.
+func (f *forgottenVote) requireLateVoteElectsNobody() {
+	f.filter = func(message *wire.RaftMessage) bool { return !involves(message, 1) }
+	f.Advance(time.Millisecond)
+	f.getReplica(f.lateID, 0).forgetLeader()
+	f.getReplica(f.lateID, 0).receive(f.delayedRequest)
+	f.Advance(10 * time.Millisecond)
+	require.Len(f.t, f.candidate.ballots.votes, 3)
+	require.Nil(f.t, f.candidate.leadership)
+	require.Less(f.t, f.candidate.store.lastTerm(), f.candidate.store.term, "node 2 has led its term")
+}
+
+func TestForgottenVoteDoesNotElectACandidate(t *testing.T) {
+	f := commitAfterForgottenVote(startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5}), 5)
+	f.requireLateVoteElectsNobody()
+	f.write(0, 1)
+	f.filter = nil
+	f.waitUntilConverged()
+	require.Len(t, f.histories[0], 2)
+}
+
+// Node 3 has caught up, so its return to the disk with its vote is a second loss in sequence.
+func TestRestoredVoteDoesNotElectACandidate(t *testing.T) {
+	f := commitAfterForgottenVote(startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5}), 5)
+	f.restoreVote()
+	f.start(3)
+	f.requireLateVoteElectsNobody()
+	f.filter = nil
+	f.waitUntilConverged()
+	f.write(0, 1)
+}
+
+// Node 2 has not applied its own removal, after which nodes 1 and 4 can admit node 3 without it.
+func TestForgottenVoteDoesNotElectARemovedCandidate(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, []uint32{1, 2, 3, 4})
+	leader := c.getReplica(1, 0)
+	index := leader.store.lastIndex() + 1
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || message.To != 2 }
+	c.setPlacement(0, 1, 3, 4)
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	c.Advance(10 * time.Millisecond)
+	f := commitAfterForgottenVote(c, 4)
+	f.requireLateVoteElectsNobody()
+	f.filter = nil
+	f.waitUntilConverged()
+	f.write(0, 1)
+}
