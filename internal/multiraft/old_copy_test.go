@@ -139,3 +139,31 @@ func TestLearnerHelpsToElectALeaderDuringItsPromotion(t *testing.T) {
 	require.Len(t, c.getReplica(2, 0).applied.Voters, 3)
 	c.write(0, 1)
 }
+
+// Node 2 inherits the promotion, and commits its first entry with node 3, a majority of the old voters.
+// Node 3 forgets that entry, and nodes 1, 3 and 4 commit another at its index.
+func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
+	c, leader, index := startPromotion(t)
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || involves(message, 4) }
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	c.Advance(10 * time.Millisecond)
+	restore, successor := c.copyDisk(3), c.getReplica(2, 0)
+	c.filter = func(message *wire.RaftMessage) bool {
+		return !involves(message, 1) && (!involves(message, 4) || !isFromLeader(message))
+	}
+	c.Advance(time.Millisecond)
+	c.getReplica(3, 0).forgetLeader()
+	c.getReplica(4, 0).forgetLeader()
+	successor.campaign()
+	c.waitUntil(time.Second, successor.isServing)
+
+	c.getNode(2).isIsolated = true
+	restore()
+	c.start(3)
+	c.filter = nil
+	c.waitUntil(time.Minute, func() bool { return c.getReplica(4, 0).store.commit > index })
+	c.write(0, 1)
+	require.NotEqual(t, successor.store.termAt(index+1), c.getReplica(4, 0).store.termAt(index+1))
+	c.getNode(2).isIsolated = false
+	c.waitUntilConverged()
+}

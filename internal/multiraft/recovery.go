@@ -48,13 +48,33 @@ func (r *replica) vouch() {
 	}
 }
 
-// reportLostEntries starts a new recovery, because heartbeat proves that the log lacks entries that
-// the replica has acknowledged.
-func (r *replica) reportLostEntries(heartbeat *wire.RaftMessage) {
-	if r.recovery.mayFollow(heartbeat.Term) {
-		r.logger.Warn("log lacks acknowledged entries", "last_index", r.store.lastIndex(), "acknowledged_index", heartbeat.Commit)
-		r.recovery = newRecovery(r.worker.loop)
+// checkLog starts a new recovery if leaderMessage proves that Raft cannot repair the log.
+func (r *replica) checkLog(leaderMessage *wire.RaftMessage) {
+	switch {
+	case !r.recovery.mayFollow(leaderMessage.Term):
+		return
+	case leaderMessage.Type == wire.RaftMessageType_RAFT_HEARTBEAT && leaderMessage.Commit > r.store.lastIndex():
+		r.logger.Warn("log lacks acknowledged entries", "last_index", r.store.lastIndex(), "acknowledged_index", leaderMessage.Commit)
+	case leaderMessage.Type == wire.RaftMessageType_RAFT_APPEND && r.conflictsWithCommitted(leaderMessage):
+		r.logger.Warn("the leader has replaced a committed entry", "commit_index", r.store.commit)
+	default:
+		return
 	}
+	r.recovery = newRecovery(r.worker.loop)
+}
+
+// conflictsWithCommitted reports whether an append names another entry at a committed index. A leader
+// that inherits a change commits its first entry, which is empty, with a majority of the old voters.
+// One lost disk can then let the new voters replace that entry.
+func (r *replica) conflictsWithCommitted(message *wire.RaftMessage) bool {
+	if message.Index > r.store.commit {
+		return false
+	}
+	index, term := min(r.store.commit, message.Index+uint64(len(message.Entries))), message.LogTerm
+	if index > message.Index {
+		term = message.Entries[index-message.Index-1].Term
+	}
+	return r.store.contradicts(index, term)
 }
 
 // requestRejoin asks the sender of leaderMessage for admission.
@@ -116,7 +136,7 @@ func (r *replica) hasLostState(id uint64, log *wire.Rejoin, isElector bool) bool
 		// An elector keeps its ID, since the leader may have no quorum to remove it.
 		return r.isVoter(id) && !isElector
 	}
-	// Committed entries differ only after an operator has vouched for an old copy.
+	// Committed entries differ after a vouch for an old copy, or as conflictsWithCommitted describes.
 	return r.store.contradicts(log.CommitIndex, log.CommitTerm)
 }
 

@@ -162,9 +162,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 	}
 	r.recordLeaderContact(message.From)
 	isHeartbeat := message.Type == wire.RaftMessageType_RAFT_HEARTBEAT
-	if isHeartbeat && message.Commit > r.store.lastIndex() {
-		r.reportLostEntries(message)
-	}
+	r.checkLog(message)
 	switch {
 	case !r.recovery.mayFollow(message.Term):
 		r.requestRejoin(message)
