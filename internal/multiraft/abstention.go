@@ -15,7 +15,8 @@ import (
 // that removal. See journal/lost-state.md.
 
 // maxWitnessCount is the number of desired nodes, the abstaining one included, that must confirm a
-// candidate. Two may not know of a removal: the target of a move, and one on an old copy.
+// candidate. Two may not know of a removal: the target of a move, and one on an old copy. Fewer
+// desired nodes include no target, because placement adds a third replica before it moves one.
 const maxWitnessCount = 3
 
 // pendingAbstention is a vote or pre-vote request to an empty replica, while its answer is provisional.

@@ -60,7 +60,7 @@ func (t tally) isWon(isVouched bool) bool {
 	}
 	// This many voters share two with every majority, so one of the two may have lost state.
 	required := min(t.voterCount, t.voterCount-majority+2)
-	return t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
+	return t.grantCount > 0 && t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
 }
 
 // listNextVoters returns the voters after the configuration change that the log holds and the
