@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// openLoopWorkerLifetime is the number of transactions after which an open-loop worker exits, so
-	// that the pool shrinks again after an outage has grown it.
-	openLoopWorkerLifetime = 1000
-	maxLoggedFailures      = 5
+	// maxIdleTime is the wait for a slot that shows an open-loop worker to be surplus. It exits after that
+	// slot, or the garbage collector would keep scanning the thousands of stacks that an outage leaves.
+	maxIdleTime       = 20 * time.Millisecond
+	maxLoggedFailures = 5
 )
 
 // errExhausted is returned by a stepFunc that has no work left.
@@ -146,13 +146,18 @@ func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 
 func (w *worker) fillSlots(scheduled time.Time, slots <-chan time.Time) error {
 	defer func() { w.cancel() }()
-	for count, isOpen := 1, true; isOpen; count++ {
-		if _, err := w.fillSlot(scheduled, time.Now()); err != nil || count == openLoopWorkerLifetime {
+	for startedAt, isSurplus := time.Now(), false; ; {
+		endedAt, err := w.fillSlot(scheduled, startedAt)
+		if err != nil || isSurplus {
 			return err
 		}
-		scheduled, isOpen = <-slots
+		var isOpen bool
+		if scheduled, isOpen = <-slots; !isOpen {
+			return nil
+		}
+		startedAt = time.Now()
+		isSurplus = startedAt.Sub(endedAt) > maxIdleTime
 	}
-	return nil
 }
 
 // sleepUntil returns at wakeTime, or earlier if ctx ends.

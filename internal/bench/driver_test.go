@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -70,6 +72,27 @@ func TestOpenLoopLatencyStartsAtScheduledTime(t *testing.T) {
 	require.InEpsilon(t, 200, result.TxnPerSecond, 0.02)
 	require.InEpsilon(t, 1000, result.P50Milliseconds, 0.03)
 	require.InEpsilon(t, 2000, result.MaxMilliseconds, 0.03)
+}
+
+func TestOpenLoopWorkersExitAfterAnOutage(t *testing.T) {
+	var mutex sync.Mutex
+	var outageEnd time.Time
+	workersBySecond := map[time.Duration]map[*worker]bool{}
+	measureSimulated(t, Options{Rate: 1000, Workers: 5000, Duration: 6 * time.Second}, func(w *worker, now time.Time) (sample, error) {
+		mutex.Lock()
+		outageEnd = cmp.Or(outageEnd, now.Add(time.Second))
+		second := (now.Sub(outageEnd) + time.Second) / time.Second
+		if workersBySecond[second] == nil {
+			workersBySecond[second] = map[*worker]bool{}
+		}
+		workersBySecond[second][w] = true
+		delay := max(outageEnd.Sub(now), time.Millisecond)
+		mutex.Unlock()
+		return newSleepingStep(delay)(w, now)
+	})
+	require.Len(t, workersBySecond[0], 1000)
+	require.NotEmpty(t, workersBySecond[4])
+	require.Less(t, len(workersBySecond[4]), 30)
 }
 
 func TestTimeoutIsFailureAndLatencySample(t *testing.T) {
