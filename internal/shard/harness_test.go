@@ -278,6 +278,8 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS}}
 	case "status":
 		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
+	case "inspect":
+		request.Body = &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: startTS, Primary: primary}}
 	case "heartbeat":
 		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":

@@ -54,8 +54,11 @@ func (l *leader) answerQuery(r request) {
 		r.Reply(&wire.Response{Body: &wire.Response_Locks{Locks: l.listLocks(r.Request.GetListLocks())}})
 		return
 	}
-	record := l.getRecord(id.StartTS)
-	if err := txnstate.CheckLookup(id, record, l.getHorizon(id)); err != nil {
+	record, horizon := l.getRecord(id.StartTS), l.getHorizon(id)
+	if r.Request.GetInspectLock() != nil {
+		horizon = 0 // A prepared record is never collected, so a missing one proves that there is no lock.
+	}
+	if err := txnstate.CheckLookup(id, record, horizon); err != nil {
 		r.Fail(err)
 		return
 	}
