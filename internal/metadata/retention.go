@@ -75,8 +75,9 @@ func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wir
 	for clientID, pin := range r.pins {
 		if now-pin.renewedAt > r.pinLifetime {
 			delete(r.pins, clientID)
-		} else if pin.startTS >= minPinTS {
-			safePoint = min(safePoint, pin.startTS)
+		} else {
+			// A pin below minPinTS still stands for its client's younger transactions.
+			safePoint = min(safePoint, max(pin.startTS, minPinTS))
 		}
 	}
 	safePoint = max(r.watermarks.GetSafePoint(), safePoint)

@@ -65,7 +65,7 @@ func TestDeposedLeaderAcknowledgesNoPin(t *testing.T) {
 	require.Equal(t, wire.ErrorCode_NOT_LEADER, r.response.Error.GetCode())
 }
 
-func TestOldPinIsIgnoredAcrossLeaderChanges(t *testing.T) {
+func TestPinAgeIsLimitedAcrossLeaderChanges(t *testing.T) {
 	h := startHarness(t, 3, Settings{})
 	ts := h.getTimestamp()
 	for minute := 1; minute <= 64; minute++ {
@@ -79,6 +79,26 @@ func TestOldPinIsIgnoredAcrossLeaderChanges(t *testing.T) {
 		}
 	}
 	require.Greater(t, h.getWatermarks().SafePoint, ts)
+}
+
+// A client pins only its oldest transaction, and replaces one that is an hour old at its next renewal.
+func TestPinOfLeakedTxnStillCoversYoungerTxn(t *testing.T) {
+	const renewalInterval = 500 * time.Millisecond
+	h := startHarness(t, 3, Settings{})
+	h.run(10 * time.Minute)
+	h.scheduler.Advance(800 * time.Millisecond)
+	leakedTS := h.getTimestamp()
+	var youngerTS keyspace.Timestamp
+	h.scheduler.Advance(400 * time.Millisecond)
+	for age := 400 * time.Millisecond; age < time.Hour; age += renewalInterval {
+		if youngerTS == 0 && age > 59*time.Minute {
+			youngerTS = h.getTimestamp()
+		}
+		h.setPin(&wire.PinRequest{ClientId: 1, StartTs: leakedTS})
+		h.scheduler.Advance(renewalInterval)
+	}
+	require.Greater(t, h.getWatermarks().SafePoint, leakedTS)
+	require.LessOrEqual(t, h.getWatermarks().SafePoint, youngerTS)
 }
 
 // A shard with a prepared record may still ask any other shard for its outcome.

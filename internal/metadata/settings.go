@@ -12,7 +12,7 @@ type Settings struct {
 	VersionRetention time.Duration
 	// OutcomeRetention is how long a primary record outlasts its decision. The default is 1 h.
 	OutcomeRetention time.Duration
-	// MaxPinAge is the age of a start timestamp beyond which its pin is ignored. The default is 1 h.
+	// MaxPinAge is the farthest that a pin can hold the safe point behind the oracle. The default is 1 h.
 	MaxPinAge time.Duration
 	// ReportInterval is the period of node reports, of watermark updates and of rebalancing. The
 	// default is 1 s, or half of VersionRetention if that is less.
