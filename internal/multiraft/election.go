@@ -98,11 +98,22 @@ func (r *replica) isLogBehind(message *wire.RaftMessage, index uint64) bool {
 	return message.LogTerm < term || message.LogTerm == term && message.Index < index
 }
 
+// isUnpromotedLearner reports whether the replica is a learner as of its commit index. No entry has then
+// been committed with its help, because a leader that counts it sends a commit index that covers its promotion.
+func (r *replica) isUnpromotedLearner() bool {
+	return r.isLearner(r.id) && r.applied.AppliedIndex == r.store.commit && !r.raft.HasReady()
+}
+
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	if r.store.isEmpty() {
 		r.timer.silentTicks = 0
 		r.beginAbstention(request)
 		return
+	}
+	if r.isUnpromotedLearner() && !r.isLogBehind(request, r.store.commit) {
+		// It cannot campaign, so its uncommitted entries must not make Raft refuse every candidate.
+		request = request.CloneVT()
+		request.Index, request.LogTerm = r.store.lastIndex(), r.store.lastTerm()
 	}
 	isCandidateBehind := r.isLogBehind(request, r.store.lastIndex())
 	switch {

@@ -167,3 +167,31 @@ func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
 	c.getNode(2).isIsolated = false
 	c.waitUntilConverged()
 }
+
+// Only the learner keeps the first entry of a leader that inherited its promotion. It cannot campaign,
+// and the restarted node 1 needs its vote for the next configuration.
+func TestLearnerWithTheLongestLogDoesNotBlockAnElection(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, []uint32{1, 2})
+	c.write(0, 10)
+	c.setPlacement(0, 1, 2, 3)
+	leader := c.getReplica(1, 0)
+	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Learners) == 1 })
+	index := leader.store.lastIndex() + 1
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.From != 2 || message.Index < index
+	}
+	c.waitUntil(time.Second, func() bool { return leader.store.lastIndex() == index })
+	c.Advance(10 * time.Millisecond)
+	restore := c.copyDisk(1)
+	c.crash(1)
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Type != wire.RaftMessageType_RAFT_APPEND || message.To != 2
+	}
+	c.start(1)
+	c.waitUntil(time.Minute, func() bool { return c.getReplica(3, 0).store.lastIndex() > index })
+	restore()
+	c.filter = nil
+	c.start(1)
+	c.waitUntilConverged()
+	require.Len(t, c.histories[0], 10)
+}
