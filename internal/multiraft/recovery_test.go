@@ -210,6 +210,7 @@ func TestQuorumRule(t *testing.T) {
 		expected bool
 	}{
 		{tally{voterCount: 1, grantCount: 1}, true},
+		{tally{voterCount: 1, abstentionCount: 1}, false},
 		{tally{voterCount: 2, grantCount: 2}, true},
 		{tally{voterCount: 2, grantCount: 1, trustedCount: 1}, false},
 		{tally{voterCount: 2, grantCount: 1, abstentionCount: 1}, true},
