@@ -80,6 +80,7 @@ func (r *replica) listNextVoters() []uint64 {
 
 // requestVote sends a request of Raft, and once per round also to a learner that may be a voter.
 func (r *replica) requestVote(request *raftpb.Message) {
+	request.Commit = new(r.store.commit) // For rejectAsRemoved.
 	r.send(encodeMessage(request))
 	firstPeerIndex := slices.IndexFunc(r.applied.Voters, func(id uint64) bool { return id != r.id })
 	for _, id := range r.listNextVoters() {

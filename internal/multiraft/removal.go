@@ -58,25 +58,38 @@ func (r *replica) destroyIfUnneeded() bool {
 	return r.isClosed
 }
 
-// rejectAsRemoved refuses a pre-vote and names the last committed entry. A removed replica cannot
-// campaign itself, so the candidate must learn that it no longer needs this vote.
+// rejectAsRemoved refuses a pre-vote, names the last committed entry and adds those after the candidate's
+// commit index. A removed replica cannot campaign itself, so the candidate must learn that it no longer
+// needs this vote, and may have no other source for the entries.
 func (r *replica) rejectAsRemoved(request *wire.RaftMessage) {
-	r.send(&wire.RaftMessage{
+	rejection := &wire.RaftMessage{
 		Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true,
-		Commit: r.store.commit, LogTerm: r.store.termAt(r.store.commit),
-	})
+		Commit: r.store.commit, LogTerm: r.store.termAt(r.store.commit), Index: request.Commit,
+	}
+	if request.Commit >= r.store.baseIndex && request.Commit < r.applied.AppliedIndex {
+		rejection.Entries = encodeEntries(mustSucceed(r.store.Entries(request.Commit+1, r.applied.AppliedIndex+1, maxMessageSize)))
+	}
+	r.send(rejection)
 }
 
-// adoptCommit commits the entry that a rejection from rejectAsRemoved names, if the log has it.
+// adoptCommit commits the entry that a rejection from rejectAsRemoved names if the log has it, and
+// otherwise the entries of the rejection.
 func (r *replica) adoptCommit(rejection *wire.RaftMessage) {
-	isStoreCurrent := !r.raft.HasReady()
-	if !isStoreCurrent || r.role != raft.StatePreCandidate || rejection.Commit <= r.store.commit ||
-		rejection.Commit > r.store.lastIndex() || r.store.termAt(rejection.Commit) != rejection.LogTerm {
+	s, isStoreCurrent := r.store, !r.raft.HasReady()
+	if !isStoreCurrent || r.role != raft.StatePreCandidate || rejection.Commit <= s.commit {
 		return
 	}
-	// Raft takes a commit index only from a leader.
-	r.step(decodeMessage(&wire.RaftMessage{
-		Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: rejection.From, To: r.id, Term: r.store.term, Commit: rejection.Commit,
-	}))
+	// Raft takes a commit index and entries only from a leader.
+	message := &wire.RaftMessage{From: rejection.From, To: r.id, Term: s.term}
+	switch {
+	case rejection.Commit <= s.lastIndex() && s.termAt(rejection.Commit) == rejection.LogTerm:
+		message.Type, message.Commit = wire.RaftMessageType_RAFT_HEARTBEAT, rejection.Commit
+	case len(rejection.Entries) > 0 && rejection.Index == s.commit && rejection.Term <= s.term:
+		message.Type, message.Commit = wire.RaftMessageType_RAFT_APPEND, s.commit+uint64(len(rejection.Entries))
+		message.Index, message.LogTerm, message.Entries = s.commit, s.termAt(s.commit), rejection.Entries
+	default:
+		return
+	}
+	r.step(decodeMessage(message))
 	_ = r.raft.ForgetLeader() // It has no failure case.
 }

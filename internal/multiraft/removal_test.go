@@ -50,6 +50,20 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 	}
 }
 
+// Nodes 1 and 2 commit values and the removal of node 2, which then cannot campaign. Node 1 is wiped.
+func TestRemovedReplicaPassesOnItsCommittedEntries(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.filter = func(message *wire.RaftMessage) bool { return message.To != 3 }
+	c.write(0, 100)
+	c.setPlacement(0, 1, 3)
+	c.waitUntil(time.Second, func() bool { return c.getReplica(2, 0).hasRemoved(2) })
+	c.wipe(1)
+	c.filter = nil
+	c.start(1)
+	c.waitUntilConverged()
+	require.Len(t, c.histories[0], 100)
+}
+
 // Node 2 misses two moves, which remove it and node 3. Node 1 then returns to the same old state.
 func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 	for name, finalNodes := range map[string][]uint32{"node has no replica": {1, 4, 5}, "node has a later incarnation": {1, 4, 3}} {
