@@ -94,3 +94,26 @@ the client, coordinator, router, shard and server. No mismatch with either libra
 - **Deletions in the cache.** In any queue, a dirty item is dropped only if it has expired and hides no stored key.
   A preload discards what it reads, and a loop's `Stop` waits for it.
 - **`FailFast`** only refuses, and only after the lookup of the transaction's own record.
+
+## Fourth review
+
+The background apply (`2ca181b`) and the log's spare segment (`d02d0f1`) were read beside Raft and Pebble's `vfs`, without a defect. The tests
+of the client, server, node, shard, log and job queue pass under `-race`. [lost-state.md](lost-state.md) has the findings on elections.
+
+- **Exclusive use.** A background apply starts only without a leadership, and a new leader applies and serves nothing until it ends. A
+  former leader's timers and replies check `isCurrent` first, and a preload reads only the engine. Stores share only the atomic budget.
+  `Report` and `Checksum` take the mutex, and `SetWatermarks` reads only `leader`, which the background does not write.
+- **Configuration changes** stay on the loop and in order. Raft hears of applied entries only afterward, so `hup` still refuses a
+  campaign with an unapplied change. Such a campaign, or a leadership transfer, waits for its next timeout.
+- **Checkpoints.** None begins or ends during a background apply, and `applied` is updated before the waiting callbacks run. The log is
+  released by the checkpoint's index, never by the state machine's.
+- **Destruction and shutdown.** `Close` and the deletion of the space wait for the apply, and so does a loop's `Stop`.
+- **The spare's name.** A new one is requested only after the rename and the directory's sync, so two files never share it, and it holds no
+  frame under that name. A crash before the manifest's update leaves a segment without frames, which recovery deletes.
+- **`SyncTo`** is `sync_file_range` on ext4, which makes nothing durable, and `fdatasync` on other Linux file systems. The spare relies only
+  on the final `SyncData`. A leftover one is extended from its size, and its content is never trusted.
+
+Left:
+
+- A full disk stops the node up to one segment (32 MiB) earlier, while it writes the spare. The partial file stays until it is used.
+- After a snapshot, the node lists the replaced shard until its apply ends, so one checksum page can come from the old state.

@@ -35,7 +35,7 @@ late third vote then elected the candidate without that entry. A candidate with 
 each of those voters whether it still has its vote. A voter that forgets it after answering cannot be
 admitted, since by then the others have voted too. This costs one round trip and no sync, and a lost
 answer costs an election timeout. With up to four voters the candidate is in every confirming quorum,
-so the round is skipped. Confirming an admission with all other voters would also work, but one dead
+so the round is skipped, unless the candidate is being removed. Confirming an admission with all other voters would also work, but one dead
 node would then keep every restarted one out.
 
 **Vouching** marks a node's non-empty replicas as trusted and lets them count abstentions as grants
@@ -76,6 +76,7 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 - With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
 - Two disks that lose state before either has caught up can lose committed entries. "A lost tombstone lost
   committed entries" says when a loss ends on a node that has left the group.
+- An old copy of a group's only voter loses committed entries. See "An old copy of the only voter".
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.
 
@@ -215,8 +216,8 @@ Options that were not taken:
 What remains:
 
 - A vouch within about 1 s of the node's start, or while no desired node is reachable, precedes the removal proof.
-- With a promotion unapplied, an election needs the learner or all three voters. A learner that alone holds the first entry of
-  a second failed leader rejects the others and cannot campaign, so the group waits for that leader or a vouch. Reasoned.
+- With a promotion unapplied, an election needs the learner or all three voters. A learner with the longest log
+  could block it, which the third review fixed.
 
 ## One of two voters may abstain
 
@@ -240,3 +241,67 @@ Two of those three seeds lost one of the two voters for good. No rule can help t
 | a response clears a verdict | none, since the challenge prevents the wrong verdict | `TestResponseClearsAVerdictOfLostState` |
 | the challenge; its reset; the quorum for a removal; the halt in `planChange` | 2; 1; 1; 1 | |
 | a final abstention; 3 witnesses; the map version; the proof's challenge | 5; 4; 1; 2 | |
+
+## Third review: six more bugs
+
+Each test failed before its fix. The four commits of the second review held.
+
+| bug | found by | test | fix |
+| --- | --- | --- | --- |
+| **An acknowledged write was lost with one old disk.** Node 2 of {1,2,3,4} holds its removal unapplied. Node 3 votes for it and forgets that. {1,4} admit node 3 without the candidate, {1,3} commit, and the late vote of node 4 elects node 2. | reasoning | `TestForgottenVoteDoesNotElectARemovedCandidate` | A candidate outside the next voters needs vote proofs. |
+| **The same with 5 voters and two losses in sequence.** Node 3 forgets its vote, catches up, helps to commit, and returns to the disk with the vote, from which it sends the proof. | reasoning | `TestRestoredVoteDoesNotElectACandidate` | A proof must carry the vote's nonce. |
+| **A trusted voter accepted no entry again.** A leader that inherits a promotion commits its empty first entry on {2,3} of the old voters. Node 3 forgets it and {1,3,4} replace it. Raft never truncates a committed entry. No command is lost. | reasoning | `TestReplicaWithAReplacedCommittedEntryIsRebuilt` | An append that conflicts with a committed entry starts a recovery, which replaces the replica. |
+| **No leader while all nodes ran.** Only the learner of a group of two kept that first entry, so it refused every candidate. The second review had expected the failed leader to end the wait, but it may have lost the entry. | 2 of 30,000 seeds of the search below | `TestLearnerWithTheLongestLogDoesNotBlockAnElection` | A learner as of its commit index compares only its committed entries. |
+| **No leader, and acknowledged writes only on a removed replica.** A removal from three voters commits on the leader and the removed replica, and the leader is wiped. `recover` on the third, whose disk is current, would have lost the writes. | reasoning, then 1 of 20,000 seeds | `TestRemovedReplicaPassesOnItsCommittedEntries` | Its rejection of a pre-vote carries the committed entries after the candidate's commit index. |
+| **A removed replica of a group of two led after the only voter was wiped**, with that voter's abstention as the whole next configuration. The writes are lost anyway, but no operator had accepted that. | reasoning | `TestOnlyVoterOfTheNextConfigurationCannotAbstain` | Each configuration needs a grant. |
+
+For the third, the leader could instead withhold acknowledgements from Raft until the next voters are a majority. If two of those then
+restart, it can neither commit nor admit them, and the old voters still pass its quorum check. Reasoned, not built.
+
+The fifth was first dismissed as unreachable, since placement does not shrink a group of three. But a replica can be removed for lost state and
+be whole again before that commits. Ignoring its acknowledgements would not cover a leader that inherits its own removal. The fix passes on
+at most 32 records per election timeout, and none if the removed replica has truncated them: it sends no snapshot.
+
+**Can an acknowledged entry be on only one of two voters?** Yes, before the change that left two: a group grows from 1, or the removed
+replica helped to commit its own removal from 3. But a candidate counts two voters only if its log holds that change, and so all
+earlier entries, and every later command needs both. So the abstention of one of two is safe.
+
+**Two desired nodes are too few witnesses during a move.** With the map {1,2} or {1,4} after {1,3}, an old copy of node 1 and the wiped
+node 2 elected a stale leader in a scripted test. Placement adds a third replica before it moves one, so no such map exists, and
+`abstention.go` now states that dependency. Asking every node of the cluster would remove it, and block a growing cluster on any dead node.
+
+### An old copy of the only voter
+
+A group grew from {1} to {1,2,3}, and node 1 returned to a copy from before. It elected itself, and with the current map it added nodes 2
+and 3 under higher IDs, which destroyed their replicas: acknowledged writes were lost in 20 of 20 seeds of a throwaway test. The documents had
+not excluded this, and now do. A copy from before the second node joined cannot be told from a restarted cluster of one node.
+
+- Ask the other nodes of the stored map for log proofs: covers only copies from between the join and the promotion, and a dead
+  second node then blocks a restart. Not built.
+- Ignore a later incarnation while the replica has a leader: the stale leader's higher term deposes that leader first. Not built.
+
+### The search
+
+A throwaway test ran 400 steps per seed on 8 shapes of 2 to 6 nodes. It cut links by message type, released held messages late, hid the
+commit of a change from single nodes, forced campaigns, and wiped or rewound any node as soon as the previous loss had ended. Steps
+followed changes of term, vote, trust or configuration. A seed costs 0.1 CPU seconds.
+
+| code | seeds that failed |
+| --- | --- |
+| without the rule for the next configuration | 91 of 1,200 |
+| without any vote proof | 0 of 1,200 |
+| without the check for a replaced committed entry | 0 of 1,200 |
+| before the fix for the learner | 2 of 30,000, and 1 in which the search itself overlapped two losses |
+| before the fix for the removed replica's entries | 1 of 20,000 |
+| with all fixes | 0 of 20,000 |
+
+So it does not reach the interleavings of the first three bugs, and passing it is weak evidence. It was not kept. An exhaustive model of
+elections with one unapplied change is the missing tool.
+
+### The tests that the second review changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestQuorumRule` | One row for 2 voters changed its result with the rule, and 5 rows were added. | As strict. It fails if a provisional or a second abstention counts. |
+| `TestVouchRestoresAGroupFromOneDisk` | 4 voters replace 2, which no longer need a vouch and have their own test. | As strict. It fails if a second abstention counts, or none for a vouched candidate. |
+| `TestVouchOutlastsThePendingRemovalOfItsElector` | It drops log proofs. | As strict. It alone among the vouch tests fails if the first heartbeat response ends a vouch. |

@@ -65,6 +65,15 @@ repeated bug 3. [lost-state.md](lost-state.md) has that fix, and the bugs that t
 | with every abstention final at once, as before that fix | 11 of 1,000 fail, 4 of them only in `checkLeaders` |
 | CPU seconds for 500 seeds, alternately before and after | 47.0, 50.0, 50.4 and 48.1, 51.1, 47.2 |
 
+### Independent check of the two exclusions
+
+- **One of two voters is lost for good.** That is the loss of a majority, and the tolerance covers only disks that return wiped or
+  outdated. The documents implied it only through `primakv_ready`, and `docs/architecture.md` now says it. The exclusion is narrow:
+  without it, 5 of seeds 1 to 4,000 draw such a loss, and 3 fail, each for want of a leader.
+- **A permanent loss never ends.** That follows the documented conditions, since the node never receives the current map, and the failing
+  seed's wait for the target of a move is documented. The exclusion is wider than that seed needs: it also omits every loss after a dead
+  machine has been drained and removed. `docs/testing.md` lists this gap.
+
 ## Coverage
 
 15,000 seeds (20,001 to 35,000) passed, at 0.086 CPU seconds each on 8 shared CPUs.
