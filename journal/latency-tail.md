@@ -139,3 +139,11 @@ one worker was faster, and its runs of 3 s vary by 10% even where nothing that i
 - Three goroutine wake-ups per transaction are about 23% of the client's profile, and allocation 13%. Starting the
   function before its timestamp arrives would save one wake-up, but the snapshot would no longer precede the function.
 - Sockets are 11% on both sides. One connection for both directions between nodes would save acknowledgements.
+
+## The p99 after a failover
+
+After `kill -9` of a node at half the peak rate, p99 stayed at 30-44 ms in five of six half seconds, against 12-20 ms
+before. I blamed the two remaining nodes, then the growth of their logs, then delayed TCP acknowledgements. A trace
+of a node showed no stall. The cause was in the generator: the outage left it with thousands of workers, which took
+the slots in turn and exited only after 1,000 each. Its collections, every 0.6 s, took 20 ms instead of 3.5. A worker now
+exits once it has waited 20 ms for a slot. An application that keeps such goroutines would see the same tail.

@@ -73,7 +73,8 @@ which also explains the slower slowest transaction. In 30 minutes at 12,000 txn/
 The case of 100 million resident keys may have paid for it. One run reached 37,774 txn/s, 67% of the small-data rate, and
 its load took 325 s. An earlier one on another machine had 50,285 txn/s, over 90%, and 198 s. The two were not
 alternated, so the regression is not established. The suspects are Pebble's smaller share, which makes a
-memtable 80 instead of 128 MiB, and the compaction debt that the load left. Trying the larger memtable comes first.
+memtable 80 instead of 128 MiB, and the compaction debt that the load left. Loading 25 million keys in turn took 54 and 52 s with
+the smaller memtable and 63 and 57 s with the larger one, which refutes the first suspect for the load.
 
 ## What did not work
 

@@ -41,3 +41,21 @@ that no restarted replica is trusted covers them.
 Writing zeros ahead lets a new segment start empty and still spares most syncs a metadata commit.
 Writes above 32 KiB skip it, since it would double their bytes. `O_DIRECT` was not tried: it needs
 aligned buffers and another path on macOS.
+
+## A spare segment for a growing log
+
+A log releases its first segment only after 1 GiB, and retains up to 4 GiB for a dead follower. Until then every
+sync of a busy node extends a file: with 32 KiB writes by 3 threads, 718 µs instead of 420. `O_DIRECT` and `O_DSYNC`
+changed neither by more than 10%. `claim` uniform on new clusters, by the method of
+[background-apply.md](background-apply.md), against a growing log:
+
+| variant | rate | p99 |
+| --- | --- | --- |
+| segments that exist beforehand, the upper bound | +16, +14, +10% | -11, -16, -20% |
+| zeros behind large writes too: 0.5, 1 or 2 MiB | +2, -3, -3% | -6, 0, +9% |
+| another goroutine fills a spare, and syncs once | +8% | +2% |
+| it syncs every MiB | +5% | -17% |
+| it starts the write-back of every 256 KiB (**kept**) | +12% | -16% |
+
+Runs in turn without the gate could not resolve this gain from the host's drift. The first GiB is written twice. A log
+that never fills a segment gets no spare.
