@@ -43,6 +43,7 @@ func TestShortTimeoutNamesTheCause(t *testing.T) {
 			result := process.wait()
 			require.Equal(t, exitUnavailable, result.exitCode, "%s", result)
 			require.Contains(t, result.stderr, "connection refused", "%s", result)
+			require.Equal(t, 1, strings.Count(result.stderr, "node "+refused+":"), "%s", result)
 		}
 	}
 }
