@@ -79,20 +79,21 @@ func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outc
 // Abort aborts the transaction id and removes its locks. If the transaction committed first, Abort
 // completes that commit and returns its outcome with ErrTxnCommitted. keys names keys that the
 // transaction may have locked, in case its primary key's shard knows nothing of it. Abort is safe to
-// repeat and to race.
+// repeat and to race. After ErrUnavailable, ErrOverloaded or the end of ctx, a Pending result means
+// that the outcome is unknown.
 func (c *Client) Abort(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
 	return exportOutcome(c.unwrap().Abort(ctx, coordinator.TxnID(id), keys))
 }
 
 // Resolve aborts the transaction id if one of its locks has expired, and removes its locks if it is
-// decided either way. A transaction that is still alive stays Pending. keys is as in Abort. Resolve
-// is safe to repeat and to race.
+// decided either way. A transaction that is still alive stays Pending. Resolve is safe to repeat and
+// to race. keys, and a Pending result with an error, are as in Abort.
 func (c *Client) Resolve(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
 	return exportOutcome(c.unwrap().Resolve(ctx, coordinator.TxnID(id), keys))
 }
 
 // GetStatus returns the outcome of the transaction id and changes nothing. A transaction that never
-// started to commit is Pending.
+// started to commit is Pending. An error says nothing about the outcome.
 func (c *Client) GetStatus(ctx context.Context, id TxnID) (Outcome, error) {
 	return exportOutcome(c.unwrap().GetStatus(ctx, coordinator.TxnID(id)))
 }

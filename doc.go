@@ -17,7 +17,10 @@
 //
 // # Errors
 //
-// Test errors with [errors.Is]. After [ErrConflict], [ErrTxnAborted], [ErrOverloaded] or
-// [ErrUnavailable], the transaction did not and cannot commit. After [ErrOutcomeUnknown] it may have
-// committed: see [OutcomeUnknownError].
+// Test errors with [errors.Is]. If a read or a commit fails with [ErrConflict], [ErrTxnAborted],
+// [ErrOverloaded] or [ErrUnavailable], the transaction did not and cannot commit. After
+// [ErrOutcomeUnknown] it may have committed: see [OutcomeUnknownError].
+//
+// From [Client.Abort], [Client.Resolve], [Client.GetStatus] and [Txn.Rollback], ErrOverloaded,
+// ErrUnavailable and the end of the context say nothing about the outcome. Repeat the call.
 package primakv

@@ -7,7 +7,9 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-// Errors after which a transaction did not and cannot commit. Update and View retry them.
+// Errors that Update and View retry. From Begin, a read, Prepare, Commit, Update or View, each means
+// that the transaction did not and cannot commit. From Abort, Resolve, GetStatus or Rollback,
+// ErrOverloaded and ErrUnavailable mean only that the call failed: the transaction may have committed.
 var (
 	// ErrConflict means that another transaction wrote a key that this one read or wrote.
 	ErrConflict = coordinator.ErrConflict

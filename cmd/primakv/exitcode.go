@@ -25,7 +25,8 @@ const exitCodeDescription = `Exit codes:
   1    any other failure, such as a failed verification
   2    invalid command line or input; nothing was changed
   3    key not found
-  4    cluster or shard unavailable, or --timeout reached; a write did not commit
+  4    cluster or shard unavailable, or --timeout reached; a put, delete or txn did not commit;
+       after resolve or abort, the outcome is unknown unless it was printed
   5    the transaction conflicted or was aborted, or an abort found it committed
   6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID"
   130  interrupted by a signal`
