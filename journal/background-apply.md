@@ -51,12 +51,16 @@ entries in the time that its test allows, because Raft yields only 32 records pe
 | 2 or 3 concurrent syncs of the log | 0%, -3%; nothing for one worker or Zipf |
 | loops that spin on threads of their own, pinned or not | -17 to -35% |
 | a time slice of 100 µs for all threads; a timer slack of 1 ns | -1 to -2%; -3% |
-| that slice for the log's writer alone | +5.1, +2.4, +1.1%; Zipf +9.8, -2.1% |
+| that slice for the log's writer alone | +5.1, +2.4, +1.1, -3.2%; Zipf +9.8, -2.1, +0.3% |
 | the reader partitions a frame's requests by loop, and loops buffer their responses | -1% |
 | no inline batches; a pause of 100 ms after a long one | +3%; -2% |
 | in the client: no linger; one lane; no yield; 8 timestamp requests in flight | -1%; -14%; +3%; -1% |
 | the function of `Update` starts before its timestamp arrives | +4.1%, +0.5%. Not taken: the snapshot would no longer precede the function. |
-| huge pages for the nodes' heaps; for the client's | +3%; -1% |
+| a leader sends its next entry before it applies the previous one | -3% |
+| callers run the client's loop inline at low rates | Zipf +3, +1%; one worker +1, +2% |
+| the client confirms the oracle for every request | Zipf -4, -3% |
+| the same, only while it has no other call | one worker +5, +5%, for 12% more client CPU |
+| huge pages for the nodes' heaps; for the client's | +3, -1%; -1% |
 | `GOGC=300` in the nodes; 1000 in the client | -1%; -6% |
 | profile-guided optimization | +3%. Not taken: a first build took 5 CPU-minutes. |
 
@@ -81,3 +85,7 @@ No function of the product takes more than 8 µs. A dependent load takes 6 ns in
 The idle quarter is not available to the nodes. Their threads ran on 9.0 CPUs and waited in run queues for 4.5. A
 trace of the kernel's scheduler shows that 37% of the wake-ups went to a busy CPU and waited 0.2-0.4 ms on average,
 while 1.5-1.8 of the 12 were idle.
+
+The busiest Zipf tenant's cycle, on a slow host at 2,900 txn/s, is 0.35 ms from one turn's release to the next grant,
+0.65 for the timestamp, 0.8 for the read, 1.85 for the prewrites and 0.17 in the function. The previous holder's commit
+takes 1.5 ms, in parallel with the first three, and the read cannot end before it. So an earlier grant could save 4% at most.
