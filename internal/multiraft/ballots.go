@@ -67,7 +67,7 @@ func (t tally) isWon(isVouched bool) bool {
 // replica has not applied, if any. Another leader may already have committed entries with them.
 func (r *replica) listNextVoters() []uint64 {
 	voters := r.applied.Voters
-	if r.store.lastChange.GetIndex() <= r.applied.AppliedIndex || len(voters) == 1 {
+	if !r.hasUnappliedChange() {
 		return voters
 	}
 	change := r.decodeChange(r.store.lastChange)

@@ -48,6 +48,9 @@ type testNode struct {
 	process    *testProcess // nil while the node is down.
 	isIsolated bool
 	syncCount  int
+
+	expectsFailure bool // Otherwise a failure of the host fails the test.
+	failure        error
 }
 
 // testProcess is one run of a node, and its eventloop.Loop and rpc.Sender.
@@ -147,6 +150,10 @@ func (c *testCluster) start(ids ...uint32) {
 		var err error
 		p.host, err = Open(Config{
 			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Timing: c.timing,
+			OnFailure: func(err error) {
+				require.True(c.t, node.expectsFailure, "node %d failed: %v", id, err)
+				node.failure = err
+			},
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)
 			},

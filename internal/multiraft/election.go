@@ -56,7 +56,11 @@ func (r *replica) forgetLeader() {
 
 func (r *replica) campaign() {
 	r.resetElectionTimer()
-	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
+	switch {
+	case !r.isVoter(r.id) || r.worker.isShuttingDown || r.isInstallingSnapshot():
+	case r.isOnlyVoter() && r.hasUnappliedChange():
+		r.commitOwnChange()
+	default:
 		r.ballots = ballotBox{}
 		_ = r.raft.Campaign() // It has no failure case.
 		r.worker.markDirty(r)

@@ -15,6 +15,9 @@ func (r *replica) reconcile() {
 	if !isMapUsable || !l.isServing || l.isTransferring || l.changeIndex > r.applied.AppliedIndex || r.worker.isShuttingDown {
 		return
 	}
+	if r.queryUncheckedNodes() {
+		return
+	}
 	if kind, id := r.planChange(desired); id != 0 {
 		r.proposeChange(kind, id)
 		return

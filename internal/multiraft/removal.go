@@ -79,8 +79,7 @@ func (r *replica) adoptCommit(rejection *wire.RaftMessage) {
 	if !isStoreCurrent || r.role != raft.StatePreCandidate || rejection.Commit <= s.commit {
 		return
 	}
-	// Raft takes a commit index and entries only from a leader.
-	message := &wire.RaftMessage{From: rejection.From, To: r.id, Term: s.term}
+	message := &wire.RaftMessage{From: rejection.From, Term: s.term}
 	switch {
 	case rejection.Commit <= s.lastIndex() && s.termAt(rejection.Commit) == rejection.LogTerm:
 		message.Type, message.Commit = wire.RaftMessageType_RAFT_HEARTBEAT, rejection.Commit
@@ -90,6 +89,5 @@ func (r *replica) adoptCommit(rejection *wire.RaftMessage) {
 	default:
 		return
 	}
-	r.step(decodeMessage(message))
-	_ = r.raft.ForgetLeader() // It has no failure case.
+	r.stepAsLeader(message)
 }

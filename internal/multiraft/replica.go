@@ -148,6 +148,8 @@ func (r *replica) receive(message *wire.RaftMessage) {
 		r.receiveRemovalProof(message)
 	case wire.RaftMessageType_RAFT_LOG_PROOF:
 		r.receiveLogProof(message)
+	case wire.RaftMessageType_RAFT_STATE_RESPONSE:
+		r.receiveStateResponse(message)
 	default:
 		r.receiveFromLeader(message)
 	}
@@ -194,7 +196,19 @@ func (r *replica) step(message *raftpb.Message) {
 	r.worker.markDirty(r)
 }
 
+// stepAsLeader passes message to Raft as if its sender led, since Raft takes a commit index and entries
+// only from a leader.
+func (r *replica) stepAsLeader(message *wire.RaftMessage) {
+	message.To = r.id
+	r.step(decodeMessage(message))
+	_ = r.raft.ForgetLeader() // It has no failure case.
+}
+
 func (r *replica) send(message *wire.RaftMessage) {
+	if isFromLeader(message) && r.needsCheck(keyspace.GetNodeID(message.To)) {
+		return
+	}
+	message.AppliedMapVersion, message.IsVoter = r.applied.MapVersion, r.isVoter(r.id) && slices.Contains(r.listNextVoters(), r.id)
 	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
 	message.WasOverloaded = r.worker.overload.wasOverloaded()
 	if message.To == r.id {

@@ -36,6 +36,9 @@ func (r *replica) explainWait() string {
 	switch {
 	case r.incoming != nil:
 		return "receiving a snapshot"
+	case r.findConflictingNode() != 0:
+		return fmt.Sprintf("leads as the only voter, but node %d has a voter too; one of the two nodes runs on an old copy: start it on an empty directory",
+			r.findConflictingNode())
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate:
 		return r.explainElection()
 	case r.leaderID == 0 && r.store.isEmpty():

@@ -141,11 +141,15 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
-	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
+	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) || w.host.isOldCopy.Load() {
 		return
 	}
 	r := w.replicasByGroup[message.Group]
 	switch {
+	case r != nil && r.provesOldCopy(message):
+		w.stopOnOldCopy(message)
+	case message.Type == wire.RaftMessageType_RAFT_STATE_QUERY:
+		w.receiveStateQuery(r, message)
 	case message.Type == wire.RaftMessageType_RAFT_LOG_QUERY:
 		w.receiveLogQuery(r, message)
 	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
@@ -164,7 +168,7 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 }
 
 func (w *worker) send(message *wire.RaftMessage) {
-	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok {
+	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok && !w.host.isOldCopy.Load() {
 		w.config.Sender.SendRaft(address, message)
 	}
 }

@@ -28,7 +28,8 @@ type Config struct {
 	VersionMemoryLimit int64
 	Logger             *slog.Logger
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
-	// cluster, or Join names another cluster. If it is nil, the node panics.
+	// cluster, Join names another cluster, or its storage is an old copy (multiraft.ErrOldCopy). If it
+	// is nil, the node panics.
 	OnFailure func(error)
 
 	Timing           multiraft.Timing

@@ -40,9 +40,25 @@ func (n *Node) handleProbe(call rpc.Call, senderAddress string) {
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Probe{Probe: response}})
 	// Only a member announces itself.
-	if call.Request.Id == 0 && senderAddress != "" && n.canJoin() {
+	switch {
+	case call.Request.Id != 0 || senderAddress == "":
+	case n.canJoin():
 		n.probePeer(senderAddress)
+	default:
+		n.fetchMapIfUnknown(senderAddress)
 	}
+}
+
+// fetchMapIfUnknown takes the map of the node at address, unless this node's map has that address. A
+// node that leads the metadata group alone on an old copy has no other source for a newer map.
+func (n *Node) fetchMapIfUnknown(address string) {
+	if n.host.Load() != nil && placement.FindAddress(n.ClusterMap(), address) == nil {
+		n.router.CallNode(address, newMapRequest(), joinTimeout, func(response *wire.Response) { n.updateClusterMap(response.GetClusterMap()) })
+	}
+}
+
+func newMapRequest() *wire.Request {
+	return &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
 }
 
 func (j *joiner) addContact(address string) {
@@ -101,8 +117,7 @@ func (n *Node) probePeer(address string) {
 // replicas are rebuilt by their leaders. Otherwise it registers as a new node.
 func (n *Node) joinThrough(address string) {
 	n.joiner.isJoining = true
-	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
-	n.router.CallNode(address, request, joinTimeout, func(response *wire.Response) {
+	n.router.CallNode(address, newMapRequest(), joinTimeout, func(response *wire.Response) {
 		clusterMap := response.GetClusterMap()
 		if placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) != nil {
 			n.finishJoin(clusterMap, response.Error)

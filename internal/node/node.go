@@ -102,7 +102,11 @@ func (n *Node) resume() {
 	switch n.identity.record.Phase {
 	case wire.InitPhase_PHASE_INITIALIZED:
 		n.reportSoon()
-		n.checkJoinPeers(n.listOtherPeers(n.config.Join))
+		peers := n.listOtherPeers(n.config.Join)
+		n.checkJoinPeers(peers)
+		for _, address := range peers {
+			n.fetchMapIfUnknown(address)
+		}
 	case wire.InitPhase_PHASE_BOOTSTRAPPING:
 		n.bootstrap()
 	default:
@@ -115,7 +119,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit,
-		Logger: n.config.Logger, Timing: n.config.Timing,
+		Logger: n.config.Logger, Timing: n.config.Timing, OnFailure: n.config.OnFailure,
 	}, record.ClusterMap)
 	if err != nil {
 		return fmt.Errorf("open the replicas of node %d: %w", record.NodeId, err)
