@@ -76,7 +76,7 @@ bugs where moves overlap a lost disk, which [simulator.md](simulator.md) describ
 - With one replica dead and another restarted, a group of three waits for the dead one or for a vouch.
 - Two disks that lose state before either has caught up can lose committed entries. "A lost tombstone lost
   committed entries" says when a loss ends on a node that has left the group.
-- An old copy of a group's only voter loses committed entries. See "An old copy of the only voter".
+- An old copy of a group's only voter serves until it hears from a later member. See "Fourth review: the only voter".
 - Vouching for an old copy can lose entries. A replica that returns later with different committed
   entries is replaced if their index or term shows the difference.
 
@@ -305,3 +305,52 @@ elections with one unapplied change is the missing tool.
 | `TestQuorumRule` | One row for 2 voters changed its result with the rule, and 5 rows were added. | As strict. It fails if a provisional or a second abstention counts. |
 | `TestVouchRestoresAGroupFromOneDisk` | 4 voters replace 2, which no longer need a vouch and have their own test. | As strict. It fails if a second abstention counts, or none for a vouched candidate. |
 | `TestVouchOutlastsThePendingRemovalOfItsElector` | It drops log proofs. | As strict. It alone among the vouch tests fails if the first heartbeat response ends a vouch. |
+
+## Fourth review: the only voter
+
+The third review only documented the old copy of the only voter. Reproducing it showed three bugs. Each test failed before its fix.
+
+| bug | test | fix |
+| --- | --- | --- |
+| **The old copy destroyed the healthy replicas**, in 8 of 8 cases with the current map. With whole nodes it never received that map, since it reported to itself. It kept serving instead, in the same term as the real leader. | `TestOldCopyOfTheOnlyVoterStopsAndReplacesNoReplica`, `TestFirstNodeStopsOnACopyFromBeforeTheClusterGrew` | `only_voter.go`: ask each node before any change or append, and stop on evidence. |
+| **A copy with an unapplied promotion elected itself**, and the group then had no leader. | `TestOnlyVoterWithAnUnappliedPromotionDoesNotElectItself` | The only voter commits its own change before it campaigns. |
+| **One wiped disk sufficed, with no old copy.** In a cluster that grew from 1 node to 2, the wiped node 1 keeps its ID as an elector. The snapshot of node 2 was its first checkpoint, in which that ID is the only voter. Cut off after the installation, node 1 led without the acknowledged writes. | `TestSnapshotDoesNotMakeAWipedReplicaTheOnlyVoter` | A leader first writes a checkpoint in which it is a voter. |
+
+The third was found only because the first fix stopped the rebuilt node: the guess that only an old disk makes a stale only voter was wrong.
+
+What counts as evidence. A current only voter has every committed entry, so none of these can stop it:
+
+- A higher map version in the sender's applied configuration. Every message carries it. It is the main one, since it survives restarts.
+- A learner that calls itself a voter. A promotion can have the same map version as the addition of the learner.
+- A last committed entry that the log contradicts.
+
+Options that were not taken:
+
+- Compare terms or indexes, as `RAFT_LOG_QUERY` does: each restart of the copy raises both, and its first term is usually that of the
+  real leader. The test restarts it 20 times for that reason.
+- Compare with the log as of the start: exact for the first run, and wrong once a supervisor restarts the node.
+- Let the healthy replica refuse a later incarnation from an only voter: leaves the copy serving, and covers no learner that keeps its ID.
+- Rebuild without an operator: deletes the writes that the copy has acknowledged, without anyone knowing of them.
+- Store the verdict, so that a restart does not serve again: changes the disk format.
+
+Two wrong guesses about the first version. It expected every old copy to receive Raft messages, but one whose replicas have moved gets only
+probes (`TestReplacedFirstNodeStopsOnACopyFromBeforeTheClusterGrew`), so a node now fetches the map of an unknown member. And it took a response
+without evidence for a safe one. A copy that has changed its own map and truncated its log has none, and destroyed the voter
+(`TestOnlyVoterReplacesNoVoterThatLacksItsRemoval`). A voter's response now blocks the change. It does not stop the node, because the
+voter may be the old copy. A group that shrinks from 3 voters to 1 while the third is down could block this way; placement makes no such map.
+
+The simulator starts with at least 3 nodes, so its seeds show only that these rules break nothing else.
+`TestGrowthFromOneVoterUnderRandomFaults` checks that they stop no node with a current or wiped disk.
+[Operations](../docs/operations.md#an-old-copy-of-the-first-node) lists what cannot be detected.
+
+### The five commits of the third review
+
+Read for safety, with no finding. These are arguments, not tests.
+
+| rule | the attack | why it fails |
+| --- | --- | --- |
+| A proof carries the vote's nonce. | A trusted voter restarts and is trusted again, so both nonces are 0. | On the disk with the vote, only a leader of that term or a later one can admit it. |
+| A replaced committed entry starts a recovery. | A delayed append removes a healthy replica. | Appends of earlier terms are dropped first, and the verdict needs the challenge. |
+| A learner compares only committed entries. | It acknowledged a command as a voter, restarts, and is a learner again. | The record with that command holds a commit index that covers the promotion. |
+| A removed replica passes on entries. | It passes on a replaced first entry over acknowledged ones. | The replacing term is higher, so such a candidate is not behind and gets no entries. |
+| Each configuration needs a grant. | None: it only refuses elections. | |
