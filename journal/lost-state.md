@@ -253,7 +253,8 @@ Each test failed before its fix. The four commits of the second review held.
 | **A trusted voter accepted no entry again.** A leader that inherits a promotion commits its empty first entry on {2,3} of the old voters. Node 3 forgets it and {1,3,4} replace it. Raft never truncates a committed entry. No command is lost. | reasoning | `TestReplicaWithAReplacedCommittedEntryIsRebuilt` | An append that conflicts with a committed entry starts a recovery, which replaces the replica. |
 | **No leader while all nodes ran.** Only the learner of a group of two kept that first entry, so it refused every candidate. The second review had expected the failed leader to end the wait, but it may have lost the entry. | 2 of 30,000 seeds of the search below | `TestLearnerWithTheLongestLogDoesNotBlockAnElection` | A learner as of its commit index compares only its committed entries. |
 | **No leader, and acknowledged writes only on a removed replica.** A removal from three voters commits on the leader and the removed replica, and the leader is wiped. `recover` on the third, whose disk is current, would have lost the writes. | reasoning, then 1 of 20,000 seeds | `TestRemovedReplicaPassesOnItsCommittedEntries` | Its rejection of a pre-vote carries the committed entries after the candidate's commit index. |
-| **A removed replica of a group of two led after the only voter was wiped**, with that voter's abstention as the whole next configuration. The writes are lost anyway, but no operator had accepted that. | reasoning | `TestOnlyVoterOfTheNextConfigurationCannotAbstain` | Each configuration needs a grant. |
+| **A removed replica of a group of two led after the only voter was wiped**, with that voter's abstention as the whole next configuration. The writes are lost anyway, but no operator had accepted that. | reasoning | `TestOnlyVoterOfTheNextConfigurationCannotAbstain` | The same. | Its rejection is delayed until the candidate has the replacing entries. | A command arrives with a commit index beyond the rejection's `index`, which is then ignored. |
+| Each configuration needs a grant. |
 
 For the third, the leader could instead withhold acknowledgements from Raft until the next voters are a majority. If two of those then
 restart, it can neither commit nor admit them, and the old voters still pass its quorum check. Reasoned, not built.
@@ -339,13 +340,16 @@ without evidence for a safe one. A copy that has changed its own map and truncat
 (`TestOnlyVoterReplacesNoVoterThatLacksItsRemoval`). A voter's response now blocks the change. It does not stop the node, because the
 voter may be the old copy. A group that shrinks from 3 voters to 1 while the third is down could block this way; placement makes no such map.
 
+The rules cover each other, so at first 7 of 9 could be removed without a failure. `TestEachKindOfEvidenceStopsTheOnlyVoter` and
+`TestOnlyVoterWaitsForACurrentResponse` now guard those. With three server processes, the copy stopped 86 ms after its start (one run).
+
 The simulator starts with at least 3 nodes, so its seeds show only that these rules break nothing else.
 `TestGrowthFromOneVoterUnderRandomFaults` checks that they stop no node with a current or wiped disk.
 [Operations](../docs/operations.md#an-old-copy-of-the-first-node) lists what cannot be detected.
 
 ### The five commits of the third review
 
-Read for safety, with no finding. These are arguments, not tests.
+Read for safety, with no finding. Each of their rules fails its test when it is removed. The table holds arguments, not tests.
 
 | rule | the attack | why it fails |
 | --- | --- | --- |

@@ -184,3 +184,63 @@ func TestGrowthFromOneVoterUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+// restartWithLearner returns once node 1 leads again as the only voter. Its learner 2 has answered no query.
+func restartWithLearner(t *testing.T) (c *testCluster, leader *replica) {
+	c = startCluster(t, 1, Timing{}, 3, []uint32{1})
+	c.setPlacement(0, 1, 2)
+	c.waitUntil(time.Minute, func() bool { return hasDurableLearner(c.getReplica(1, 0)) })
+	c.crash(1, 2)
+	c.start(1)
+	c.waitUntil(time.Minute, func() bool { return c.findLeader(0) == 1 })
+	return c, c.getReplica(1, 0)
+}
+
+func TestEachKindOfEvidenceStopsTheOnlyVoter(t *testing.T) {
+	for name, addEvidence := range map[string]func(*wire.RaftMessage){
+		"later configuration":   func(response *wire.RaftMessage) { response.AppliedMapVersion++ },
+		"promoted learner":      func(response *wire.RaftMessage) { response.IsVoter = true },
+		"later committed entry": func(response *wire.RaftMessage) { response.Index++ },
+		"other committed entry": func(response *wire.RaftMessage) { response.LogTerm++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := restartWithLearner(t)
+			response := &wire.RaftMessage{
+				Type: wire.RaftMessageType_RAFT_STATE_RESPONSE, From: leader.applied.Learners[0], To: leader.id,
+				AppliedMapVersion: leader.applied.MapVersion, Index: leader.store.lastIndex(), LogTerm: leader.store.lastTerm(),
+			}
+			require.False(t, leader.provesOldCopy(response))
+			addEvidence(response)
+			c.getNode(1).expectsFailure = true
+			leader.worker.routeMessage(response)
+			c.requireNoLeader()
+			require.ErrorIs(t, c.getNode(1).failure, ErrOldCopy)
+		})
+	}
+}
+
+func TestOnlyVoterWaitsForACurrentResponse(t *testing.T) {
+	for name, corrupt := range map[string]func(*wire.RaftMessage){
+		"response to another query":           func(message *wire.RaftMessage) { message.Challenge++ },
+		"node without data under a newer map": func(message *wire.RaftMessage) { message.MapVersion = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := restartWithLearner(t)
+			c.filter = func(message *wire.RaftMessage) bool {
+				require.False(t, isFromLeader(message), message)
+				if message.Type == wire.RaftMessageType_RAFT_STATE_QUERY {
+					corrupt(message)
+				}
+				return true
+			}
+			lastIndex := leader.store.lastIndex()
+			c.setPlacement(0, threeNodes...)
+			c.wipe(2)
+			c.start(2)
+			c.Advance(5 * time.Second)
+			require.Equal(t, lastIndex, leader.store.lastIndex(), "the configuration changed")
+			c.filter = nil
+			c.waitUntilConverged()
+		})
+	}
+}
