@@ -21,7 +21,7 @@ type diagnosis struct{ condition, action string }
 
 // listProblems returns the problems of groups without a leader, of nodes, and of other groups.
 func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
-	d := diagnoser{clusterMap: clusterMap, isLive: make(map[uint32]bool)}
+	d := diagnoser{clusterMap: clusterMap, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
 	var nodeProblems []*wire.Problem
 	for _, node := range status.Nodes {
 		if d.isLive[node.Id] = node.Live; !node.Live {
@@ -53,8 +53,9 @@ func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus)
 }
 
 type diagnoser struct {
-	clusterMap *wire.ClusterMap
-	isLive     map[uint32]bool
+	clusterMap  *wire.ClusterMap
+	isLive      map[uint32]bool
+	targetCount int
 }
 
 func diagnoseViolations(group *wire.GroupStatus) diagnosis {
@@ -131,6 +132,8 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}
 	case !placement.IsSettled(group.NodeIds, GetLeader(group)):
 		return diagnosis{"a change of replicas is in progress", action}
+	case lacksReplicas(group, d.targetCount):
+		return diagnosis{"more replicas have yet to be added", action}
 	default:
 		return diagnosis{}
 	}

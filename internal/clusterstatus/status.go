@@ -29,9 +29,10 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 			addReplicas(groups, node, report)
 		}
 	}
+	targetCount := countTargets(nodes)
 	for _, group := range groups {
 		leader := GetLeader(group)
-		group.Ready = placement.IsSettled(group.NodeIds, leader) && len(listUnconfirmedNodes(group)) == 0
+		group.Ready = placement.IsSettled(group.NodeIds, leader) && len(listUnconfirmedNodes(group)) == 0 && !lacksReplicas(group, targetCount)
 		status.Ready = status.Ready && group.Ready
 		countReplicas(nodes, group, leader)
 	}
@@ -89,6 +90,21 @@ func IsConfirmedVoter(replica *wire.ReplicaStatus) bool {
 // listUnconfirmedNodes returns the nodes that should hold a confirmed voter of group but do not.
 func listUnconfirmedNodes(group *wire.GroupStatus) []uint32 {
 	return slices.DeleteFunc(slices.Clone(group.NodeIds), func(nodeID uint32) bool { return IsConfirmedVoter(findReplica(group, nodeID)) })
+}
+
+// countTargets returns the number of nodes that can receive replicas.
+func countTargets(nodes []*wire.NodeStatus) (targetCount int) {
+	for _, node := range nodes {
+		if node.Live && node.State == wire.NodeState_ACTIVE {
+			targetCount++
+		}
+	}
+	return targetCount
+}
+
+// lacksReplicas reports whether the map names fewer nodes for group than targetCount nodes allow.
+func lacksReplicas(group *wire.GroupStatus, targetCount int) bool {
+	return len(group.NodeIds) < placement.GetReplicaCount(group.Group, targetCount)
 }
 
 func countReplicas(nodes []*wire.NodeStatus, group *wire.GroupStatus, leader *wire.ReplicaStatus) {

@@ -78,3 +78,17 @@ func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
 	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be old copies", problem.Description)
 	require.Contains(t, problem.Action, "primakv recover")
 }
+
+// A growing cluster adds replicas to a few groups at a time, and the others match the map meanwhile.
+func TestGroupThatAwaitsMoreReplicasIsNotReady(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	clusterMap.Groups[8].NodeIds = []uint32{1}
+	reports[0].Replicas[8].Status.VoterNodeIds = []uint32{1}
+	reports[1].Replicas[8], reports[2].Replicas[8] = nil, nil
+	status := Assemble(clusterMap, reports)
+	require.False(t, status.Ready)
+	require.Len(t, status.Problems, 1)
+	require.Equal(t, "shard 8: more replicas have yet to be added", status.Problems[0].Description)
+
+	require.True(t, Assemble(clusterMap, reports[:1]).Shards[7].Ready, "no live node can take another replica")
+}
