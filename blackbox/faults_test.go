@@ -78,8 +78,9 @@ func (f *faultInjector) pauseNodes(nodes []*node) {
 	}
 }
 
-func (f *faultInjector) wipeDisk() {
-	n := f.chooseNodes(1)[0]
+func (f *faultInjector) wipeDisk() { f.wipeDiskOf(f.chooseNodes(1)[0]) }
+
+func (f *faultInjector) wipeDiskOf(n *node) {
 	n.stop(syscall.SIGKILL)
 	requireNoError(f.t, os.RemoveAll(n.dataDirectory))
 	f.sleepForOutage()
@@ -89,9 +90,18 @@ func (f *faultInjector) wipeDisk() {
 // revertDisk restarts a node on an old copy of its data directory.
 func (f *faultInjector) revertDisk() {
 	n := f.chooseNodes(1)[0]
+	f.restartOnCopy(n, f.takeDiskCopy(n))
+}
+
+// takeDiskCopy restarts n and returns the path of a copy of its data directory.
+func (f *faultInjector) takeDiskCopy(n *node) string {
 	oldCopy := n.copyDisk()
 	n.start(f.getEndpoints())
 	f.waitUntilHealthy()
+	return oldCopy
+}
+
+func (f *faultInjector) restartOnCopy(n *node, oldCopy string) {
 	f.sleepForOutage()
 	n.replaceDisk(oldCopy)
 	n.start(f.getEndpoints())

@@ -27,6 +27,8 @@ type scenario struct {
 	listFaults     func(*faultInjector) []fault
 	generateUpdate func(*rand.Rand) program
 	updaterCount   uint64
+
+	startsWithOneNode bool // The other nodes join under load, before the first fault.
 }
 
 // TestHistory records transactions during faults and checks the record against P1 to P7.
@@ -35,9 +37,15 @@ func TestHistory(t *testing.T) {
 	runScenario(t, scenario{listFaults: (*faultInjector).listNodeFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount})
 }
 
+// getNodeCount alternates by seed between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
+func getNodeCount() int { return 5 - 2*int(*seed%2) }
+
 func runScenario(t *testing.T, s scenario) {
-	// Seeds alternate between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
-	c := startClusterOn(t, s.network, 5-2*int(*seed%2), *historyShardCount)
+	initialNodeCount := getNodeCount()
+	if s.startsWithOneNode {
+		initialNodeCount = 1
+	}
+	c := startClusterOn(t, s.network, initialNodeCount, *historyShardCount)
 	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
 	loadHistory := loadColdKeys(t, clients[0])
 	history, backups := recordLoad(c, clients, s)
@@ -90,6 +98,9 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
+	if s.startsWithOneNode {
+		injector.growCluster(getNodeCount())
+	}
 	injector.injectFaults(s.listFaults(&injector), *loadDuration)
 	time.Sleep(time.Second)
 	stop()
