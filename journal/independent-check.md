@@ -243,3 +243,58 @@ Not checked: packet loss, one-way partitions, partitions of clients, the nodes' 
 
 After the two fixes of [lost-state.md](lost-state.md#two-more-ways-to-lose-a-healthy-replica), `TestHistory` passed with
 seeds 4021 to 4023 (96 workers, 50 s each). Those fixes had no independent review.
+
+## Fifth check
+
+Commit `a99ab4d`, after the background apply, the spare log segment and the fixes to lost state. **No history violated P1 to P7.
+One bug of `primakv status` was found and fixed** (finding 11).
+
+| promise that the changes touch | gap under load | now |
+| --- | --- | --- |
+| One wiped or outdated disk per group at a time, and any number in sequence | Single losses only, with copies a few seconds old | `TestDiskLossHistory`: every disk in turn, and copies from before a rebuild or a node's replacement |
+| One wiped node abstains after a restart of all; a move survives a wiped disk | No loss overlapped a restart or a move | `TestDiskLossHistory` |
+| A cluster can begin with one node | Every history began with 3 or 5 | `TestGrowthHistory` |
+| P2 with recycled and spare segments, and with followers that apply late | No fault waited for a full segment | `TestLargeWriteHistory`: 160 MiB are offered before each kill. Seed 5012 had 7 or 8 segments on each of three inspected nodes, and a spare on one. |
+| SIGHUP reloads a certificate; a bad one changes nothing | No TLS | Manual: 30 reloads and 3 mismatched keys during 63,396 `bench claim` transactions. None failed, and new connections had each new serial number. |
+
+| seed | test | setup | faults | attempts | committed |
+| --- | --- | --- | --- | --- | --- |
+| 5001 | history | 96 workers, outages up to 1.5 s | 26 | 91,203 | 37,801 |
+| 5002 | history | 96 workers, outages up to 1.5 s | 32 | 109,287 | 45,210 |
+| 5003 | history | `-race` in nodes and clients | 12 | 35,010 | 23,087 |
+| 5004 | history | 48 workers, outages up to 15 s | 10 | 118,165 | 63,334 |
+| 5005 | disk loss | | 12 | 58,371 | 38,391 |
+| 5006 | disk loss | `-race` in nodes | 4 | 33,774 | 22,212 |
+| 5007 | growth | | 11 | 91,576 | 60,059 |
+| 5008 | growth | | 9 | 103,814 | 68,694 |
+| 5009 | large write | | 6 | 30,923 | 21,478 |
+| 5010 | large write | 128 MiB | 4 | 16,429 | 11,440 |
+| 5011 | large write | `-race` in nodes | 1 | 4,675 | 2,789 |
+| 5012 | large write | | 2 | 9,221 | 6,598 |
+| 5013 | oracle | | 19 | 515,142 | 51,332 |
+| 5014 | deletion | 100,000 values, 128 MiB | 15 | 31,699 | 17,686 |
+| 5015 | growth | `-race` in nodes | 4 | 69,130 | 45,575 |
+
+All passed at their first run. A sequence of losses counts as one fault. Each run had gateway commits, programs on one hash tag
+(which commit in one phase, uncounted) and a restored backup. Nine of them added nodes. Four ran at a time on 24 CPUs.
+
+- `cmd/chaos`: seeds 2001 to 2005 of all 7 scenarios had no violation and left no lock. In `shard-outage`, the p99 of the transactions
+  that avoid the shard **missed its target of no change in two seeds**: 309 to 848 ms in 2003, and 57 to 173 ms in 2004. The CPUs were
+  overloaded, and the baseline itself varied by a factor of 11. Seeds 2006 to 2008 then ran alone on 8 CPUs, and their p99 fell. So the
+  load is the likely cause, which is not proved.
+- `cmd/sim`: seeds 9,000,001 to 9,045,000 and 9,100,001 to 9,125,000 passed, with 10,451,480 checked transactions.
+- Before the fix, at `032cb0c`, seeds 4901, 4902 and 4907 (disk loss, the last with `-race`), 4903 (growth) and 4905 (large write)
+  passed, and **4904 (growth) failed**.
+
+11. **`primakv status` reported a ready cluster of 5 live nodes while a shard had one replica.** Placement changes 8 groups at a time,
+    and `ready` only compared each group with the map. Between two steps of a growing cluster, all groups matched it. In seed 4904 the test
+    therefore copied the first node's disk while it was still the only voter of shard 8. On that copy the node stopped with `the data
+    directory is an old copy`, as documented, and the test timed out with its history unchecked. An operator who trusted `ready` could
+    have wiped a shard's only disk. A group is now not ready while the map names fewer nodes for it than the live, active nodes allow.
+    `TestGroupThatAwaitsMoreReplicasIsNotReady` failed first. Seed 4904 then passed with `-duration 30s` instead of 60s, which
+    includes the failing sequence. The checker wrote this fix, so it had no independent review.
+
+Not checked: power loss on real machines (a killed process keeps the page cache, so only the tests of `wal` cover the syncs of the
+spare segment), an old copy of the only voter under load, two overlapping losses, TLS in a checked history, and the whole suite under
+`-race`. The two fixes to garbage collection have no targeted black-box check: seed 5004 outlasts the 10 s retention, but no run
+reaches the one-hour limit of a pin. The changes were not reviewed line by line.
