@@ -89,3 +89,17 @@ while 1.5-1.8 of the 12 were idle.
 The busiest Zipf tenant's cycle, on a slow host at 2,900 txn/s, is 0.35 ms from one turn's release to the next grant,
 0.65 for the timestamp, 0.8 for the read, 1.85 for the prewrites and 0.17 in the function. The previous holder's commit
 takes 1.5 ms, in parallel with the first three, and the read cannot end before it. So an earlier grant could save 4% at most.
+
+## Together
+
+With the log's [spare segment](write-ahead-log.md#a-spare-segment-for-a-growing-log), in turn on an otherwise idle machine:
+
+| txn/s | 8631dd4 | ed5103d |
+| --- | --- | --- |
+| `claim` uniform, 896 workers, the first 10 s of a cluster | 49,921, 70,266, 66,463 | 76,017, 73,499, 74,537 |
+| 15 s later in the same cluster | 60,976, 69,415, 65,147 | 69,547, 70,584, 73,842 |
+| then Zipf, 1,024 workers | 3,346, 3,440, 3,495 | 3,609, 3,500, 3,609 |
+| `jobqueue`, backlog of 300,000 | 48,867, 50,351, 49,834 | 57,703, 53,444, 55,137 |
+
+The worst p99.9 rose from 43 to 69 ms. On new clusters of another machine, Zipf had only 2,876-3,090 txn/s at c3ac543. That
+was not alternated, so the host, the new cluster and the commits in between are all possible causes.
