@@ -80,7 +80,7 @@ func (r *replica) endBackgroundApply(applied []*raftpb.Entry, isComplete bool) {
 	r.applyBatch.isDue = r.applyBatch.isDue || !isComplete
 	r.acknowledgeApplied()
 	r.releaseApplied()
-	// A replica with a backlog is busy at nearly every tick.
+	// A busy follower may be applying at every tick, when maintainLog cannot start its checkpoint.
 	r.advanceLogStart(r.worker.config.Log.End())
 	r.resumeApplying()
 }

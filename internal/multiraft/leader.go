@@ -67,6 +67,10 @@ func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxS
 
 func (r *replica) isServing() bool { return r.leadership != nil && r.leadership.isServing }
 
+// awaitsOwnChange reports whether the leader has proposed a configuration change that it has not
+// applied. Unlike hasUnappliedChange, it ignores a change that an earlier leader proposed.
+func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.applied.AppliedIndex }
+
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
 	r.recovery.nonce = 0
@@ -185,7 +189,7 @@ func (r *replica) reportUnreachable(p *peer) {
 // announce a commit index, which the next append or heartbeat carries as well.
 func (r *replica) needsEmptyAppends() bool {
 	l := r.leadership
-	return l != nil && (l.isProbeDue || l.isTransferring || l.changeIndex > r.applied.AppliedIndex)
+	return l != nil && (l.isProbeDue || l.isTransferring || r.awaitsOwnChange())
 }
 
 // RequestProposal implements Replica.
@@ -216,7 +220,7 @@ func (r *replica) propose() bool {
 	l := r.leadership
 	// An entry after an unapplied change could commit on a majority of the old voters, which may share
 	// only one disk with a majority of the new ones.
-	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 || l.changeIndex > r.applied.AppliedIndex ||
+	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 || r.awaitsOwnChange() ||
 		r.store.lastIndex()-r.store.commit >= l.getProposalWindow() {
 		return false
 	}

@@ -12,7 +12,7 @@ import (
 func (r *replica) reconcile() {
 	l, desired := r.leadership, r.getDesiredNodes()
 	isMapUsable := len(desired) > 0 && r.worker.topology.version >= r.applied.MapVersion
-	if !isMapUsable || !l.isServing || l.isTransferring || l.changeIndex > r.applied.AppliedIndex || r.worker.isShuttingDown {
+	if !isMapUsable || !l.isServing || l.isTransferring || r.awaitsOwnChange() || r.worker.isShuttingDown {
 		return
 	}
 	if r.queryUncheckedNodes() {

@@ -8,16 +8,7 @@ import (
 )
 
 // Apply implements multiraft.StateMachine.
-func (s *Shard) Apply(data []byte, isLocal bool) {
-	s.appliedAt = s.config.Loop.Now()
-	if isLocal {
-		s.applyProposal(s.leader.proposals.entries[0])
-		s.leader.proposals.removeOldest()
-	} else {
-		s.applyEncoded(data)
-	}
-	s.locks.recycleRemoved()
-}
+func (s *Shard) Apply(data []byte, isLocal bool) { s.applyEntry(data, isLocal, s.config.Loop.Now()) }
 
 // ApplyInBackground implements multiraft.BackgroundApplier.
 func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
@@ -26,10 +17,19 @@ func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
 	if s.IsFull() {
 		return false
 	}
-	s.appliedAt = now
-	s.applyEncoded(data)
-	s.locks.recycleRemoved()
+	s.applyEntry(data, false, now)
 	return true
+}
+
+func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
+	s.appliedAt = now
+	if isLocal {
+		s.applyProposal(s.leader.proposals.entries[0])
+		s.leader.proposals.removeOldest()
+	} else {
+		s.applyEncoded(data)
+	}
+	s.locks.recycleRemoved()
 }
 
 func (s *Shard) applyProposal(entry *proposal) {
