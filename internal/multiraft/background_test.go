@@ -9,7 +9,7 @@ import (
 
 // startWithBusyFollower returns once the result, a follower on node 2, is applying in the background.
 func startWithBusyFollower(t *testing.T) (*testCluster, *replica) {
-	c := startCluster(t, 1, Timing{}, 3, []uint32{1, 2, 3})
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.write(0, 10)
 	follower := c.getReplica(2, 0)
 	c.waitUntil(time.Second, func() bool { return follower.background.isRunning })

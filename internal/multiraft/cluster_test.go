@@ -104,6 +104,16 @@ func (p *testProcess) SendRaft(address string, message *wire.RaftMessage) {
 	}
 }
 
+// recordMessages sets a filter that delivers all messages and appends those of kind to recorded.
+func (c *testCluster) recordMessages(kind wire.RaftMessageType, recorded *[]*wire.RaftMessage) {
+	c.filter = func(message *wire.RaftMessage) bool {
+		if message.Type == kind {
+			*recorded = append(*recorded, message)
+		}
+		return true
+	}
+}
+
 func (c *testCluster) drawFault() bool { return c.Rand().Float64() < c.lossRate }
 
 func (c *testCluster) drawDelay(limit time.Duration) time.Duration {

@@ -27,12 +27,7 @@ func TestNewLeaderServesNothingBeforeItsOwnEntryIsCommitted(t *testing.T) {
 func TestRepeatedHeartbeatResponsesConfirmNoLaterRead(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	var responses []*wire.RaftMessage
-	c.filter = func(message *wire.RaftMessage) bool {
-		if message.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE {
-			responses = append(responses, message)
-		}
-		return true
-	}
+	c.recordMessages(wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, &responses)
 	first := c.call(1, &wire.Request{})
 	c.Advance(10 * time.Millisecond)
 	require.NotNil(t, *first)

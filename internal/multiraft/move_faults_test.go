@@ -81,7 +81,7 @@ func (f *moveFaults) injectSequentialLoss() {
 		// The old copy meets the stopped node, and none of the desired nodes that could refute it.
 		for _, nodeID := range f.clusterMap.Groups[0].NodeIds {
 			if nodeID != node.id {
-				f.cutLinks |= getLinks(nodeID)
+				f.cutLinks |= getLinkMask(nodeID)
 			}
 		}
 		f.startStoppedNodes()
@@ -113,8 +113,8 @@ func (f *moveFaults) isLossRepaired() bool {
 	return len(voters) == len(desired)
 }
 
-// getLinks returns the bits of cutLinks that isolate nodeID.
-func getLinks(nodeID uint32) uint64 { return 0xff<<(nodeID*8) | 0x0101010101010101<<nodeID }
+// getLinkMask returns the bits of cutLinks that isolate nodeID.
+func getLinkMask(nodeID uint32) uint64 { return 0xff<<(nodeID*8) | 0x0101010101010101<<nodeID }
 
 func (f *moveFaults) injectFault() {
 	random := f.Rand()
@@ -137,7 +137,7 @@ func (f *moveFaults) injectFault() {
 	case 9, 10:
 		f.restores = append(f.restores, f.copyDisk(1))
 	case 11, 12:
-		f.cutLinks = getLinks(node.id)
+		f.cutLinks = getLinkMask(node.id)
 	case 13:
 		f.cutLinks = 0
 		f.cutAtChange()

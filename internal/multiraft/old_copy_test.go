@@ -144,12 +144,12 @@ func TestLearnerHelpsToElectALeaderDuringItsPromotion(t *testing.T) {
 // Node 3 forgets that entry, and nodes 1, 3 and 4 commit another at its index.
 func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
 	c, leader, index := startPromotion(t)
-	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || involves(message, 4) }
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || involvesNode(message, 4) }
 	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 	c.Advance(10 * time.Millisecond)
 	restore, successor := c.copyDisk(3), c.getReplica(2, 0)
 	c.filter = func(message *wire.RaftMessage) bool {
-		return !involves(message, 1) && (!involves(message, 4) || !isFromLeader(message))
+		return !involvesNode(message, 1) && (!involvesNode(message, 4) || !isFromLeader(message))
 	}
 	c.Advance(time.Millisecond)
 	c.getReplica(3, 0).forgetLeader()

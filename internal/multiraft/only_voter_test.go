@@ -25,6 +25,18 @@ func growFromOneVoter(t *testing.T, nodeIDs []uint32, isCopyDue func(*replica) b
 	return c, restore
 }
 
+// shrinkToOneVoter returns once node 1 has applied the removal of node 2. The filter keeps node 2 from
+// learning that its removal is committed.
+func shrinkToOneVoter(t *testing.T) *testCluster {
+	c := startCluster(t, 1, Timing{}, 2, []uint32{1, 2})
+	leader := c.getReplica(1, 0)
+	index := leader.store.lastIndex() + 1
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
+	c.setPlacement(0, 1)
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	return c
+}
+
 func hasDurableLearner(r *replica) bool {
 	return len(r.applied.Learners) == 1 && !r.lastWrite.isPending()
 }
@@ -98,12 +110,7 @@ func TestOnlyVoterWithAnUnappliedPromotionDoesNotElectItself(t *testing.T) {
 
 // Node 2 is down while it is removed, so it returns as a voter of an earlier configuration.
 func TestCurrentOnlyVoterReplacesARemovedReplica(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 2, []uint32{1, 2})
-	leader := c.getReplica(1, 0)
-	index := leader.store.lastIndex() + 1
-	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
-	c.setPlacement(0, 1)
-	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
+	c := shrinkToOneVoter(t)
 	c.write(0, 5)
 	c.crash(1, 2)
 	c.filter = nil

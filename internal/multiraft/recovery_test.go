@@ -274,12 +274,7 @@ func TestResponseClearsAVerdictOfLostState(t *testing.T) {
 func TestDelayedRejoinRequestAndLostHeartbeatsRemoveNoHealthyReplica(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	var delayedRequests []*wire.RaftMessage
-	c.filter = func(message *wire.RaftMessage) bool {
-		if message.Type == wire.RaftMessageType_RAFT_REJOIN {
-			delayedRequests = append(delayedRequests, message)
-		}
-		return true
-	}
+	c.recordMessages(wire.RaftMessageType_RAFT_REJOIN, &delayedRequests)
 	for range 2 {
 		c.crash(2)
 		c.start(2)

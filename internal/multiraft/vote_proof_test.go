@@ -11,7 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-func involves(message *wire.RaftMessage, nodeID uint32) bool {
+func involvesNode(message *wire.RaftMessage, nodeID uint32) bool {
 	return keyspace.GetNodeID(message.From) == nodeID || keyspace.GetNodeID(message.To) == nodeID
 }
 
@@ -29,11 +29,11 @@ func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
 	f := &forgottenVote{testCluster: c, candidate: c.getReplica(2, 0), lateID: lateID}
 	restore := c.copyDisk(3)
 	c.filter = func(message *wire.RaftMessage) bool {
-		if message.Type == wire.RaftMessageType_RAFT_VOTE && involves(message, lateID) {
+		if message.Type == wire.RaftMessageType_RAFT_VOTE && involvesNode(message, lateID) {
 			f.delayedRequest = message
 			return false
 		}
-		return involves(message, 2) && (involves(message, 3) || involves(message, lateID))
+		return involvesNode(message, 2) && (involvesNode(message, 3) || involvesNode(message, lateID))
 	}
 	c.Advance(time.Millisecond)
 	c.getReplica(3, 0).forgetLeader()
@@ -45,7 +45,7 @@ func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
 	restore()
 	c.start(3)
 	c.filter = func(message *wire.RaftMessage) bool {
-		return !involves(message, 2) && (!involves(message, lateID) || message.Type != wire.RaftMessageType_RAFT_APPEND)
+		return !involvesNode(message, 2) && (!involvesNode(message, lateID) || message.Type != wire.RaftMessageType_RAFT_APPEND)
 	}
 	c.Advance(0)
 	c.waitUntil(time.Second, c.getReplica(3, 0).recovery.isTrusted)
@@ -57,7 +57,7 @@ func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
 
 // requireLateVoteElectsNobody completes the majority of node 2, which lacks the committed value.
 func (f *forgottenVote) requireLateVoteElectsNobody() {
-	f.filter = func(message *wire.RaftMessage) bool { return !involves(message, 1) }
+	f.filter = func(message *wire.RaftMessage) bool { return !involvesNode(message, 1) }
 	f.Advance(time.Millisecond)
 	f.getReplica(f.lateID, 0).forgetLeader()
 	f.getReplica(f.lateID, 0).receive(f.delayedRequest)
