@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -159,4 +160,24 @@ func TestRemoveNodeAfterAddingAnother(t *testing.T) {
 	status, err := client.GetStatus(ctx)
 	require.NoError(t, err)
 	require.Len(t, status.Nodes, 3)
+}
+
+func TestErrorNamesTheNodeOnce(t *testing.T) {
+	t.Parallel()
+	uninitialized, stopped := startNode(t), startNode(t)
+	stopped.stop()
+	silent := httptest.NewUnstartedServer(nil)
+	defer silent.Close()
+	ctx, client := dial(t, uninitialized)
+	for address, cause := range map[string]string{
+		uninitialized.address:           "the node is not initialized",
+		stopped.address:                 "connection refused",
+		silent.Listener.Addr().String(): "no response within",
+	} {
+		_, err := client.GetNodeReport(ctx, address)
+		require.ErrorIs(t, err, admin.ErrUnavailable)
+		require.ErrorContains(t, err, "node "+address+": unavailable: ")
+		require.ErrorContains(t, err, cause)
+		require.Equal(t, 1, strings.Count(err.Error(), "node "+address), "%v", err)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,13 +54,13 @@ func Dial(endpoints []string, tlsConfig *tls.Config) *Client {
 // Close closes the connections and fails the calls in progress.
 func (c *Client) Close() { c.caller.Close() }
 
-// callNode sends request to the node at address alone. An error names that node once.
+// callNode sends request to the node at address alone. An error starts with that address.
 func (c *Client) callNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
 	response, err := checkResponse(c.caller.CallNode(ctx, address, request, timeout))
-	if err != nil && !strings.Contains(err.Error(), "node "+address) {
-		err = fmt.Errorf("node %s: %w", address, err)
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
-	return response, err
+	return response, nil
 }
 
 // callLeader sends request to the metadata group's leader.

@@ -64,7 +64,7 @@ func isForGroup(request *wire.Request) bool {
 func (n *Node) handleCall(call rpc.Call, groupCount int) {
 	switch request := call.Request; {
 	case isForGroup(request) && groupCount == 0:
-		call.Fail(n.describeUninitialized(wire.ErrorCode_NOT_LEADER))
+		call.Fail(describeUninitialized(wire.ErrorCode_NOT_LEADER))
 	case isForGroup(request):
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist: the cluster has %d shards", request.Group, groupCount-1))
 	case request.GetGetClusterMap() != nil:
@@ -74,8 +74,8 @@ func (n *Node) handleCall(call rpc.Call, groupCount int) {
 	}
 }
 
-func (n *Node) describeUninitialized(code wire.ErrorCode) *wire.Error {
-	return rpc.Errorf(code, "node %s is not initialized; run `primakv init`, or start it with --join", n.config.Address)
+func describeUninitialized(code wire.ErrorCode) *wire.Error {
+	return rpc.Errorf(code, "the node is not initialized; run `primakv init`, or start it with --join")
 }
 
 // ReceiveResponses implements rpc.Receiver. It passes each run of responses with one ID prefix to

@@ -120,24 +120,24 @@ func (n *Node) joinThrough(address string) {
 	n.router.CallNode(address, newMapRequest(), joinTimeout, func(response *wire.Response) {
 		clusterMap := response.GetClusterMap()
 		if placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) != nil {
-			n.finishJoin(clusterMap, response.Error)
+			n.finishJoin(address, clusterMap, response.Error)
 			return
 		}
 		n.router.SetClusterMap(clusterMap)
 		register := &wire.AdminRequest_RegisterNode{RegisterNode: &wire.RegisterNodeRequest{Address: n.config.Address, Zone: n.config.Zone}}
 		n.router.Call(newAdminRequest(&wire.AdminRequest{Body: register}), joinTimeout, func(response *wire.Response) {
-			n.finishJoin(response.GetAdmin().GetClusterMap(), response.Error)
+			n.finishJoin(address, response.GetAdmin().GetClusterMap(), response.Error)
 		})
 	})
 }
 
 // finishJoin initializes the node if clusterMap has its address. Otherwise a later poll retries.
-func (n *Node) finishJoin(clusterMap *wire.ClusterMap, failure *wire.Error) {
+func (n *Node) finishJoin(address string, clusterMap *wire.ClusterMap, failure *wire.Error) {
 	n.joiner.isJoining = false
 	switch {
 	case !n.canJoin():
 	case placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) == nil:
-		n.config.Logger.Warn("cannot join the cluster yet", "error", failure.GetMessage())
+		n.config.Logger.Warn("cannot join the cluster yet", "peer", address, "error", failure.GetMessage())
 	case clusterMap.ClusterId == n.identity.record.ClusterMap.GetClusterId():
 		n.activate()
 	default:

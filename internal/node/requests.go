@@ -14,7 +14,7 @@ import (
 func (n *Node) handleGetClusterMap(call rpc.Call) {
 	current := n.ClusterMap()
 	if current == nil {
-		call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
 		return
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes}
@@ -32,7 +32,7 @@ func (n *Node) handleAdmin(call rpc.Call) {
 		if host := n.host.Load(); host != nil {
 			n.collectReport(host, func(report *wire.NodeReport) { done(host, report) })
 		} else {
-			call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+			call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
 		}
 	}
 	switch body := call.Request.GetAdmin().GetBody().(type) {
@@ -90,7 +90,7 @@ func describePossibleLoss(status *wire.ReplicaStatus) string {
 func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest) {
 	host := n.host.Load()
 	if host == nil {
-		call.Fail(n.describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
 		return
 	}
 	w := n.getWorker(host.GetLoop(request.GetGroup()))

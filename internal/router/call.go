@@ -139,7 +139,7 @@ func (r *Router) resendIfLost(call *call, now time.Duration) {
 
 func (r *Router) describeTimeout(call *call) *wire.Error {
 	if call.route == nil {
-		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: no response within %v", call.address, call.timeout)
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "no response within %v", call.timeout)
 	}
 	return call.route.describeTimeout(call.timeout)
 }

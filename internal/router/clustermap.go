@@ -120,7 +120,7 @@ func (r *Router) refreshMap() {
 		r.SetClusterMap(response.GetClusterMap())
 		delay := mapRefreshDelay
 		if r.maps.current == nil {
-			delay, r.maps.lastCause = firstMapRetryDelay, response.Error.GetMessage()
+			delay, r.maps.lastCause = firstMapRetryDelay, describeNodeFailure(address, response.Error)
 		}
 		r.maps.isRequesting, r.maps.nextRequestAt = false, r.loop.Now()+r.addJitter(delay)
 	})

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -88,7 +89,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 
 // recordRefusal records that a request to address ended with NOT_LEADER or UNAVAILABLE.
 func (rt *route) recordRefusal(address string, failure *wire.Error) {
-	rt.lastCause = failure.Message
+	rt.lastCause = describeNodeFailure(address, failure)
 	if failure.Code == wire.ErrorCode_NOT_LEADER {
 		rt.lastCause = fmt.Sprintf("node %s is not the leader", address)
 		if failure.Message != "" {
@@ -98,6 +99,10 @@ func (rt *route) recordRefusal(address string, failure *wire.Error) {
 	if failure.LeaderAddress != "" && failure.LeaderAddress != address {
 		rt.redirect = failure.LeaderAddress
 	}
+}
+
+func describeNodeFailure(address string, failure *wire.Error) string {
+	return fmt.Sprintf("node %s: %s", address, cmp.Or(failure.GetMessage(), "unexpected response"))
 }
 
 func (rt *route) describeTimeout(timeout time.Duration) *wire.Error {

@@ -75,7 +75,8 @@ func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*w
 }
 
 // CallNode sends request once to address and passes any response to done, redirects included. The
-// response has UNAVAILABLE if the connection fails or timeout elapses. It takes ownership of request.
+// response has UNAVAILABLE if the connection fails or timeout elapses. The message of an error does
+// not name the node, which is left to the caller. CallNode takes ownership of request.
 func (r *Router) CallNode(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
 	if call := r.addCall(request, timeout, done); call != nil {
 		r.transmit(call, address)
@@ -124,10 +125,10 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 
 // HandleDisconnect handles the loss of the connection to address, with all messages in transit.
 func (r *Router) HandleDisconnect(address string, cause error) {
-	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: %v", address, cause)
+	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "%v", cause)
 	for _, route := range r.routes {
 		if route.leader == address {
-			route.leader, route.lastCause = "", failure.Message
+			route.leader, route.lastCause = "", describeNodeFailure(address, failure)
 		}
 	}
 	for call := range r.calls.all {
