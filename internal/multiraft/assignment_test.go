@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,36 +21,73 @@ func newRotatingTopology(nodeCount, shardCount uint32) *topology {
 	return newTopology(clusterMap)
 }
 
-func TestAssignLoopsSpreadsLeadersAndFollowers(t *testing.T) {
-	const nodeID = 1
-	for _, test := range []struct {
-		nodeCount, shardCount        uint32
-		leaderCounts, followerCounts []int // By loop.
-	}{
-		{3, 16, []int{5}, []int{11}},
-		{3, 16, []int{3, 2}, []int{5, 6}},
-		{3, 16, []int{0, 3, 2}, []int{0, 5, 6}},
-		{3, 16, []int{0, 3, 2, 0}, []int{0, 0, 0, 11}},
-		{3, 16, []int{0, 2, 2, 1, 0}, []int{0, 0, 0, 0, 11}},
-		{3, 64, []int{0, 4, 4, 4, 3, 3, 3, 0, 0}, []int{0, 0, 0, 0, 0, 0, 0, 22, 21}},
-		{8, 8, []int{0, 1, 0, 0, 0}, []int{0, 0, 1, 1, 0}},
-		{8, 7, []int{0, 0, 0, 0, 0}, []int{0, 1, 1, 0, 0}},
-		{1, 8, []int{0, 2, 2, 2, 2}, []int{0, 0, 0, 0, 0}},
-	} {
-		topology, loopCount := newRotatingTopology(test.nodeCount, test.shardCount), len(test.leaderCounts)
-		loopIndexes := assignLoops(topology, nodeID, loopCount)
-		require.Zero(t, loopIndexes[0], "loop of the metadata group")
-		var counts [desiredNonMember + 1][]int
-		for role := range counts {
-			counts[role] = make([]int, loopCount)
-		}
-		for shard := uint32(1); topology.hasGroup(shard); shard++ {
-			counts[topology.getRole(shard, nodeID)][loopIndexes[shard]]++
-		}
-		require.Equal(t, test.leaderCounts, counts[desiredLeader], "%+v", test)
-		require.Equal(t, test.followerCounts, counts[desiredFollower], "%+v", test)
-		if loopCount >= minLoopsToIsolateMetadata {
-			require.NotContains(t, loopIndexes[1:], 0)
+func TestAssignLoopsKeepsItsInvariants(t *testing.T) {
+	for _, nodeCount := range []uint32{1, 2, 3, 4, 5, 8, 16, 384} {
+		for _, shardCount := range []uint32{1, 2, 3, 4, 5, 7, 8, 16, 31, 64, 128} {
+			topology := newRotatingTopology(nodeCount, shardCount)
+			for _, nodeID := range []uint32{1, 2, nodeCount, nodeCount + 1} {
+				for loopCount := 1; loopCount <= 17; loopCount++ {
+					description := fmt.Sprintf("node %d of %d, %d shards, %d loops", nodeID, nodeCount, shardCount, loopCount)
+					checkLoopAssignment(t, topology, nodeID, loopCount, description)
+				}
+			}
 		}
 	}
+}
+
+func checkLoopAssignment(t *testing.T, topology *topology, nodeID uint32, loopCount int, description string) {
+	loopIndexes := assignLoops(topology, nodeID, loopCount)
+	require.Len(t, loopIndexes, len(topology.groups), description)
+	require.Zero(t, loopIndexes[0], "loop of the metadata group: %s", description)
+	firstShardLoop := 0
+	if loopCount >= minLoopsToIsolateMetadata {
+		firstShardLoop = 1
+	}
+	shardLoopCount := loopCount - firstShardLoop
+	require.GreaterOrEqual(t, slices.Min(loopIndexes[1:]), firstShardLoop, description)
+	require.Less(t, slices.Max(loopIndexes), loopCount, description)
+
+	// Each map has the number of shards on each loop that has any.
+	leaders, followers, replicas, nonMembers := map[int]int{}, map[int]int{}, map[int]int{}, map[int]int{}
+	for shard := uint32(1); topology.hasGroup(shard); shard++ {
+		switch loop := loopIndexes[shard]; topology.getRole(shard, nodeID) {
+		case desiredLeader:
+			leaders[loop]++
+			replicas[loop]++
+		case desiredFollower:
+			followers[loop]++
+			replicas[loop]++
+		default:
+			nonMembers[loop]++
+		}
+	}
+	requireEvenSpread(t, leaders, 0, "leaders: "+description)
+	requireEvenSpread(t, followers, 0, "followers: "+description)
+	requireEvenSpread(t, nonMembers, shardLoopCount, "shards that may move here: "+description)
+
+	// The share of the followers counts the metadata group's loop too.
+	followerLoopCount := min(loopCount/loopsPerFollowerLoop, sumCounts(followers))
+	if followerLoopCount == 0 {
+		requireEvenSpread(t, replicas, shardLoopCount, "replicas: "+description)
+		return
+	}
+	require.Len(t, replicas, len(leaders)+len(followers), "a leader shares a loop with a follower: %s", description)
+	require.Len(t, leaders, min(sumCounts(leaders), shardLoopCount-followerLoopCount), "loops of leaders: %s", description)
+	require.Len(t, replicas, min(sumCounts(replicas), shardLoopCount), "replicas share a loop while another is idle: %s", description)
+}
+
+// requireEvenSpread requires that the counts differ by at most 1, and that the shards use at least
+// minLoopCount loops unless each has its own.
+func requireEvenSpread(t *testing.T, countsByLoop map[int]int, minLoopCount int, description string) {
+	require.GreaterOrEqual(t, len(countsByLoop), min(sumCounts(countsByLoop), minLoopCount), description)
+	if counts := slices.Sorted(maps.Values(countsByLoop)); len(counts) > 0 {
+		require.LessOrEqual(t, counts[len(counts)-1]-counts[0], 1, "counts %v of %s", counts, description)
+	}
+}
+
+func sumCounts(countsByLoop map[int]int) (sum int) {
+	for _, count := range countsByLoop {
+		sum += count
+	}
+	return sum
 }
