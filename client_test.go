@@ -27,9 +27,10 @@ func TestOpenFailsClearly(t *testing.T) {
 	defer silent.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err = primakv.Open(ctx, primakv.Config{Endpoints: []string{silent.Addr().String()}})
+	address := silent.Addr().String()
+	_, err = primakv.Open(ctx, primakv.Config{Endpoints: []string{address, address}})
 	require.ErrorIs(t, err, primakv.ErrUnavailable)
-	require.ErrorContains(t, err, silent.Addr().String())
+	require.ErrorContains(t, err, "no cluster map from "+address+","+address+": ")
 }
 
 func TestCloseEndsBlockedAndLaterCalls(t *testing.T) {

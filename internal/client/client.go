@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"iter"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,7 +89,7 @@ func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire
 	}
 	causes := make(chan string, 1)
 	first.loop.Post(func() { causes <- cmp.Or(first.router.DescribeMapFailure(), "no node has responded") })
-	return nil, fmt.Errorf("%w: no cluster map from %v: %w: %s", coordinator.ErrUnavailable, endpoints, err, <-causes)
+	return nil, fmt.Errorf("%w: no cluster map from %s: %w: %s", coordinator.ErrUnavailable, strings.Join(endpoints, ","), err, <-causes)
 }
 
 func checkEndpoints(endpoints []string) error {

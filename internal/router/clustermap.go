@@ -149,7 +149,7 @@ func (r *Router) expireMapWaiters(now time.Duration) {
 			return false
 		}
 		failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "none of the nodes %s returned the cluster map within %v",
-			strings.Join(r.seeds, ", "), waiter.timeout)
+			strings.Join(r.seeds, ","), waiter.timeout)
 		if r.maps.lastCause != "" {
 			failure.Message += ": " + r.maps.lastCause
 		}

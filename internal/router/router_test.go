@@ -153,7 +153,7 @@ func TestWaitForClusterMap(t *testing.T) {
 	c.router.WaitForClusterMap(longTimeout, func(clusterMap *wire.ClusterMap, _ *wire.Error) { received = clusterMap })
 	c.Advance(2 * time.Second)
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, failure.GetCode())
-	require.Regexp(t, "nodes d, c .* within 1s: node .: connection refused", failure.Message)
+	require.Regexp(t, "nodes d,c .* within 1s: node .: connection refused", failure.Message)
 	require.Nil(t, received)
 
 	c.nodes["c"].isDown = false
