@@ -95,7 +95,7 @@ func TestBackupUnderLoadRestoresToAnotherShardCount(t *testing.T) {
 	isStopped.Store(true)
 	require.NoError(t, workers.Wait())
 	require.Equal(t, bankAccountCount+1, written.KeyCount)
-	sourceCLI.requireFailure(exitFailure, "never overwrites", "backup", path)
+	sourceCLI.requireFailure(exitUsage, "never overwrites", "backup", path)
 	sourceCLI.requireFailure(exitFailure, "not empty", "restore", path)
 	require.Equal(t, written, decodeLastLine[backupSummary](t, newCLI(t).requireSuccess("restore", "--verify-only", "--json", path)))
 
@@ -155,4 +155,25 @@ func TestInterruptedRestoreIsReportedAndRerun(t *testing.T) {
 	require.NoError(t, blocker.Rollback(ctx))
 	targetCLI.requireSuccess("restore", path)
 	require.Equal(t, sourceCLI.requireSuccess("scan"), targetCLI.requireSuccess("scan"))
+}
+
+// The endpoint has no listener, so exitUsage shows that the path is checked before connecting.
+func TestBackupRefusesAnInvalidPathAtOnce(t *testing.T) {
+	t.Parallel()
+	cli, directory := newCLI(t), t.TempDir()
+	existing, inAbsentDirectory := filepath.Join(directory, "existing"), filepath.Join(directory, "absent", "backup.pkv")
+	require.NoError(t, os.WriteFile(existing, []byte("content"), 0o600))
+	for path, message := range map[string]string{
+		"":                       "is empty",
+		existing:                 "never overwrites",
+		directory:                "never overwrites",
+		existing + "/backup.pkv": "not a directory",
+		inAbsentDirectory:        inAbsentDirectory + ": no such file or directory",
+	} {
+		cli.requireFailure(exitUsage, message, "backup", path, "--timeout=1s")
+	}
+	cli.requireFailure(exitUnavailable, "--timeout", "backup", filepath.Join(directory, "valid.pkv"), "--timeout=100ms")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1, "the check leaves no file")
 }

@@ -2,20 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/backup"
 	"github.com/primakv/primakv/internal/client"
 )
-
-const maxTransferConcurrency = 1024
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -30,102 +23,19 @@ PATH appears only once the backup is complete and durable. An existing PATH is n
 	}
 	flags := addTransferFlags(command, 8, "number of shards to read at once")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		start := time.Now()
+		start, path := time.Now(), arguments[0]
+		if err := backup.CheckPath(path); err != nil {
+			return usageError{err}
+		}
 		var summary backup.Summary
 		err := flags.transferKeys(command, "backing up", unknownTotal, func(ctx context.Context, cluster *client.Client, options backup.Options) (err error) {
-			summary, err = backup.Create(ctx, cluster, arguments[0], options)
+			summary, err = backup.Create(ctx, cluster, path, options)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		return flags.printSummary(command.OutOrStdout(), "wrote", arguments[0], summary, time.Since(start))
+		return flags.printSummary(command.OutOrStdout(), "wrote", path, summary, time.Since(start))
 	}
 	return command
-}
-
-// transferFlags are the flags of backup and restore.
-type transferFlags struct {
-	*connectionFlags
-	options backup.Options
-}
-
-func addTransferFlags(command *cobra.Command, concurrency int, concurrencyUsage string) *transferFlags {
-	transfer := &transferFlags{addConnectionFlags(command), backup.Options{Concurrency: concurrency, Timeout: time.Minute}}
-	command.Flags().Var(boundedCount{&transfer.options.Concurrency, maxTransferConcurrency}, "concurrency", concurrencyUsage)
-	command.Flags().Var((*positiveDuration)(&transfer.options.Timeout), "timeout", "time limit for connecting, and for a shard that makes no progress")
-	return transfer
-}
-
-// transferKeys calls transfer with a connected client and with options that drive a progress bar.
-func (t *transferFlags) transferKeys(command *cobra.Command, description string, keyCount int64,
-	transfer func(context.Context, *client.Client, backup.Options) error,
-) error {
-	opened, err := t.connectWithinTimeout(command.Context(), command.ErrOrStderr())
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	return showProgress(command.ErrOrStderr(), description, keyCount, func(onProgress func(int)) error {
-		options := t.options
-		options.OnProgress = onProgress
-		return transfer(command.Context(), (*client.Client)(opened), options)
-	}, progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
-}
-
-// connectWithinTimeout retries until --timeout. It prints each failed attempt, which takes a few
-// seconds, so that a wrong address is reported long before that.
-func (t *transferFlags) connectWithinTimeout(ctx context.Context, diagnostics io.Writer) (opened *primakv.Client, err error) {
-	err = withTimeout(ctx, t.options.Timeout, func(ctx context.Context) (err error) {
-		for {
-			if opened, err = t.openClient(ctx); !errors.Is(err, primakv.ErrUnavailable) || ctx.Err() != nil {
-				return err
-			}
-			fmt.Fprintf(diagnostics, "retrying until --timeout %v: %s\n", t.options.Timeout, escapeControlCharacters(err.Error()))
-		}
-	})
-	return opened, err
-}
-
-func (t *transferFlags) printSummary(output io.Writer, verb, path string, summary backup.Summary, duration time.Duration) error {
-	result := struct {
-		Path       string  `json:"path"`
-		KeyCount   int64   `json:"keys"`
-		FileSize   int64   `json:"bytes"`
-		SnapshotTS uint64  `json:"snapshot_ts"`
-		CreatedAt  string  `json:"created_at"`
-		Checksum   string  `json:"checksum"`
-		Seconds    float64 `json:"seconds"`
-	}{
-		path, summary.KeyCount, summary.FileSize, summary.SnapshotTS,
-		summary.CreatedAt.UTC().Format(time.RFC3339), fmt.Sprintf("%016x", summary.Checksum), duration.Seconds(),
-	}
-	text := fmt.Sprintf("%s %s: keys=%d bytes=%d created_at=%s checksum=%s seconds=%.1f",
-		verb, encodingText.format([]byte(path)), result.KeyCount, result.FileSize, result.CreatedAt, result.Checksum, result.Seconds)
-	return writeResult(output, t.json, result, text)
-}
-
-// unknownTotal makes showProgress draw a count without a bar.
-const unknownTotal = -1
-
-// showProgress draws a progress bar while work runs, rarely if output is a log. A bar that cannot be
-// written is no reason to stop.
-func showProgress(output io.Writer, description string, total int64, work func(onProgress func(int)) error, options ...progressbar.Option) error {
-	interval := 5 * time.Second
-	if isTerminal(output) {
-		interval = 100 * time.Millisecond
-	}
-	if total == 0 {
-		total = unknownTotal
-	}
-	bar := progressbar.NewOptions64(total, append(options,
-		progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description), progressbar.OptionShowCount(),
-		progressbar.OptionSetWidth(20), progressbar.OptionThrottle(interval), progressbar.OptionSetSpinnerChangeInterval(0),
-		progressbar.OptionShowTotalBytes(total != unknownTotal), progressbar.OptionSetRenderBlankState(true))...)
-	defer fmt.Fprintln(output)
-	err := work(func(count int) { _ = bar.Add(count) })
-	if err == nil {
-		_ = bar.Finish()
-	}
-	return err
 }

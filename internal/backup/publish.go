@@ -13,14 +13,34 @@ import (
 	"github.com/primakv/primakv/internal/durable"
 )
 
+// CheckPath returns the error, if any, with which Create would refuse path. It leaves no file.
+func CheckPath(path string) error {
+	file, err := createTemporaryFile(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), os.Remove(file.Name()))
+}
+
+// createTemporaryFile creates an empty file next to path, which must be absent.
+func createTemporaryFile(path string) (*os.File, error) {
+	if path == "" {
+		return nil, errors.New("the path of the backup is empty")
+	}
+	if err := checkAbsent(path); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+durable.TemporarySuffix)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok { // It names the temporary file.
+		return nil, fmt.Errorf("create %s: %w", path, pathError.Err)
+	}
+	return file, err
+}
+
 // publishFile durably creates path, for the owner only, with what write produces. path appears
 // complete or not at all, and an existing one is never replaced.
 func publishFile(path string, write func(io.Writer) error) error {
-	if err := checkAbsent(path); err != nil {
-		return err
-	}
-	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, filepath.Base(path)+".*"+durable.TemporarySuffix)
+	file, err := createTemporaryFile(path)
 	if err != nil {
 		return err
 	}
@@ -34,7 +54,7 @@ func publishFile(path string, write func(io.Writer) error) error {
 	if err := linkFile(file.Name(), path); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(vfs.Default, directory)
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 // linkFile prefers a hard link, which unlike a rename fails if newPath exists. Some file systems,
