@@ -59,6 +59,9 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 
 	preview := cli.requireFailure(exitUsage, "--yes", "recover", "--node", address)
 	require.Contains(t, preview.stdout, "9 unconfirmed replicas")
+	require.Contains(t, preview.stdout, "acknowledged commits of shards 1, 2, 3, 4, 5, 6, 7, 8\n")
+	preview = cli.requireFailure(exitUsage, "--yes", "recover", "--node", address, "--json")
+	require.Equal(t, 9, strings.Count(preview.stdout, "the log ends at index"))
 	cli.requireFailure(exitUnavailable, "", "put", "refused", "value", "--timeout", "1s")
 
 	require.Contains(t, cli.requireSuccess("recover", "--node", address, "--yes"), "recovered 9 replicas")

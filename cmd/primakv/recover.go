@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strings"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -22,7 +24,8 @@ A restarted replica votes only after its peers have confirmed that its disk is n
 they are down, its shard waits. Start them if you can: if the disk is an old copy, recover loses
 acknowledged writes.
 
-It first states what could be lost. Without --yes it then changes nothing and exits with code 2.`,
+It first states what could be lost, with --json for each replica. Without --yes it then changes
+nothing and exits with code 2.`,
 		Example: `  primakv recover --node 10.0.0.2:7400
   primakv recover --node 10.0.0.2:7400 --yes`,
 		Args: requireArguments(),
@@ -47,8 +50,7 @@ func recoverNode(ctx context.Context, client *admin.Client, address string, isCo
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("node %s has %d unconfirmed replicas\n%s", address, len(preview.GetReplicas()), strings.Join(preview.GetWarnings(), "\n"))
-	if err := writeResult(output, asJSON, newRecoveryJSON(preview, false), escapeControlCharacters(strings.TrimSpace(text))); err != nil {
+	if err := writeResult(output, asJSON, newRecoveryJSON(preview, false), summarizePossibleLoss(address, preview.GetReplicas())); err != nil {
 		return err
 	}
 	if len(preview.GetReplicas()) == 0 {
@@ -61,8 +63,29 @@ func recoverNode(ctx context.Context, client *admin.Client, address string, isCo
 	if err != nil {
 		return err
 	}
-	text = fmt.Sprintf("recovered %d replicas on node %s", len(recovered.GetReplicas()), address)
+	text := fmt.Sprintf("recovered %d replicas on node %s", len(recovered.GetReplicas()), address)
 	return writeResult(output, asJSON, newRecoveryJSON(recovered, true), text)
+}
+
+// summarizePossibleLoss returns a few lines, whatever the number of replicas.
+func summarizePossibleLoss(address string, replicas []*wire.ReplicaStatus) string {
+	summary := fmt.Sprintf("node %s has %d unconfirmed replicas", address, len(replicas))
+	if len(replicas) == 0 {
+		return summary
+	}
+	groups := make([]keyspace.GroupID, len(replicas))
+	for index, replica := range replicas {
+		groups[index] = replica.Group
+	}
+	slices.Sort(groups)
+	summary += "\nIf this disk is an old copy or the other disks are lost, whatever is missing from this disk is lost:"
+	if groups[0] == keyspace.MetadataGroup {
+		summary, groups = summary+"\n- membership changes and reserved timestamps of the metadata group", groups[1:]
+	}
+	if len(groups) > 0 {
+		summary += "\n- acknowledged commits of " + clusterstatus.NameGroups(groups)
+	}
+	return summary + "\n--json lists the last log index and term of each replica."
 }
 
 type recoveryJSON struct {

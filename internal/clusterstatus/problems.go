@@ -47,7 +47,7 @@ func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus)
 		}
 	}
 	for _, found := range order {
-		problems = append(problems, &wire.Problem{Description: nameGroups(affected[found]) + ": " + found.condition, Action: found.action})
+		problems = append(problems, &wire.Problem{Description: NameGroups(affected[found]) + ": " + found.condition, Action: found.action})
 	}
 	return problems
 }
@@ -147,13 +147,13 @@ func (d diagnoser) nameNodes(nodeIDs []uint32) string {
 	return strings.Join(addresses, ", ")
 }
 
-// nameGroups names groups, which are in ascending order and not empty.
-func nameGroups(groups []keyspace.GroupID) string {
+// NameGroups names groups, which are in ascending order and not empty.
+func NameGroups(groups []keyspace.GroupID) string {
 	switch {
 	case groups[0] == keyspace.MetadataGroup && len(groups) == 1:
 		return "the metadata group"
 	case groups[0] == keyspace.MetadataGroup:
-		return "the metadata group and " + nameGroups(groups[1:])
+		return "the metadata group and " + NameGroups(groups[1:])
 	case len(groups) == 1:
 		return fmt.Sprintf("shard %d", groups[0])
 	}

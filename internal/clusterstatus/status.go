@@ -133,7 +133,7 @@ func CheckDrained(status *wire.ClusterStatus, nodeID uint32) error {
 	}
 	for _, group := range ListGroups(status) {
 		if group.LeaderNodeId == 0 {
-			return fmt.Errorf("%s has no leader, so node %d may still be one of its voters", nameGroups([]keyspace.GroupID{group.Group}), nodeID)
+			return fmt.Errorf("%s has no leader, so node %d may still be one of its voters", NameGroups([]keyspace.GroupID{group.Group}), nodeID)
 		}
 	}
 	return nil
