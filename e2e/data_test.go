@@ -47,6 +47,11 @@ func testBinaryData(t *testing.T, cli cli) {
 	cli.withInput(string(largestValue)).requireSuccess("put", largestKey)
 	require.True(t, string(largestValue) == cli.requireSuccess("get", largestKey), "get changed the value")
 
+	cli.withInput("\ufeff6162\r\n63\r\n").requireSuccess("put", "--encoding", "hex", "78")
+	cli.withInput("\ufeffYWJj\r\nZA==\r\n").requireSuccess("put", "--encoding", "base64", "eQ==")
+	require.Equal(t, "abc", cli.requireSuccess("get", "x"))
+	require.Equal(t, "abcd", cli.requireSuccess("get", "y"))
+
 	cli.requireSuccess("put", "--encoding", "hex", "1b00ff", "1b5b324a0a")
 	require.Equal(t, "G1sySgo=\n", cli.requireSuccess("get", "--encoding", "base64", "GwD/"))
 	require.Equal(t, `"\x1b\x00\xff"`+"\t"+`"\x1b[2J\n"`+"\n", cli.requireSuccess("scan", "--prefix", "\x1b"))

@@ -37,6 +37,7 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 		{"node drian 1", "", "unknown command"},
 		{"get", "", "missing argument KEY"},
 		{"put key", "", "missing argument VALUE"},
+		{"put 6b --encoding hex", "\r\n", "missing argument VALUE"},
 		{"put key two words", "", `unexpected argument "words"`},
 		{"get key --color", "", "unknown flag"},
 		{"get key --endpoints localhost", "", "host:port"},

@@ -21,6 +21,8 @@ const (
 	encodingBase64 encoding = "base64"
 )
 
+const byteOrderMark = "\ufeff"
+
 func addEncodingFlag(command *cobra.Command) *encoding {
 	selected := encodingText
 	command.Flags().Var(&selected, "encoding", "encoding of keys and values in input and output: text, hex or base64")
@@ -47,9 +49,9 @@ func (e *encoding) Set(name string) error {
 func (e encoding) decode(name, text string) (data []byte, err error) {
 	switch e {
 	case encodingHex:
-		data, err = hex.DecodeString(strings.TrimSpace(text))
+		data, err = hex.DecodeString(removeLayout(text))
 	case encodingBase64:
-		data, err = base64.StdEncoding.DecodeString(strings.TrimSpace(text))
+		data, err = base64.StdEncoding.DecodeString(removeLayout(text))
 	default:
 		data = []byte(text)
 	}
@@ -57,6 +59,14 @@ func (e encoding) decode(name, text string) (data []byte, err error) {
 		return nil, newUsageError("%s %.40q is not valid %s: %w", name, text, e, err)
 	}
 	return data, nil
+}
+
+var lineBreakRemover = strings.NewReplacer("\r", "", "\n", "")
+
+// removeLayout returns hex or base64 text without a byte order mark, line breaks and surrounding
+// white space.
+func removeLayout(text string) string {
+	return lineBreakRemover.Replace(strings.TrimSpace(strings.TrimPrefix(text, byteOrderMark)))
 }
 
 // encode is the inverse of decode. The result of encodingText can contain any byte.

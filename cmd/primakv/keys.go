@@ -83,16 +83,17 @@ func newPutCommand() *cobra.Command {
 	return command
 }
 
-// readValue refuses empty input, so that a script with a missing argument does not erase a value.
+// readValue refuses an empty value, so that a script with a missing argument does not erase a value.
 func readValue(command *cobra.Command, encoding encoding) ([]byte, error) {
 	input, err := readInput(command, maxEncodedValueSize)
 	if err != nil {
 		return nil, fmt.Errorf("read a value of at most %d bytes: %w", primakv.MaxValueSize, err)
 	}
-	if input == "" {
-		return nil, newUsageError(`missing argument VALUE, and standard input is empty; pass "" to store an empty value`)
+	value, err := decodeValue(encoding, input)
+	if err == nil && len(value) == 0 {
+		return nil, newUsageError(`missing argument VALUE, and standard input holds no value; pass "" to store an empty value`)
 	}
-	return decodeValue(encoding, input)
+	return value, err
 }
 
 func newDeleteCommand() *cobra.Command {

@@ -32,10 +32,7 @@ type operation struct {
 	delta int64  // For operationAdd.
 }
 
-const (
-	fieldSeparators = " \t"
-	byteOrderMark   = "\ufeff"
-)
+const fieldSeparators = " \t"
 
 // parseScript parses the input of the txn command.
 func parseScript(script string, encoding encoding) ([]operation, error) {
