@@ -139,7 +139,7 @@ func parseStartTime(text string) (time.Time, error) {
 
 func newMergeCommand(connection *connectionFlags) *cobra.Command {
 	var outputPath string
-	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the --output files of the generators of one run", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the --output files of the generators of one run", Args: requireArguments("FILE...")}
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		results := make([]bench.Result, len(paths))
 		for index, path := range paths {

@@ -31,7 +31,7 @@ any command as --cert-dir. Keep ca.key elsewhere: it is needed only to create ce
 			Use:     "node HOST...",
 			Short:   "Create a node's certificate, for the DNS names and IP addresses by which it is reached",
 			Example: "  primakv cert node --ca-dir ca --cert-dir node1 10.0.0.1 127.0.0.1",
-			Args:    cobra.MinimumNArgs(1),
+			Args:    requireArguments("HOST..."),
 		}),
 		addCertificateRunner(security.RoleAdmin, &cobra.Command{
 			Use:     "admin",
@@ -86,7 +86,7 @@ func addCertificateRunner(role security.Role, command *cobra.Command) *cobra.Com
 }
 
 func addCertificateOutputFlags(command *cobra.Command, directory *string, asJSON *bool) {
-	command.Flags().StringVar(directory, "cert-dir", "", "`directory` to write to; created if absent")
+	command.Flags().Var((*nonEmptyString)(directory), "cert-dir", "`directory` to write to; created if absent")
 	markFlagsRequired(command, "cert-dir")
 	addJSONFlag(command.Flags(), asJSON)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/security"
 	"github.com/primakv/primakv/internal/server"
 )
 
@@ -50,7 +51,8 @@ func getExitCode(err error) int {
 		return exitOutcomeUnknown
 	case errors.Is(err, errInterrupted):
 		return exitInterrupted
-	case errors.As(err, &usageError{}), errors.Is(err, primakv.ErrTooLarge), errors.Is(err, server.ErrInvalidConfig):
+	case errors.As(err, &usageError{}), errors.Is(err, primakv.ErrTooLarge),
+		errors.Is(err, server.ErrInvalidConfig), errors.Is(err, security.ErrInvalidHost):
 		return exitUsage
 	case errors.Is(err, primakv.ErrNotFound):
 		return exitNotFound

@@ -45,7 +45,7 @@ func addCertificateDirectoryFlag(flags *pflag.FlagSet, target *string) {
 }
 
 func addDataDirectoryFlag(command *cobra.Command, target *string, usage string) {
-	command.Flags().StringVar(target, "data-dir", "", usage)
+	command.Flags().Var((*nonEmptyString)(target), "data-dir", usage)
 	markFlagsRequired(command, "data-dir")
 }
 
@@ -76,14 +76,17 @@ func validateAddresses(flagName string, addresses ...string) error {
 }
 
 // requireArguments accepts the positional arguments with the given names. Those in square brackets
-// are optional.
+// are optional, and a last one with "..." may be repeated.
 func requireArguments(names ...string) cobra.PositionalArgs {
 	return func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) > len(names) {
+			if len(names) > 0 && strings.Contains(names[len(names)-1], "...") {
+				return nil
+			}
 			return fmt.Errorf("unexpected argument %.40q", arguments[len(names)])
 		}
 		if missing := names[len(arguments):]; len(missing) > 0 && !strings.HasPrefix(missing[0], "[") {
-			return fmt.Errorf("missing argument %s", missing[0])
+			return fmt.Errorf("missing argument %s", strings.TrimSuffix(missing[0], "..."))
 		}
 		return nil
 	}

@@ -26,6 +26,21 @@ func (d *positiveDuration) Set(text string) error {
 	return nil
 }
 
+// nonEmptyString is a pflag.Value that refuses "", which an unset shell variable expands to.
+type nonEmptyString string
+
+func (nonEmptyString) Type() string { return "string" }
+
+func (s nonEmptyString) String() string { return string(s) }
+
+func (s *nonEmptyString) Set(text string) error {
+	if text == "" {
+		return errors.New("expected a non-empty value")
+	}
+	*s = nonEmptyString(text)
+	return nil
+}
+
 // boundedCount is a pflag.Value that accepts the integers from 1 to maximum.
 type boundedCount struct {
 	target  *int

@@ -79,7 +79,7 @@ type outcomeMethod func(*primakv.Client, context.Context, primakv.TxnID, ...[]by
 // addOutcomeRunner makes command call method with its arguments and print the outcome.
 func addOutcomeRunner(method outcomeMethod, command *cobra.Command) *cobra.Command {
 	flags, encoding := addRequestFlags(command, defaultRequestTimeout), addEncodingFlag(command)
-	command.Args = cobra.MinimumNArgs(1)
+	command.Args = requireArguments("TXN_ID", "[KEY...]")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var id primakv.TxnID
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {

@@ -24,6 +24,9 @@ const (
 	clockSkewAllowance = time.Hour
 )
 
+// ErrInvalidHost reports an unusable element of CertificateConfig.Hosts.
+var ErrInvalidHost = errors.New("invalid host")
+
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
 // CreateCA writes ca.crt and ca.key to directory, which it creates if needed. If either file
@@ -123,7 +126,7 @@ func newRoleTemplate(config CertificateConfig) (*x509.Certificate, error) {
 		case hostNamePattern.MatchString(host):
 			template.DNSNames = append(template.DNSNames, host)
 		default:
-			return nil, fmt.Errorf("host is %q, expected a DNS name or an IP address without a port", host)
+			return nil, fmt.Errorf("%w %q, expected a DNS name or an IP address without a port", ErrInvalidHost, host)
 		}
 	}
 	return template, nil
