@@ -24,9 +24,9 @@ type connectionFlags struct {
 
 // addConnectionFlags registers --endpoints, --cert-dir and --json on command and its subcommands.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
-	connection := &connectionFlags{}
+	connection := &connectionFlags{endpoints: []string{defaultAddress}}
 	flags := command.PersistentFlags()
-	flags.StringSliceVar(&connection.endpoints, "endpoints", []string{defaultAddress}, "comma-separated host:port `addresses` of any nodes")
+	flags.Var(&addressList{target: &connection.endpoints}, "endpoints", "comma-separated host:port `addresses` of any nodes")
 	addCertificateDirectoryFlag(flags, &connection.certificateDirectory)
 	addJSONFlag(flags, &connection.json)
 	return connection

@@ -41,6 +41,30 @@ func (s *nonEmptyString) Set(text string) error {
 	return nil
 }
 
+// addressList is a pflag.Value for comma-separated addresses, which may have white space around them.
+// The first use of the flag replaces the default, and later ones append.
+type addressList struct {
+	target *[]string
+	isSet  bool
+}
+
+func (*addressList) Type() string { return "addresses" }
+
+func (l *addressList) String() string { return strings.Join(*l.target, ",") }
+
+func (l *addressList) Set(text string) error {
+	if !l.isSet {
+		*l.target, l.isSet = nil, true
+	}
+	if text == "" {
+		return nil
+	}
+	for address := range strings.SplitSeq(text, ",") {
+		*l.target = append(*l.target, strings.TrimSpace(address))
+	}
+	return nil
+}
+
 // boundedCount is a pflag.Value that accepts the integers from 1 to maximum.
 type boundedCount struct {
 	target  *int

@@ -18,3 +18,13 @@ func TestByteSize(t *testing.T) {
 		require.Error(t, new(byteSize).Set(text), text)
 	}
 }
+
+func TestAddressList(t *testing.T) {
+	addresses := []string{"default:1"}
+	list := &addressList{target: &addresses}
+	require.NoError(t, list.Set("a:1, b:2\r"))
+	require.NoError(t, list.Set(""))
+	require.NoError(t, list.Set("[::1]:3"))
+	require.Equal(t, []string{"a:1", "b:2", "[::1]:3"}, addresses)
+	require.Equal(t, "a:1,b:2,[::1]:3", list.String())
+}

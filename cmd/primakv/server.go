@@ -87,7 +87,7 @@ reloads node.crt and node.key.`,
 	addDataDirectoryFlag(command, &config.DataDirectory, "`directory` of the node's data; created if absent")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "host:port `address` to listen on")
 	flags.StringVar(&config.Advertise, "advertise", "", "host:port `address` by which others reach this node (default: --listen)")
-	flags.StringSliceVar(&config.Join, "join", nil, "comma-separated `addresses` of a few nodes of the cluster; may include this one")
+	flags.Var(&addressList{target: &config.Join}, "join", "comma-separated `addresses` of a few nodes of the cluster; may include this one")
 	flags.StringVar(&config.Zone, "zone", "", "`name` of the failure domain; a shard's replicas are spread over zones")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow a non-loopback address without TLS: whoever reaches it has full access")
 	settings := addNodeSettings(command)
