@@ -59,6 +59,7 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 		{"cert node --cert-dir " + directory, "", "missing argument HOST\n"},
 		{"cert node host1 host2:7400 --cert-dir " + directory, "", `invalid host "host2:7400"`},
 		{"local --data-dir=", "", "non-empty"},
+		{"bench claim --cpu-profile " + directory + "/absent/profile --output " + directory + "/result", "", "--cpu-profile"},
 		{"init --nodes 3", "", `"shards" not set`},
 		{"recover", "", `"node" not set`},
 		{"server", "", `"data-dir" not set`},
@@ -70,6 +71,7 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 		result := cli.withInput(test.input).requireFailure(exitUsage, test.message, strings.Fields(test.commandLine)...)
 		require.Empty(t, result.stdout)
 	}
+	require.NoFileExists(t, directory+"/result")
 	cli.withVariable("PRIMAKV_TIMEOUT", "soon").requireFailure(exitUsage, "PRIMAKV_TIMEOUT", "get", "key")
 	require.NotContains(t, cli.requireFailure(exitUsage, `\x1b`, "get", "--\x1b[2J").stderr, "\x1b")
 }

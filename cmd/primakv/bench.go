@@ -55,7 +55,7 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 		if name == "load" && options.Keys == 0 {
 			return newUsageError("--keys is required")
 		}
-		if err := checkOutputPath(outputPath); err != nil {
+		if err := errors.Join(checkWritable("--output", outputPath), checkWritable("--cpu-profile", profilePath)); err != nil {
 			return err
 		}
 		client, err := connection.openClient(command.Context())
@@ -161,14 +161,19 @@ func newMergeCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-// checkOutputPath fails before a run whose result could not be saved. It keeps an existing file.
-func checkOutputPath(path string) error {
+// checkWritable fails before a run whose result could not be saved at path, the value of the flag
+// flagName. It neither changes an existing file nor leaves a new one.
+func checkWritable(flagName, path string) error {
 	if path == "" {
 		return nil
 	}
+	_, statErr := os.Lstat(path)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
-		return newUsageError("--output: %w", err)
+		return newUsageError("%s: %w", flagName, err)
+	}
+	if errors.Is(statErr, os.ErrNotExist) {
+		return errors.Join(file.Close(), os.Remove(path))
 	}
 	return file.Close()
 }
@@ -182,7 +187,7 @@ func reportBenchResult(command *cobra.Command, result bench.Result, outputPath s
 		}
 	}
 	if asJSON {
-		return errors.Join(saveErr, json.NewEncoder(command.OutOrStdout()).Encode(result.WithoutHistograms()), result.Err())
+		return errors.Join(saveErr, writeJSON(command.OutOrStdout(), result.WithoutHistograms()), result.Err())
 	}
 	return errors.Join(saveErr, result.WriteText(command.OutOrStdout()), result.Err())
 }

@@ -53,12 +53,7 @@ The latency figures include the failover. "primakv bench" measures peak throughp
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				err = writeJSON(command.OutOrStdout(), result.WithoutHistograms())
-			} else {
-				err = result.WriteText(command.OutOrStdout())
-			}
-			return errors.Join(err, result.Err())
+			return reportBenchResult(command, result, "", asJSON)
 		},
 	}
 	addJSONFlag(command.Flags(), &asJSON)
