@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -49,7 +50,7 @@ func countFields(message []byte) (count int) {
 }
 
 // jsonCodec implements connect.Codec. Unlike Connect's default, it refuses unknown fields: a
-// misspelled "readTokens" would otherwise commit without validation.
+// misspelled "readTokens" would otherwise commit without validation. It ignores a byte order mark.
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
@@ -62,7 +63,7 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if err := checkElementCount(countSeparators(data)); err != nil {
 		return err
 	}
-	return protojson.Unmarshal(data, message.(proto.Message))
+	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), message.(proto.Message))
 }
 
 // countSeparators returns the number of commas outside the strings of a JSON text.

@@ -27,6 +27,7 @@ func TestJSONFormats(t *testing.T) {
 		{"Read", `{"keys": ["count"], "format": "INTEGER"}`}:    `[{"key": "count", "integer": "-3"}]`,
 		{"Read", `{"keys": ["empty"], "format": "BYTES"}`}:      `[{"keyBytes": "ZW1wdHk=", "valueBytes": ""}]`,
 		{"Scan", `{"start": "d", "end": "u", "keysOnly":true}`}: `[{"key": "empty"}, {"key": "text"}]`,
+		{"Read", "\ufeff{\"keys\": [\"empty\"]}\r\n"}:           `[{"key": "empty", "value": ""}]`,
 		{"Scan", `{"prefix": "none"}`}:                          `[]`,
 	} {
 		require.JSONEq(t, expected, getField(t, h.post(request[0], request[1]), "entries"), request)
