@@ -50,8 +50,8 @@ func (q *Queue) ListLeases(ctx context.Context, txn *primakv.Txn, idPrefix []byt
 // ListIndex iterates in time order over one partition of the index of state. tenant is ignored
 // unless state is Ready.
 func (q *Queue) ListIndex(ctx context.Context, txn *primakv.Txn, state State, tenant string, partition int) iter.Seq2[Entry, error] {
-	if state < Ready || state > Dead {
-		return func(yield func(Entry, error) bool) { yield(Entry{}, fmt.Errorf("%v has no index", state)) }
+	if err := q.checkPartition(state, tenant, partition); err != nil {
+		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
 	}
 	prefix := q.encodeIndexPrefix(state, tenant, partition)
 	return scanPrefix(ctx, txn, prefix, func(pair primakv.KeyValue) (Entry, error) {

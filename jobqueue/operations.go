@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -16,8 +15,8 @@ func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, er
 	if job.ID == (ID{}) {
 		return Job{}, errors.New("job ID is zero, expected a result of NewID")
 	}
-	if job.Tenant == "" || strings.ContainsAny(job.Tenant, "{}") {
-		return Job{}, fmt.Errorf("tenant is %q, expected a non-empty name without braces", job.Tenant)
+	if err := checkTenant(job.Tenant); err != nil {
+		return Job{}, err
 	}
 	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
 	return job, q.putJob(ctx, txn, job, Entry{}, job.Entry())

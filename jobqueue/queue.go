@@ -72,14 +72,42 @@ func (q *Queue) PartitionCount(tenant string) int { return max(1, q.config.Parti
 
 // LocateEntry returns the partition of its index that holds entry.
 func (q *Queue) LocateEntry(entry Entry) int {
-	if entry.State == Ready {
-		return entry.JobID.selectPartition(q.PartitionCount(entry.Tenant))
+	return entry.JobID.selectPartition(q.countIndexPartitions(entry.State, entry.Tenant))
+}
+
+func (q *Queue) countIndexPartitions(state State, tenant string) int {
+	if state == Ready {
+		return q.PartitionCount(tenant)
 	}
-	return entry.JobID.selectPartition(SharedPartitionCount)
+	return SharedPartitionCount
+}
+
+// checkPartition refuses an index partition that cannot hold a job, and so would always seem empty.
+func (q *Queue) checkPartition(state State, tenant string, partition int) error {
+	if state < Ready || state > Dead {
+		return fmt.Errorf("%v has no index", state)
+	}
+	if count := q.countIndexPartitions(state, tenant); partition < 0 || partition >= count {
+		return fmt.Errorf("partition of the %v index is %d, expected 0 to %d", state, partition, count-1)
+	}
+	if state == Ready {
+		return checkTenant(tenant)
+	}
+	return nil
+}
+
+func checkTenant(tenant string) error {
+	if tenant == "" || strings.ContainsAny(tenant, "{}") {
+		return fmt.Errorf("tenant is %q, expected a non-empty name without braces", tenant)
+	}
+	return nil
 }
 
 // scanHead returns the first entry of an index partition whose time is at most latest.
 func (q *Queue) scanHead(ctx context.Context, txn *primakv.Txn, state State, tenant string, partition int, latest time.Time) (Entry, error) {
+	if err := q.checkPartition(state, tenant, partition); err != nil {
+		return Entry{}, err
+	}
 	start := q.encodeIndexPrefix(state, tenant, partition)
 	end := binary.BigEndian.AppendUint64(start, encodeTime(latest)+1)
 	for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: 1, SkipLocked: !q.config.Plain}) {

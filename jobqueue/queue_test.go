@@ -340,5 +340,17 @@ func testInvalidInput(f fixture) {
 	}
 	_, err = f.deleteOldest(jobqueue.Job{State: jobqueue.Ready, Tenant: tenant}, epoch)
 	require.ErrorContains(f, err, "state is ready")
+	for _, partition := range []int{-1, 1} {
+		_, _, err = f.claim(partition, epoch)
+		require.ErrorContains(f, err, "expected 0 to 0")
+	}
+	require.ErrorContains(f, f.update(func(txn *primakv.Txn) error {
+		_, _, err := f.queue.Claim(f.Context(), txn, "", 0, epoch)
+		return err
+	}), `tenant is ""`)
+	require.ErrorContains(f, f.update(func(txn *primakv.Txn) error {
+		_, _, err := f.queue.RequeueStalled(f.Context(), txn, jobqueue.SharedPartitionCount, epoch)
+		return err
+	}), "partition of the running index is 1024")
 	require.Zero(f, f.readCounts())
 }
