@@ -43,9 +43,9 @@ const (
 	RaftMessageType_RAFT_REMOVAL_QUERY RaftMessageType = 14
 	// The sender has applied the removal of the recipient.
 	RaftMessageType_RAFT_REMOVAL_PROOF RaftMessageType = 15
-	// A candidate that has enough votes asks a voter whether it still has its vote of term.
+	// A candidate that has enough votes asks a voter whether it has restarted since its vote.
 	RaftMessageType_RAFT_VOTE_QUERY RaftMessageType = 16
-	// The sender has durably voted for the recipient in term.
+	// Counts if its run_id is that of the vote.
 	RaftMessageType_RAFT_VOTE_PROOF RaftMessageType = 17
 	// An empty replica asks a node about a candidate's log, which ends at index and log_term.
 	RaftMessageType_RAFT_LOG_QUERY RaftMessageType = 18
@@ -268,7 +268,8 @@ type RaftMessage struct {
 	// The sender has recently been overloaded, and should not be given the leadership.
 	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
 	// A random number that the reply repeats, which proves that the reply is not a delayed one. A
-	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, and a RAFT_LOG_PROOF that of a RAFT_LOG_QUERY.
+	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, a vote or pre-vote response that of its request,
+	// and a RAFT_VOTE_PROOF or RAFT_LOG_PROOF that of its query.
 	Challenge uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// With abstains: the sender lacks the RAFT_LOG_PROOF messages for the candidate's log.
 	IsProvisional bool `protobuf:"varint,20,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
@@ -277,7 +278,9 @@ type RaftMessage struct {
 	// The map_version of the sender's applied ReplicaState.
 	AppliedMapVersion uint64 `protobuf:"varint,22,opt,name=applied_map_version,json=appliedMapVersion,proto3" json:"applied_map_version,omitempty"`
 	// The sender is a voter of its applied configuration, and its log does not hold its removal.
-	IsVoter       bool `protobuf:"varint,23,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	IsVoter bool `protobuf:"varint,23,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// In a vote response or a RAFT_VOTE_PROOF: a random number that changes when the sender restarts.
+	RunId         uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +474,13 @@ func (x *RaftMessage) GetIsVoter() bool {
 		return x.IsVoter
 	}
 	return false
+}
+
+func (x *RaftMessage) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -1137,7 +1147,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xf5\x05\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\x8c\x06\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1164,7 +1174,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vmap_version\x18\x15 \x01(\x04R\n" +
 	"mapVersion\x12.\n" +
 	"\x13applied_map_version\x18\x16 \x01(\x04R\x11appliedMapVersion\x12\x19\n" +
-	"\bis_voter\x18\x17 \x01(\bR\aisVoter\"k\n" +
+	"\bis_voter\x18\x17 \x01(\bR\aisVoter\x12\x15\n" +
+	"\x06run_id\x18\x18 \x01(\x06R\x05runId\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +

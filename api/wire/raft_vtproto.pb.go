@@ -47,6 +47,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.MapVersion = m.MapVersion
 	r.AppliedMapVersion = m.AppliedMapVersion
 	r.IsVoter = m.IsVoter
+	r.RunId = m.RunId
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -289,6 +290,14 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.IsVoter {
 		i--
@@ -1128,6 +1137,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsVoter {
 		n += 3
 	}
+	if m.RunId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1903,6 +1915,16 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVoter = bool(v != 0)
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4014,6 +4036,16 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsVoter = bool(v != 0)
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

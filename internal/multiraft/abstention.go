@@ -31,7 +31,11 @@ type pendingAbstention struct {
 
 // beginAbstention handles a vote or pre-vote request to an empty replica.
 func (r *replica) beginAbstention(request *wire.RaftMessage) {
-	provisional := makeAbstention(request)
+	if request.Type == wire.RaftMessageType_RAFT_VOTE {
+		// Like a voter, it must follow no leader of an earlier term. Without a configuration, this message only raises the term.
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_TIMEOUT_NOW, From: request.From, To: r.id, Term: request.Term}))
+	}
+	provisional := makeAbstention(request, r.runID)
 	provisional.IsProvisional = true
 	r.send(provisional)
 	desired, now := r.getDesiredNodes(), r.worker.loop.Now()
@@ -75,6 +79,6 @@ func (r *replica) receiveLogProof(proof *wire.RaftMessage) {
 func (r *replica) abstainIfProven(index int) {
 	if pending := r.abstentions[index]; len(pending.unproven) <= pending.allowedUnprovenCount {
 		r.abstentions = slices.Delete(r.abstentions, index, index+1)
-		r.send(makeAbstention(pending.request))
+		r.send(makeAbstention(pending.request, r.runID))
 	}
 }

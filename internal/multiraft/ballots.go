@@ -80,14 +80,17 @@ func (r *replica) listNextVoters() []uint64 {
 
 // requestVote sends a request of Raft, and once per round also to a learner that may be a voter.
 func (r *replica) requestVote(request *raftpb.Message) {
-	request.Commit = new(r.store.commit) // For rejectAsRemoved.
-	r.send(encodeMessage(request))
+	sendTo := func(id uint64) {
+		message := encodeMessage(request)
+		message.To, message.Challenge = id, r.runID
+		message.Commit = r.store.commit // For rejectAsRemoved.
+		r.send(message)
+	}
+	sendTo(request.GetTo())
 	firstPeerIndex := slices.IndexFunc(r.applied.Voters, func(id uint64) bool { return id != r.id })
 	for _, id := range r.listNextVoters() {
 		if !r.isVoter(id) && request.GetTo() == r.applied.Voters[firstPeerIndex] {
-			duplicate := encodeMessage(request)
-			duplicate.To = id
-			r.send(duplicate)
+			sendTo(id)
 		}
 	}
 }
@@ -108,6 +111,9 @@ func (r *replica) receiveBallot(ballot *wire.RaftMessage) {
 		r.adoptCommit(ballot)
 		r.step(decodeMessage(ballot))
 		return
+	}
+	if ballot.From != r.id && ballot.Challenge != r.runID {
+		return // An earlier run has campaigned in the same term, possibly with a longer log.
 	}
 	round := r.findRound(ballot)
 	if round == nil || !r.isVoter(ballot.From) && !r.isLearner(ballot.From) {

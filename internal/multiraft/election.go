@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -114,8 +115,9 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		r.beginAbstention(request)
 		return
 	}
-	if r.isUnpromotedLearner() && !r.isLogBehind(request, r.store.commit) {
-		// It cannot campaign, so its uncommitted entries must not make Raft refuse every candidate.
+	if r.isUnpromotedLearner() && !r.isLogBehind(request, r.store.commit) && r.store.lastTerm() < request.Term {
+		// It cannot campaign, so its uncommitted entries must not make Raft refuse every candidate. One of
+		// the requested term must, since it may be all that shows a vote that the replica has lost.
 		request = request.CloneVT()
 		request.Index, request.LogTerm = r.store.lastIndex(), r.store.lastTerm()
 	}
@@ -135,5 +137,30 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	case isCandidateBehind && r.leaderID == 0:
 		r.campaignSoon()
 	}
+	r.stepVoteRequest(request)
+}
+
+// stepVoteRequest passes request to Raft, and sends its response with the challenge of request. Raft's
+// responses do not name their requests, so no Ready may hold those of two.
+func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 	r.step(decodeMessage(request))
+	if !r.raft.HasReady() {
+		return
+	}
+	ready := r.raft.Ready()
+	var ballot *wire.RaftMessage
+	for _, message := range ready.Messages {
+		index := slices.IndexFunc(message.Responses, func(response *raftpb.Message) bool {
+			return response.GetTo() == request.From && (response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp)
+		})
+		if index >= 0 {
+			ballot = encodeMessage(message.Responses[index])
+			message.Responses = slices.Delete(message.Responses, index, index+1)
+		}
+	}
+	r.handleReady(ready)
+	if ballot != nil {
+		ballot.Challenge, ballot.RunId = request.Challenge, r.runID
+		r.runWhenDurable(func() { r.send(ballot) })
+	}
 }

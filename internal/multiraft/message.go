@@ -106,10 +106,13 @@ func isFromLeader(message *wire.RaftMessage) bool {
 }
 
 // makeAbstention answers a vote or pre-vote request on behalf of a replica without state.
-func makeAbstention(request *wire.RaftMessage) *wire.RaftMessage {
+func makeAbstention(request *wire.RaftMessage, runID uint64) *wire.RaftMessage {
 	responseType := wire.RaftMessageType_RAFT_VOTE_RESPONSE
 	if request.Type == wire.RaftMessageType_RAFT_PRE_VOTE {
 		responseType = wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE
 	}
-	return &wire.RaftMessage{Type: responseType, Group: request.Group, From: request.To, To: request.From, Term: request.Term, Abstains: true}
+	return &wire.RaftMessage{
+		Type: responseType, Group: request.Group, From: request.To, To: request.From, Term: request.Term, Abstains: true,
+		Challenge: request.Challenge, RunId: runID,
+	}
 }

@@ -25,6 +25,9 @@ type replica struct {
 	logger *slog.Logger
 	group  keyspace.GroupID
 	id     uint64
+	// runID is random, and unlike the nonce it outlasts the recovery. It tells this replica's requests
+	// and ballots from those that it sent before a restart, possibly on another disk.
+	runID uint64
 
 	raft    *raft.RawNode
 	store   *store
@@ -68,7 +71,7 @@ type replica struct {
 func newReplica(w *worker, s *store, recovery recovery) *replica {
 	r := &replica{
 		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: recovery,
-		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId),
+		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId), runID: drawNonce(w.loop),
 	}
 	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
 		ID:      r.id,
