@@ -1,0 +1,115 @@
+package multiraft
+
+// appendEntry appends an entry to the log of the leader id, after which configuration holds.
+func (s *modelState) appendEntry(id int, configuration uint8) {
+	leader := &s.replicas[id]
+	t := &s.terms[leader.term]
+	t.lastIndex++
+	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration}
+	leader.last, leader.matchIndexes[leader.term] = t.getPosition(t.lastIndex), t.lastIndex
+}
+
+// proposeEntries lets the leader id append a command or the next change. See propose and reconcile.
+func (m *modelSearch) proposeEntries(s *modelState, id int) {
+	leader := &s.replicas[id]
+	t := &s.terms[leader.term]
+	configuration := t.entries[t.lastIndex].configuration
+	if isServing := t.entries[t.commit].term == leader.term && t.entries[t.commit].configuration == t.configuration; !isServing {
+		return
+	}
+	if s.used.commands < m.limits.commands && (configuration == t.configuration || m.mutant == commandFollowsAnUnappliedChange) {
+		next := *s
+		next.used.commands++
+		next.appendEntry(id, configuration)
+		m.visit(&next, modelStep{"replica %d proposes a command at index %d", id, t.lastIndex + 1})
+	}
+	if configuration == t.configuration && configuration < m.getFinalConfiguration() && leader.isVoter(configuration+1) {
+		next := *s
+		next.appendEntry(id, configuration+1)
+		m.visit(&next, modelStep{"replica %d proposes a change at index %d", id, t.lastIndex + 1})
+	}
+}
+
+// applyChange lets the leader id apply a committed change.
+func (m *modelSearch) applyChange(s *modelState, id int) {
+	term := s.replicas[id].term
+	t := &s.terms[term]
+	if configuration := t.entries[t.commit].configuration; configuration != t.configuration {
+		next := *s
+		next.terms[term].configuration = configuration
+		if !s.replicas[id].isVoter(configuration) {
+			next.replicas[id].role = modelFollower
+		}
+		m.visit(&next, modelStep{"replica %d applies configuration %d", id, configuration})
+	}
+}
+
+// commitAndAdmit lets the leader of term commit and admit as early as it can, since a delay only
+// postpones the steps that depend on it. See receiveRejoinRequest.
+func (m *modelSearch) commitAndAdmit(s *modelState, term uint8) {
+	t := &s.terms[term]
+	for index := t.commit + 1; index <= t.lastIndex; index++ {
+		if t.entries[index].term == term && s.hasMajority(t.configuration, func(r modelReplica) bool { return r.matchIndexes[term] >= index }) {
+			t.commit = index
+		}
+	}
+	for id := range s.replicas {
+		r := &s.replicas[id]
+		if !r.isRecovering || !r.isMember(t.configuration) || r.term > term || r.targetIndexes[term] != 0 {
+			continue
+		}
+		if m.mutant == admissionNeedsNoRound ||
+			t.entries[t.commit].term == term && s.hasMajority(t.configuration, func(r modelReplica) bool { return r.mayFollow(term) }) {
+			r.targetIndexes[term] = t.lastIndex
+		}
+	}
+}
+
+// acceptEntries delivers to the replica id each prefix of the log of each past or present leader.
+func (m *modelSearch) acceptEntries(s *modelState, id int) {
+	for term := range uint8(len(s.terms)) {
+		r, t := &s.replicas[id], &s.terms[term]
+		if !r.mayFollow(term) || r.role == modelLeader && r.term == term {
+			continue
+		}
+		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
+			next := *s
+			follower, position := &next.replicas[id], t.getPosition(index)
+			follower.enterTerm(term)
+			follower.role, follower.isEmpty = modelFollower, false
+			if index > r.last.index || s.getPrefix(r.last, index) != position {
+				follower.last = position
+			}
+			if position.term == term {
+				follower.matchIndexes[term] = max(r.matchIndexes[term], index)
+			}
+			if index >= r.targetIndexes[term] || m.mutant == admissionEndsTheRecovery {
+				follower.endRecovery()
+			}
+			if follower.last != r.last || follower.matchIndexes != r.matchIndexes || follower.isRecovering != r.isRecovering {
+				m.visit(&next, modelStep{"replica %d follows term %d", id, term})
+			}
+		}
+	}
+}
+
+// adoptEntries gives the replica id committed entries from each removed replica. See rejectAsRemoved.
+func (m *modelSearch) adoptEntries(s *modelState, id int) {
+	r := &s.replicas[id]
+	for _, source := range s.replicas {
+		if r.isEmpty || source.membership == 0 || source.isVoter(m.getFinalConfiguration()) || !r.last.isBehind(source.last) {
+			continue
+		}
+		hasRemoval := false
+		for index := source.last.index; index > 0; index-- {
+			position := s.getPrefix(source.last, index)
+			hasRemoval = hasRemoval || s.isCommitted(position) && !source.isMember(s.getEntry(position).configuration)
+			if hasRemoval && (index > r.last.index || s.getPrefix(r.last, index) != position) {
+				next := *s
+				next.replicas[id].enterTerm(source.term)
+				next.replicas[id].role, next.replicas[id].last = modelFollower, position
+				m.visit(&next, modelStep{"replica %d adopts entries through index %d", id, index})
+			}
+		}
+	}
+}

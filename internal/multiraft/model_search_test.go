@@ -1,0 +1,136 @@
+package multiraft
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+)
+
+// modelStep describes a step by a format with two verbs, for the replica and for value.
+type modelStep struct {
+	format string
+	id     int
+	value  uint8
+}
+
+type modelTrace struct {
+	previous *modelTrace
+	step     modelStep
+}
+
+type tracedState struct {
+	state modelState
+	trace *modelTrace
+}
+
+// modelSearch visits every reachable state in breadth-first order, so a violation has a shortest trace.
+type modelSearch struct {
+	configurations []string // The voters before and after each change, one digit per replica.
+	limits         modelBudget
+	mutant         modelMutant
+
+	seed         maphash.Seed
+	fingerprints map[uint64]struct{}
+	queue        []*tracedState
+	trace        *modelTrace // Leads to the state that is being expanded.
+	violation    string      // Empty, or the steps to the first violation.
+}
+
+// searchModel starts with replica 1 as the leader of term 1, and its first entry in every log.
+func searchModel(configurations []string, limits modelBudget, mutant modelMutant) (stateCount int, violation string) {
+	m := &modelSearch{configurations: configurations, limits: limits, mutant: mutant, seed: maphash.MakeSeed(), fingerprints: map[uint64]struct{}{}}
+	var initial modelState
+	initial.terms[1] = modelTerm{entries: [maxModelIndex + 1]modelEntry{1: {term: 1}}, lastIndex: 1, commit: 1}
+	for configuration, voters := range configurations {
+		for _, digit := range voters {
+			r := &initial.replicas[digit-'1']
+			r.membership, r.modelDisk = r.membership|1<<configuration, modelDisk{term: 1, last: logPosition{1, 1}}
+		}
+	}
+	initial.replicas[0].role = modelLeader
+	m.visit(&initial, modelStep{"replica %d leads term %d", 0, 1})
+	for len(m.queue) > 0 && m.violation == "" {
+		current := m.queue[0]
+		m.queue[0], m.queue, m.trace = nil, m.queue[1:], current.trace
+		m.expand(&current.state)
+	}
+	return len(m.fingerprints), m.violation
+}
+
+func (m *modelSearch) getFinalConfiguration() uint8 { return uint8(len(m.configurations) - 1) }
+
+func (m *modelSearch) expand(s *modelState) {
+	for id := range s.replicas {
+		r := &s.replicas[id]
+		if r.membership == 0 || slices.Contains(s.replicas[:id], *r) {
+			continue
+		}
+		switch r.role {
+		case modelCandidate:
+			m.castVotes(s, id)
+			m.countVotes(s, id)
+		case modelLeader:
+			m.proposeEntries(s, id)
+			m.applyChange(s, id)
+		}
+		m.startCampaigns(s, id)
+		m.acceptEntries(s, id)
+		m.adoptEntries(s, id)
+		m.restartReplica(s, id)
+		m.loseDisk(s, id)
+		m.endLossOfRemovedReplica(s, id)
+	}
+}
+
+// visit completes step with the steps that are never delayed, and checks and queues s if it is new.
+func (m *modelSearch) visit(s *modelState, step modelStep) {
+	for id := range s.replicas {
+		r := &s.replicas[id]
+		if r.role == modelCandidate && s.campaigns[r.vote].isQuerying {
+			m.reportViolation(step, m.collectProofs(s, id))
+		}
+		if r.role == modelLeader {
+			m.commitAndAdmit(s, r.term)
+		}
+	}
+	s.normalize()
+	fingerprint := s.computeFingerprint(m.seed)
+	if _, isKnown := m.fingerprints[fingerprint]; isKnown {
+		return
+	}
+	m.fingerprints[fingerprint] = struct{}{}
+	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
+	m.reportViolation(step, s.findLostEntry())
+}
+
+// findLostEntry requires each committed command or change in the log of the leader of each later term.
+// With one leader per term, no two replicas then commit different commands at one index.
+func (s *modelState) findLostEntry() string {
+	for term := range s.terms {
+		t := &s.terms[term]
+		index := t.commit
+		for index > 0 && t.entries[index].term != t.entries[index-1].term {
+			index-- // An empty entry may be replaced: see conflictsWithCommitted.
+		}
+		for later := term + 1; later < len(s.terms); later++ {
+			if s.terms[later].lastIndex != 0 && !s.terms[later].contains(t.getPosition(index)) {
+				return fmt.Sprintf("the leader of term %d lacks index %d, which was committed in term %d", later, index, term)
+			}
+		}
+	}
+	return ""
+}
+
+// reportViolation ends the search at step, unless violation is empty.
+func (m *modelSearch) reportViolation(step modelStep, violation string) {
+	if violation == "" {
+		return
+	}
+	lines := []string{violation}
+	for trace := (&modelTrace{m.trace, step}); trace != nil; trace = trace.previous {
+		lines = append(lines, fmt.Sprintf(trace.step.format, trace.step.id+1, trace.step.value))
+	}
+	slices.Reverse(lines)
+	m.violation = strings.Join(lines, "\n")
+}
