@@ -127,6 +127,8 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 	}
 	const action = "wait; if it does not end, read the logs of the group's nodes"
 	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), func(nodeID uint32) bool { return !d.isLive[nodeID] }); {
+	case GetLeader(group).GetWaitReason() != "":
+		return diagnosis{"the replica on " + group.LeaderAddress + " " + GetLeader(group).WaitReason, "read the logs of both nodes"}
 	case len(nodeIDs) > 0:
 		slices.Sort(nodeIDs)
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}
