@@ -1400,7 +1400,9 @@ type NodeReport struct {
 	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	Zone       string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// In ascending order of group.
-	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The node's advertised address. The metadata leader refuses it if its map has another for node_id.
+	Address       string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1461,6 +1463,13 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *NodeReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -2988,14 +2997,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"\x16\n" +
-	"\x14GetNodeReportRequest\"\x93\x01\n" +
+	"\x14GetNodeReportRequest\"\xad\x01\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x127\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\"u\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
 	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xa9\x05\n" +

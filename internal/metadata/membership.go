@@ -68,6 +68,10 @@ func (l *leader) registerNode(request *wire.RegisterNodeRequest) *wire.Error {
 	if placement.FindAddress(l.latestMap, request.Address) != nil {
 		return nil
 	}
+	if awaited := l.findAwaitedNode(); awaited != nil {
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "register node %s: the only voter of the metadata group has restarted, and node %d has not "+
+			"reported since; start that node, or if it is lost, run `primakv node remove %s`", request.Address, awaited.Id, awaited.Address)
+	}
 	if len(l.latestMap.Nodes) >= placement.MaxNodeCount {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: all %d node IDs are used", request.Address, placement.MaxNodeCount)
 	}
@@ -104,7 +108,7 @@ func (l *leader) checkTransition(node *wire.Node, state wire.NodeState) error {
 		remaining := slices.DeleteFunc(slices.Clone(l.latestMap.Nodes), func(other *wire.Node) bool {
 			return other == node || other.State != wire.NodeState_ACTIVE
 		})
-		if replicaCount := placement.GetReplicaCount(1, len(remaining)+1); len(remaining) < replicaCount {
+		if replicaCount := placement.GetReplicaCount(1, len(remaining)+1); len(remaining) < replicaCount && !l.isAwaited(node) {
 			return fmt.Errorf("%d active nodes would remain for %d replicas of each shard; add a node first", len(remaining), replicaCount)
 		}
 		return nil

@@ -22,12 +22,16 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, report.GetNodeId()))
 		return
 	}
+	if failure := l.checkReporter(node, report); failure != nil {
+		call.Fail(failure)
+		return
+	}
 	if node.State != wire.NodeState_REMOVED {
 		l.nodes[node.Id-1] = nodeRecord{report: report, heardAt: l.config.Loop.Now()}
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
 		}
-		if node.Zone != report.Zone {
+		if node.Zone != report.Zone && l.findAwaitedNode() == nil {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
 	}

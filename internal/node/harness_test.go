@@ -125,11 +125,15 @@ func getAddress(number int) string { return fmt.Sprintf("host%04d:7400", number)
 func startNodes(t *testing.T, nodeCount int, config Config) *cluster {
 	c := &cluster{t: t, scheduler: eventloop.NewScheduler(1), config: config, processes: make(map[string]*process)}
 	c.config.Join, c.config.MemoryLimit, c.config.VersionMemoryLimit = []string{getAddress(1)}, 64<<20, 48<<20
-	c.client = router.New(router.Config{Loop: c.scheduler, Sender: endpoint{cluster: c}, Seeds: []string{getAddress(1), getAddress(2)}})
+	c.client = c.newClient()
 	for number := 1; number <= nodeCount; number++ {
 		require.NoError(t, c.startNode(number, nil))
 	}
 	return c
+}
+
+func (c *cluster) newClient() *router.Router {
+	return router.New(router.Config{Loop: c.scheduler, Sender: endpoint{cluster: c}, Seeds: []string{getAddress(1), getAddress(2)}})
 }
 
 func startCluster(t *testing.T, nodeCount, shardCount int, config Config) *cluster {

@@ -212,23 +212,17 @@ func growFromOneNode(t *testing.T, nodeCount int, config Config) (c *cluster, ol
 		require.NoError(t, c.startNode(number, nil))
 	}
 	c.scheduler.Advance(time.Minute)
-	require.Len(t, c.waitUntilReady().Metadata.NodeIds, 3)
+	require.Len(t, c.waitUntilReady().Metadata.NodeIds, min(nodeCount, 3))
 	return c, oldCopy
 }
 
 // requireOldCopyStops starts node 1 on oldCopy, and checks that it fails without changing a replica of node 2.
 func (c *cluster) requireOldCopyStops(oldCopy *process) {
-	listReplicaIDs := func() (ids []uint64) {
-		for _, replica := range c.getNode(2).GetStatus().Report.Replicas {
-			ids = append(ids, replica.Status.ReplicaId)
-		}
-		return ids
-	}
-	expectedIDs := listReplicaIDs()
+	expectedIDs := c.listReplicaIDs(2)
 	c.stopNode(1)
 	require.NoError(c.t, c.startNode(1, oldCopy))
 	c.scheduler.Advance(5 * time.Second)
-	require.Equal(c.t, expectedIDs, listReplicaIDs())
+	require.Equal(c.t, expectedIDs, c.listReplicaIDs(2))
 	for _, replica := range c.getNode(1).GetStatus().Report.Replicas {
 		require.False(c.t, replica.Status.Serving, replica.Status)
 	}

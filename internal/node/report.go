@@ -58,7 +58,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		if pendingCount--; pendingCount > 0 {
 			return
 		}
-		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone}
+		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)

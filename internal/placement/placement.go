@@ -98,6 +98,17 @@ func FindAddress(clusterMap *wire.ClusterMap, address string) *wire.Node {
 	return nil
 }
 
+// CheckCommonHistory returns an error if two maps of one cluster give a node ID to different addresses.
+// An ID is never reused, so one of them then comes from a metadata group that has lost entries.
+func CheckCommonHistory(own, other *wire.ClusterMap) error {
+	for index, node := range own.GetNodes()[:min(len(own.GetNodes()), len(other.GetNodes()))] {
+		if address := other.Nodes[index].Address; address != node.Address {
+			return fmt.Errorf("node %d is %s in the local cluster map, but %s in that of a peer", node.Id, node.Address, address)
+		}
+	}
+	return nil
+}
+
 // CheckMap returns an error unless clusterMap is well formed, as the other functions assume.
 func CheckMap(clusterMap *wire.ClusterMap) error {
 	if clusterMap.GetClusterId() == "" || len(clusterMap.Groups) < 2 {
