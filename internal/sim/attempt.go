@@ -20,6 +20,7 @@ type attempt struct {
 	txn         *coordinator.Txn
 	record      history.Txn
 	writtenKeys [][]byte
+	beganAt     time.Duration // By readFastestClock.
 	// repeatsCommit makes the first unknown outcome lead to another Commit.
 	repeatsCommit bool
 	// onEnd, if set, makes this a single plain commit and receives its result.
@@ -40,7 +41,7 @@ func (c *client) beginTxn() {
 }
 
 func (c *client) newAttempt(body []step, isSnapshot bool) *attempt {
-	return &attempt{client: c, body: body, record: history.Txn{Invoked: c.scheduler.Now(), IsSnapshot: isSnapshot}}
+	return &attempt{client: c, body: body, beganAt: c.sim.readFastestClock(), record: history.Txn{Invoked: c.scheduler.Now(), IsSnapshot: isSnapshot}}
 }
 
 func (a *attempt) start(err error) {
@@ -50,6 +51,7 @@ func (a *attempt) start(err error) {
 			return
 		}
 		a.record.StartTS = a.txn.ID().StartTS
+		a.setDeadlines()
 		a.runSteps(a.body)
 	})
 }
@@ -69,6 +71,7 @@ func (a *attempt) saveRecord() {
 
 // fail ends an attempt whose body met err. The reads so far must still be consistent.
 func (a *attempt) fail(err error) {
+	a.checkRetention(err)
 	a.saveRecord()
 	a.sim.recordReport(a.txn.ID(), a.scheduler.Now(), history.Aborted, 0)
 	a.txn.Discard(err)
@@ -90,6 +93,7 @@ func (a *attempt) finish(err error) {
 }
 
 func (a *attempt) end() {
+	a.sim.deadlines[a.record.StartTS].committedOutcome = a.sim.readFastestClock() + a.sim.settings.outcomeRetention
 	if len(a.writtenKeys) == 0 {
 		a.saveRecord()
 		a.txn.Commit(func(error) { a.scheduleTxn() })
@@ -137,6 +141,7 @@ func (a *attempt) commit() coordinator.Task {
 func (a *attempt) newCompletion(onSuccess func()) func(error) {
 	invoked := a.scheduler.Now()
 	return func(err error) {
+		a.checkRetention(err)
 		a.Post(func() {
 			switch {
 			case err == nil:

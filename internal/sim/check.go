@@ -41,14 +41,19 @@ func (s *simulation) checkRecovery() error {
 	return s.waitUntil(recoveryTimeout, s.checkReplicas)
 }
 
-// waitForRecovery runs `primakv recover` only where it is documented as necessary: a group waits if
-// one replica is gone for good and another has restarted. All other disks are current.
+// waitForRecovery intervenes only where that is documented as necessary, after a machine is gone for good:
+// a group with a restarted replica needs `primakv recover`, and a restarted only voter of the metadata
+// group needs `primakv node remove`. All other disks are current.
 func (s *simulation) waitForRecovery() error {
-	if s.damaged == nil || !s.damaged.isLost {
+	if s.detectRepair() || !s.damaged.isLost {
 		return s.waitUntil(recoveryTimeout, s.checkReplicas)
 	}
 	s.addSpareMachines()
 	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
+		if len(s.machines[0].findReplicaStatus(keyspace.MetadataGroup).GetVoterNodeIds()) == 1 {
+			s.coverage["operator removed a node that the only voter awaited"]++
+			s.removeNode(s.damaged)
+		}
 		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
 		for _, m := range s.machines {
 			if !m.isLost && slices.ContainsFunc(m.node.GetStatus().Report.Replicas, isUnconfirmed) {
@@ -63,10 +68,15 @@ func (s *simulation) waitForRecovery() error {
 
 func isUnconfirmed(replica *wire.ReplicaReport) bool { return replica.Status.Recovering }
 
-// addSpareMachines provides a usable node for each replica. The lost node still counts as active,
-// so it can raise the metadata group's replica count.
+// addSpareMachines provides a usable node for each replica. A lost node counts as active until it
+// is drained, so it can raise the metadata group's replica count.
 func (s *simulation) addSpareMachines() {
-	unusableCount := 1
+	unusableCount := 0
+	for _, m := range s.machines {
+		if m.isLost {
+			unusableCount++
+		}
+	}
 	if s.isDraining {
 		unusableCount++
 	}

@@ -56,6 +56,7 @@ func (c *client) scheduleTxn() {
 func (s *simulation) newReporter(id coordinator.TxnID) func(coordinator.Outcome, error) {
 	invoked := s.scheduler.Now()
 	return func(outcome coordinator.Outcome, err error) {
+		s.checkOutcomeRetention(id.StartTS, err)
 		switch {
 		case outcome.State == coordinator.Committed:
 			s.recordReport(id, invoked, history.Committed, outcome.CommitTS)
@@ -69,6 +70,9 @@ func (s *simulation) newReporter(id coordinator.TxnID) func(coordinator.Outcome,
 
 func (s *simulation) recordReport(id coordinator.TxnID, invoked time.Duration, state history.State, commitTS uint64) {
 	s.coverage["client was told "+state.String()]++
+	if state == history.Committed {
+		s.deadlines[id.StartTS].isCommitted = true
+	}
 	s.history.RecordReport(history.Report{StartTS: id.StartTS, Invoked: invoked, Returned: s.scheduler.Now(), State: state, CommitTS: commitTS})
 }
 

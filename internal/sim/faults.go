@@ -45,9 +45,9 @@ func (s *simulation) injectFaults() {
 		enabled[index] = drawOne(random, faults)
 	}
 	activeCount := 0
-	for end := s.scheduler.Now() + s.settings.duration; s.scheduler.Now() < end; {
+	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {
 		for _, m := range s.machines {
-			if m.oldCopy == nil || random.IntN(3) == 0 {
+			if (m.oldCopy == nil || random.IntN(3) == 0) && !s.holdsOnlyCopy(m) {
 				m.oldCopy = new(m.captureDisk())
 			}
 		}
@@ -144,7 +144,10 @@ func (s *simulation) pauseProcess(target *machine) func() {
 
 // advanceClock makes every timeout that the process measures expire early.
 func (s *simulation) advanceClock(target *machine) func() {
-	s.drawEndpoint(target).clockOffset += drawDuration(s.scheduler.Rand(), 2*time.Minute>>s.scheduler.Rand().IntN(12))
+	advanced, jump := s.drawEndpoint(target), drawDuration(s.scheduler.Rand(), 2*time.Minute>>s.scheduler.Rand().IntN(12))
+	if advanced.clockOffset += jump; advanced == target.endpoint {
+		s.nodeClockJumps += jump
+	}
 	return nil
 }
 
@@ -218,8 +221,7 @@ func (s *simulation) changeMembership(*machine) func() {
 	if len(s.machines) > 3 && !s.isDraining && random.IntN(2) == 0 {
 		s.isDraining = true
 		drain := &wire.SetNodeStateRequest{NodeId: 1 + random.Uint32N(uint32(s.settings.nodeCount)), State: wire.NodeState_DRAINING}
-		request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_SetNodeState{SetNodeState: drain}})
-		s.operator.Post(func() { s.operator.router.Call(request, operatorTimeout, func(*wire.Response) {}) })
+		s.setNodeState(drain, func() {})
 	} else if len(s.machines) < maxMachineCount {
 		s.addMachine().start()
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Any machine may lose its state, but only once the loss of the previous one is repaired, as
-// "Replicas that lost state" in docs/architecture.md defines it. The loss of a whole machine never is.
+// "Replicas that lost state" in docs/architecture.md defines it. That of a whole machine
+// is repaired only if the operator removes its node.
 
 // chooseDamaged returns target, or the previous damaged machine if its loss is not repaired.
 func (s *simulation) chooseDamaged(target *machine) *machine {
@@ -21,16 +22,41 @@ func (s *simulation) chooseDamaged(target *machine) *machine {
 	return s.damaged
 }
 
-// crashForLoss crashes m and makes it the damaged machine. It reports false if m is already down.
+// crashForLoss crashes m and makes it the damaged machine. It reports false if m is already down
+// or holds the only copy of a group.
 func (s *simulation) crashForLoss(m *machine) bool {
-	if s.crashNode(m) == nil {
+	if s.holdsOnlyCopy(m) || s.crashNode(m) == nil {
 		return false
 	}
 	if s.damaged != nil && s.damaged != m {
 		s.coverage["loss of state after that of another machine"]++
 	}
+	if s.damaged != nil && s.damaged.isLost {
+		s.coverage["loss of state after the removal of a lost machine"]++
+	}
+	if s.settings.startsWithOneNode && m == s.machines[0] {
+		s.coverage["loss of state on the first node of a grown cluster"]++
+	}
 	s.damaged, s.isRepaired = m, false
 	return true
+}
+
+// holdsOnlyCopy reports whether m is the first node of a growing cluster, and some group has no voter
+// elsewhere. No promise covers the loss of that disk, or a return to it.
+func (s *simulation) holdsOnlyCopy(m *machine) bool {
+	if !s.settings.startsWithOneNode || m != s.machines[0] {
+		return false
+	}
+	for group := range keyspace.GroupID(s.settings.shardCount + 1) {
+		isOtherVoter := func(other *machine) bool {
+			status := other.findReplicaStatus(group)
+			return other != m && slices.Contains(status.GetVoterNodeIds(), keyspace.GetNodeID(status.GetReplicaId()))
+		}
+		if len(m.findReplicaStatus(group).GetVoterNodeIds()) == 1 || !slices.ContainsFunc(s.machines, isOtherVoter) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *simulation) replaceDisk(target *machine) func() {
@@ -62,18 +88,40 @@ func (s *simulation) loseMachine(target *machine) func() {
 		s.logf("%s is lost", m.address)
 		m.isLost = true
 		s.addMachine().start()
+		s.operator = s.startClient() // The previous one may know only lost machines.
+		if s.scheduler.Rand().IntN(2) == 0 {
+			s.settings.duration += 2 * time.Second // Leaves time for the next loss.
+			s.addSpareMachines()
+			s.removeNode(m)
+		}
 	}
 	return nil
 }
 
-// isOneOfTwoVoters reports whether a group has no majority without m, because the replica of an
-// earlier damaged machine has not been promoted.
+// removeNode does what `primakv node remove` does, in the background and until it succeeds.
+func (s *simulation) removeNode(m *machine) {
+	node := s.findNode(m)
+	if node.GetState() == wire.NodeState_REMOVED {
+		return
+	}
+	change := &wire.SetNodeStateRequest{NodeId: node.GetId(), State: wire.NodeState_DRAINING}
+	if node.GetState() == wire.NodeState_DRAINING {
+		change.State = wire.NodeState_REMOVED
+	}
+	s.setNodeState(change, func() { s.operator.After(100*time.Millisecond, func() { s.removeNode(m) }) })
+}
+
+// isOneOfTwoVoters reports whether a group may have no majority without m, because the replica of an
+// earlier damaged machine has not been promoted, or because m may have become its second voter.
 func (s *simulation) isOneOfTwoVoters(m *machine) bool {
-	nodeID := s.findNodeID(m)
+	nodeID := s.findNode(m).GetId()
 	return slices.ContainsFunc(s.machines, func(other *machine) bool {
-		return slices.ContainsFunc(other.node.GetStatus().Report.Replicas, func(replica *wire.ReplicaReport) bool {
-			return len(replica.Status.VoterNodeIds) == 2 && slices.Contains(replica.Status.VoterNodeIds, nodeID)
-		})
+		report := other.node.GetStatus().Report
+		isUnknown := other.node.ClusterMap() != nil && report.NodeId == 0 // It has not reported since its start.
+		return !other.isLost && (isUnknown || slices.ContainsFunc(report.Replicas, func(replica *wire.ReplicaReport) bool {
+			voters := replica.Status.VoterNodeIds
+			return len(voters) == 2 && slices.Contains(voters, nodeID) || len(voters) == 1 && s.isMember(m, replica.Status.Group)
+		}))
 	})
 }
 
@@ -132,12 +180,13 @@ func (s *simulation) detectRepair() bool {
 		return true
 	}
 	m, clusterMap := s.damaged, s.findCurrentMap()
-	if m.endpoint.isDead || m.node.GetStatus().Report.MapVersion < clusterMap.Version {
+	isRemoved := s.findNode(m).GetState() == wire.NodeState_REMOVED
+	if !isRemoved && (m.endpoint.isDead || m.node.GetStatus().Report.MapVersion < clusterMap.Version) {
 		return false
 	}
 	for index := range clusterMap.Groups {
 		group := keyspace.GroupID(index)
-		if !s.isReplicaCurrent(m, group) || !s.areEarlierReplicasRemoved(m, group) {
+		if !isRemoved && !s.isReplicaCurrent(m, group) || !s.areEarlierReplicasRemoved(m, group) {
 			return false
 		}
 	}
@@ -159,7 +208,7 @@ func (s *simulation) isReplicaCurrent(m *machine, group keyspace.GroupID) bool {
 // areEarlierReplicasRemoved reports whether each member of group has applied the removal of all
 // replicas of m, apart from the last if m is a member.
 func (s *simulation) areEarlierReplicasRemoved(m *machine, group keyspace.GroupID) bool {
-	nodeID := s.findNodeID(m)
+	nodeID := s.findNode(m).GetId()
 	// An incarnation is the index of the entry that added it, after the removal of the previous one.
 	incarnation := s.network.observer.groups[group].incarnations[nodeID]
 	return !slices.ContainsFunc(s.listMembers(group), func(member *machine) bool {
@@ -179,9 +228,13 @@ func (s *simulation) findCurrentMap() (latest *wire.ClusterMap) {
 	return latest
 }
 
-// findNodeID returns 0 if m has not joined the cluster.
-func (s *simulation) findNodeID(m *machine) uint32 {
-	return placement.FindAddress(s.findCurrentMap(), m.address).GetId()
+// findNode returns the node of m, also if it is removed, or nil if m has not joined the cluster.
+func (s *simulation) findNode(m *machine) *wire.Node {
+	nodes := s.findCurrentMap().GetNodes()
+	if index := slices.IndexFunc(nodes, func(node *wire.Node) bool { return node.Address == m.address }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
 }
 
 // listMembers returns the machines that the current map names for group.

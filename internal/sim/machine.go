@@ -113,13 +113,20 @@ func (s *simulation) createCluster() error {
 	for _, m := range s.machines {
 		m.start()
 	}
+	if s.settings.startsWithOneNode {
+		s.coverage["cluster started with one node"]++
+		nodes = nodes[:1]
+		for _, m := range s.machines[1:] {
+			s.scheduler.After(drawDuration(s.scheduler.Rand(), s.settings.duration/2), s.isolateMachines(m))
+		}
+	}
 	s.operator = s.startClient()
 	clusterMap := placement.CreateMap("simulated", nodes, s.settings.shardCount)
 	for _, request := range []*wire.AdminRequest{
 		{Body: &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}},
 		{Body: &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterMap.ClusterId}}},
 	} {
-		for _, m := range s.machines {
+		for _, m := range s.machines[:len(nodes)] {
 			if _, err := s.callNode(m.address, request); err != nil {
 				return err
 			}

@@ -29,6 +29,7 @@ type network struct {
 	endpoints []*endpoint
 	trace     *xxh3.Hasher // Of every frame and the time at which it was sent.
 	observer  *observer
+	sim       *simulation
 }
 
 // endpoint is a process's address. It implements rpc.Sender.
@@ -95,7 +96,9 @@ func (e *endpoint) SendRaft(address string, message *wire.RaftMessage) {
 func (e *endpoint) sendFrame(address string, frame *wire.Frame) {
 	e.network.transmit(link{e.address, address}, frame, func(frame *wire.Frame) {
 		if target := e.network.findEndpoint(address); target != nil && target.handler != nil {
-			target.run(func() { target.handler.HandleFrame(frame, responder{address, e, frame}) })
+			target.run(func() {
+				target.handler.HandleFrame(frame, responder{address, e, frame, e.network.sim.readFastestClock()})
+			})
 		} else {
 			e.reportDisconnect(address)
 		}
@@ -120,13 +123,17 @@ func (e *endpoint) kill(isSilent bool) {
 
 // responder answers the incarnation that sent a request, as a connection would.
 type responder struct {
-	address string
-	caller  *endpoint
-	frame   *wire.Frame // Holds the one request.
+	address    string
+	caller     *endpoint
+	frame      *wire.Frame   // Holds the one request.
+	receivedAt time.Duration // By readFastestClock.
 }
 
 func (r responder) Respond(response *wire.Response) {
 	r.caller.network.observer.countResponse(r.address, r.frame.Requests[0], response)
+	if pin := r.frame.Requests[0].GetPin(); pin != nil && !pin.Release && response.Error == nil {
+		r.caller.network.sim.recordPin(r.caller, pin, r.receivedAt)
+	}
 	r.caller.network.transmit(link{r.address, r.caller.address}, &wire.Frame{Responses: []*wire.Response{response}}, func(frame *wire.Frame) {
 		r.caller.run(func() { r.caller.receiver.ReceiveResponses(r.address, frame.Responses) })
 	})

@@ -59,3 +59,9 @@ func (s *simulation) callNode(address string, request *wire.AdminRequest) (resul
 	})
 	return result, err
 }
+
+// setNodeState sends change in the background, and calls done whatever the result.
+func (s *simulation) setNodeState(change *wire.SetNodeStateRequest, done func()) {
+	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_SetNodeState{SetNodeState: change}})
+	s.operator.Post(func() { s.operator.router.Call(request, operatorTimeout, func(*wire.Response) { done() }) })
+}

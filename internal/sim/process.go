@@ -7,6 +7,8 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 )
 
+const maxClockRate = 1.1
+
 // process is one incarnation of a node or client: an eventloop.Loop with its own clock, which can
 // be paused or killed.
 type process struct {
@@ -25,7 +27,7 @@ type clock struct {
 
 func newProcess(scheduler *eventloop.Scheduler) *process {
 	random := scheduler.Rand()
-	return &process{scheduler: scheduler, clock: &clock{drawDuration(random, time.Hour), 0.9 + random.Float64()/5}}
+	return &process{scheduler: scheduler, clock: &clock{drawDuration(random, time.Hour), maxClockRate - random.Float64()/5}}
 }
 
 // newLoop returns a loop of p that can be paused while the others run.

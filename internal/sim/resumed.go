@@ -61,11 +61,13 @@ func (c *client) commitResumed(resumed *resumedTxn, chosen *variant, done func()
 			s.recordReport(resumed.id, invoked, history.Committed, txn.Prepared().CommitTS)
 		case errors.Is(err, coordinator.ErrOutcomeUnknown):
 			s.coverage["resumed commit: unknown"]++
+			s.checkOutcomeRetention(resumed.id.StartTS, err)
 		case errors.Is(err, coordinator.ErrTxnMismatch):
 			s.coverage["resumed commit: mismatch"]++
 			chosen.isRejected = true
 		default:
 			s.coverage["resumed commit: aborted"]++
+			s.checkTooOld("snapshot", resumed.id.StartTS, s.deadlines[resumed.id.StartTS].snapshot, err)
 			s.recordReport(resumed.id, invoked, history.Aborted, 0)
 		}
 		if chosen.isRejected && (chosen.isCommitted || len(resumed.variants) == 1) {

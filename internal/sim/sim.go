@@ -29,6 +29,7 @@ type Result struct {
 // settings are the parameters that vary between seeds.
 type settings struct {
 	nodeCount, shardCount         int
+	startsWithOneNode             bool // The other nodes join during the faults.
 	clientCount, workersPerClient int
 	duration, thinkTime           time.Duration
 	faultInterval, syncLatency    time.Duration
@@ -42,7 +43,7 @@ type settings struct {
 
 func drawSettings(random *rand.Rand) settings {
 	const ms = time.Millisecond
-	return settings{
+	drawn := settings{
 		nodeCount:        drawOne(random, []int{3, 3, 3, 4, 5}),
 		shardCount:       1 + random.IntN(4),
 		clientCount:      2 + random.IntN(2),
@@ -52,8 +53,8 @@ func drawSettings(random *rand.Rand) settings {
 		faultInterval:    drawOne(random, []time.Duration{400 * ms, 1000 * ms, 3000 * ms}),
 		syncLatency:      drawOne(random, []time.Duration{ms / 2, 3 * ms, 20 * ms}),
 		memoryLimit:      drawOne(random, []int64{16 << 10, 128 << 10, 64 << 20}),
-		versionRetention: drawOne(random, []time.Duration{50 * ms, 300 * ms, 10 * time.Second}),
-		outcomeRetention: drawOne(random, []time.Duration{100 * ms, time.Hour, time.Hour, time.Hour}),
+		versionRetention: drawOne(random, []time.Duration{50 * ms, 300 * ms, 1500 * ms, 10 * time.Second}),
+		outcomeRetention: drawOne(random, []time.Duration{100 * ms, 2 * time.Second, time.Hour, time.Hour, time.Hour}),
 		reportInterval:   drawOne(random, []time.Duration{50 * ms, 250 * ms}),
 		replaceAfter:     drawOne(random, []time.Duration{1500 * ms, 5 * time.Second}),
 		loopCount:        1 + random.IntN(3),
@@ -64,6 +65,11 @@ func drawSettings(random *rand.Rand) settings {
 			SnapshotChunkBytes:  drawOne(random, []int{0, 100, 1000}),
 		},
 	}
+	if random.IntN(4) == 0 {
+		drawn.startsWithOneNode, drawn.nodeCount = true, 2+random.IntN(4)
+		drawn.duration *= 2
+	}
+	return drawn
 }
 
 type simulation struct {
@@ -78,7 +84,9 @@ type simulation struct {
 	operator *client // Sends the administrative requests and the final checks. It has no faults.
 
 	history           history.History
-	writers           []coordinator.TxnID // The attempts that began to commit.
+	writers           []coordinator.TxnID            // The attempts that began to commit.
+	deadlines         map[uint64]*retentionDeadlines // By StartTS.
+	nodeClockJumps    time.Duration                  // The sum over all nodes.
 	mismatchedTxns    []*resumedTxn
 	clientCount       int
 	elementCount      uint64
@@ -93,7 +101,9 @@ type simulation struct {
 func Run(seed uint64, logOutput io.Writer) (result Result) {
 	scheduler := eventloop.NewScheduler(seed)
 	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
+	s.deadlines = map[uint64]*retentionDeadlines{}
 	s.network = &network{
+		sim:       s,
 		scheduler: scheduler,
 		latency:   drawOne(scheduler.Rand(), []time.Duration{200 * time.Microsecond, time.Millisecond, 5 * time.Millisecond}),
 		cuts:      map[link]int{},

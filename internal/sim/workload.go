@@ -58,7 +58,7 @@ func generateBody(random *rand.Rand) []step {
 		case 15:
 			body[index] = newUnissuedReadStep(drawKey(random, drawOne(random, allPrefixes)))
 		default:
-			delay := drawDuration(random, time.Second>>random.IntN(8))
+			delay := drawDuration(random, 4*time.Second>>random.IntN(10))
 			body[index] = func(a *attempt, next func()) { a.After(delay, next) }
 		}
 	}
@@ -117,6 +117,9 @@ func newReadStep(keys ...string) step {
 			if err != nil {
 				a.fail(err)
 				return
+			}
+			if now, deadlines := a.sim.readFastestClock(), a.sim.deadlines[a.record.StartTS]; now > deadlines.snapshot && now < deadlines.pinnedSnapshot {
+				a.sim.coverage["read that only a pin guaranteed"]++
 			}
 			values, err := read.TakeValues()
 			mustSucceed(err)
