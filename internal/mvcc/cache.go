@@ -30,6 +30,12 @@ func newCache(segmentSize int) *cache {
 
 func (c *cache) getUsage() int { return c.getTotalBytes() + c.getItemCount()*indexBytesPerItem }
 
+// estimateDirtyIndexBytes assumes that dirty items have the average size.
+func (c *cache) estimateDirtyIndexBytes() int {
+	usedBytes := c.values.usedBytes + c.tombstones.usedBytes + c.deletions.usedBytes
+	return c.dirtyBytes * c.getItemCount() / usedBytes * indexBytesPerItem
+}
+
 func (c *cache) find(key []byte) *item { return c.hashed.find(key) }
 
 func (c *cache) getItemAt(position *cursor) *item { return c.getSlotItem(position.getSlot()) }

@@ -7,29 +7,33 @@ import (
 )
 
 const (
-	// maxPendingBytes is the amount of unstored data at which a store requests a checkpoint.
-	maxPendingBytes = 80 << 20
+	// maxUnstoredBytes is the amount of unstored data at which a store requests a checkpoint.
+	maxUnstoredBytes = 80 << 20
 	// maxCarriedBytes limits the dirty items that a checkpoint does not write back, all of which
 	// Open has to load.
 	maxCarriedBytes = 24 << 20
 )
 
-// getPendingBytes returns the memory that only a checkpoint or a higher safe point can release.
-func (s *Store) getPendingBytes() int {
+// getUnstoredBytes returns the data that the next checkpoint writes, unless it expires first.
+func (s *Store) getUnstoredBytes() int {
 	return s.cache.dirtyBytes + s.undo.unstoredBytes + s.primaryOutcomes.getPendingBytes() + s.secondaryOutcomes.getPendingBytes()
+}
+
+// pinsMoreThan reports that the budget is exceeded and that more than limit bytes of the store's memory
+// can be released only by a checkpoint or a higher safe point.
+func (s *Store) pinsMoreThan(limit int) bool {
+	return s.budget.isExceeded() && s.getUnstoredBytes()+s.cache.estimateDirtyIndexBytes() > limit
 }
 
 // NeedsCheckpoint reports that a checkpoint should begin, to release memory or to limit its size.
 func (s *Store) NeedsCheckpoint() bool {
-	pendingBytes := s.getPendingBytes()
-	return !s.isCheckpointing && (pendingBytes > maxPendingBytes || s.budget.isExceeded() && pendingBytes > s.budget.getShare()/2)
+	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2))
 }
 
 // IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
 // unless one is in progress.
 func (s *Store) IsFull() bool {
-	pendingBytes := s.getPendingBytes()
-	return pendingBytes > 2*maxPendingBytes || s.budget.isExceeded() && pendingBytes > s.budget.getShare()
+	return s.getUnstoredBytes() > 2*maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare())
 }
 
 // BeginCheckpoint captures the store and state, which the caller must not modify afterward. write
@@ -38,7 +42,7 @@ func (s *Store) IsFull() bool {
 func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end func()) {
 	s.isCheckpointing = true
 	s.checkpointCount++
-	estimatedSize := s.getPendingBytes() + len(state)
+	estimatedSize := s.getUnstoredBytes() + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{

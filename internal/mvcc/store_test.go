@@ -142,6 +142,17 @@ func TestUsageStaysNearLimitWithPinnedSafePoint(t *testing.T) {
 	}
 }
 
+// A small item's index entries are larger than the item.
+func TestSmallItemsFillTheStoreNearItsLimit(t *testing.T) {
+	const limit = 1 << 20
+	store, _ := openStore(limit)
+	for index := 0; !store.IsFull(); index++ {
+		store.Put(formatKey(index), nil, Timestamp(index+1))
+	}
+	require.True(t, store.NeedsCheckpoint())
+	require.InEpsilon(t, limit, store.budget.Usage(), 0.05)
+}
+
 func TestLargeValuesAreEvictedBeforeSegmentIDsRunOut(t *testing.T) {
 	const keyCount, segmentLimit, keysPerCheckpoint = 2000, 256, 32
 	store, _ := openStore(1 << 30)
