@@ -54,7 +54,8 @@ type Iterator interface {
 
 // Batch is an atomic write to one Space. Its methods copy their arguments.
 type Batch interface {
-	// Reserve prepares an empty batch for about size bytes of keys and values.
+	// Reserve prepares an empty batch for about size bytes of keys and values. It may block until other
+	// reserved batches are committed, and Commit must follow it.
 	Reserve(size int)
 	Set(key, value []byte)
 	Delete(key []byte)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/primakv/primakv/internal/durable"
 )
@@ -46,6 +47,8 @@ type Pebble struct {
 	db     *pebble.DB
 	// spareBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	spareBatches chan *pebble.Batch
+	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
+	reservations *semaphore.Weighted
 
 	iteratorMutex sync.Mutex
 	openIterators map[*pebble.Iterator]struct{} // Guarded by iteratorMutex.
@@ -64,6 +67,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	}
 	configureAllocatorOnce()
 	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount), openIterators: map[*pebble.Iterator]struct{}{}}
+	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}

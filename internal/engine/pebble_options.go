@@ -25,6 +25,10 @@ func (p *Pebble) getMemoryLimit() int64 { return max(p.config.MemoryLimit, minMe
 
 func (p *Pebble) getMemTableSize() int64 { return min(p.getMemoryLimit()/8, maxMemTableSize) }
 
+// getReservationLimit returns the bytes that uncommitted batches may reserve together. They are on the Go
+// heap, which the collector would otherwise scan without pause at its limit. See journal/bulk-load.md.
+func (p *Pebble) getReservationLimit() int64 { return 2 * p.getMemTableSize() }
+
 func (p *Pebble) buildOptions() *pebble.Options {
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
 	options := &pebble.Options{

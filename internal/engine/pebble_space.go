@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"sync"
 
@@ -124,13 +125,16 @@ func (i *pebbleIterator) checkMove(found bool) bool {
 }
 
 type pebbleBatch struct {
-	space *pebbleSpace
-	batch *pebble.Batch
+	space         *pebbleSpace
+	batch         *pebble.Batch
+	reservedBytes int64
 }
 
 // Reserve keeps Pebble from doubling the buffer. Such a copy cannot be preempted, so a garbage
 // collection would stall all event loops until it ends. See journal/latency-tail.md.
 func (b *pebbleBatch) Reserve(size int) {
+	b.reservedBytes = min(int64(size), b.space.engine.getReservationLimit())
+	b.space.engine.check(b.space.engine.reservations.Acquire(context.Background(), b.reservedBytes))
 	if b.batch.Empty() && cap(b.batch.Repr()) < size {
 		b.space.engine.check(b.batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+size)))
 	}
@@ -164,4 +168,5 @@ func (b *pebbleBatch) Commit() {
 	default:
 	}
 	b.batch = nil
+	b.space.engine.reservations.Release(b.reservedBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -225,6 +227,28 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 	engine.DropSpace(1)
 	engine.Flush()
 	require.Less(t, engine.db.Metrics().Levels[0].TablesFlushed, uint64(2*expectedTableCount), "a dropped space needs few tables")
+}
+
+func TestReserveWaitsUntilOtherBatchesAreCommitted(t *testing.T) {
+	engine, err := OpenPebble(PebbleConfig{Directory: t.TempDir()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
+	oversizedByteCount := int(2 * engine.getReservationLimit())
+	var uncommittedCount atomic.Int64
+	var writers sync.WaitGroup
+	for id := range SpaceID(8) {
+		writers.Go(func() {
+			batch := engine.Space(id).NewBatch()
+			batch.Reserve(oversizedByteCount)
+			assert.EqualValues(t, 1, uncommittedCount.Add(1))
+			batch.Set([]byte("key"), nil)
+			time.Sleep(time.Millisecond)
+			uncommittedCount.Add(-1)
+			batch.Commit()
+		})
+	}
+	writers.Wait()
+	require.Len(t, engine.ListSpaces(), 8)
 }
 
 // A snapshot transfer holds an iterator when its node stops.
