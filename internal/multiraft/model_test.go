@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isModelLarge = flag.Bool("large-model", false, "also search the large scenarios of TestModel, which take up to 6 GiB each")
+var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 18 minutes and 16 GiB with -parallel 4")
 
 // modelMutant names what a search assumes in place of one rule.
 type modelMutant string
