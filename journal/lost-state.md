@@ -343,7 +343,7 @@ voter may be the old copy. A group that shrinks from 3 voters to 1 while the thi
 The rules cover each other, so at first 7 of 9 could be removed without a failure. `TestEachKindOfEvidenceStopsTheOnlyVoter` and
 `TestOnlyVoterWaitsForACurrentResponse` now guard those. With three server processes, the copy stopped 86 ms after its start (one run).
 
-The simulator starts with at least 3 nodes, so its seeds show only that these rules break nothing else.
+The simulator then started with at least 3 nodes, so its seeds showed only that these rules broke nothing else.
 `TestGrowthFromOneVoterUnderRandomFaults` checks that they stop no node with a current or wiped disk.
 [Operations](../docs/operations.md#an-old-copy-of-the-first-node) lists what cannot be detected.
 
@@ -358,3 +358,46 @@ Read for safety, with no finding. Each of their rules fails its test when it is 
 | A learner compares only committed entries. | It acknowledged a command as a voter, restarts, and is a learner again. | The record with that command holds a commit index that covers the promotion. |
 | A removed replica passes on entries. | It passes on a replaced first entry over acknowledged ones. | The replacing term is higher, so such a candidate is not behind and gets no entries. |
 | Each configuration needs a grant. | None: it only refuses elections. | |
+
+## Review of the only voter: an old copy that changes its map
+
+The checks of the fourth review end when the copy has a second voter, and they assume that its map is the cluster's. The
+tests run whole nodes, and each failed before its fix.
+
+| bug | test | fix |
+| --- | --- | --- |
+| **An old copy and a new node replaced current replicas**, in 3 of 6 cases; in the other 3 they served on. The new node got the ID 2 again. With the current map, which the fourth review had made the copy fetch, that ID meant the real node 2, whose replicas then received a later incarnation. | `TestNodesThatJoinAnOldCopyReplaceNoReplica` | Nodes, routers and the metadata leader refuse a map or a report that gives an ID to another address. Such a map stops node 1. |
+| **An old copy alone destroyed the last current replicas**, although the documents said that it replaces no voter. It gave up on the unreachable node 2. That node later took the copy's map, in which it has no replica, and the copy sent the proof of its removal. With a new node, the copy replaced them instead. | `TestOldCopyThatGivesUpOnTheSecondNodeReplacesNoReplica` | `metadata/only_voter.go`: the only voter keeps its map until each inherited node has reported, and refuses a report that names two voters. |
+| **`status` advised waiting** while the only voter refused to replace another voter. It showed a replica's reason only for a group without a leader. | `TestLeaderThatCannotAddReplicasGivesItsReason` | It shows the leader's reason. |
+
+The first guess was that the healthy replica could refuse its own destruction. No such rule was built; all of these are reasoned:
+
+- Refuse an incarnation at or below the commit index: right except after a vouch, but the copy's index rises while it
+  runs, and a proof of removal destroys the replica without any incarnation.
+- Refuse a sender with a lower applied map version: the copy has the current map, or a higher version of its own.
+- Refuse as one of two voters: a real old copy of that voter looks the same, and would never be rebuilt.
+- Ask for the node's state before every addition of a learner: costs every cluster a round trip, and a truncated log hides the evidence.
+
+The map is the better place, because a copy from before node 2 joined must reuse an ID, and a later copy knows whom to wait for. The
+second kind is rare: the metadata group has its second voter within about a second of the join.
+
+The first version of the second test used 20 shards and passed without a new node, because the shards that had not moved still held
+evidence. With one shard it failed.
+
+The costs:
+
+- If a node is lost before the metadata group has a second voter, and node 1 restarts, growth waits for `primakv node remove`. That
+  happened in 8 of 14,000 simulator seeds that start with one node.
+- Neither side of two diverged maps can tell which is current, so a node that joined the copy also stops a rebuilt node 1. Stopping
+  only a node with its first replica IDs would miss a node 1 that the second cluster has rebuilt.
+- If `recover` loses a registration and the ID is given out again, a node that still has the lost map must be wiped.
+
+What remains, all reasoned:
+
+- An operator who removes node 2 through the copy, or a wiped node 2 that joins it, leaves maps that agree on every ID.
+- So does a node 2 that never became a voter and has been cut off since, if it reaches only the copy.
+- Placement redirects a move by the leader's last report. A promotion after that report can leave two desired nodes with a move
+  between them, which `abstention.go` excludes. A stale election needs that twice in one group, and two lost disks.
+
+No finding in the other rules of that commit or in the readiness of a growing cluster. Placement adds a replica whenever `status`
+awaits one, since every live active node is a target. The simulator now grows from one node and stopped no node with a current or wiped disk.

@@ -31,8 +31,10 @@ of 1,000 seeds fail without the fixes for 1, 3 and 4, and 0 of 20,000 with them 
 ## Where the fault model ends
 
 - Any machine may get an empty disk or an old copy, or be lost for good, once the previous machine's loss is
-  repaired. Until then such faults hit that same machine. A permanent loss is never repaired.
-- No machine is lost for good while it is one of two voters.
+  repaired. Until then such faults hit that same machine. A permanent loss is repaired once the operator has removed
+  the node, which it does in half of the cases.
+- No machine is lost for good while it is one of two voters, or may have just become one.
+- The first node of a growing cluster keeps its disk, and no copy of it is taken, until every group has a voter elsewhere.
 - After a permanent loss, the simulated operator adds machines until each replica has a usable node. A
   lost node counts as active, so with 4 live nodes the metadata group waits for a fifth, and with a
   drain only 2 may remain. The first version lacked this and failed 56 of 1,000 seeds as "not ready".
@@ -72,7 +74,38 @@ repeated bug 3. [lost-state.md](lost-state.md) has that fix, and the bugs that t
   without it, 5 of seeds 1 to 4,000 draw such a loss, and 3 fail, each for want of a leader.
 - **A permanent loss never ends.** That follows the documented conditions, since the node never receives the current map, and the failing
   seed's wait for the target of a move is documented. The exclusion is wider than that seed needs: it also omits every loss after a dead
-  machine has been drained and removed. `docs/testing.md` lists this gap.
+  machine has been drained and removed. The next section closes this gap.
+
+## Growth, removed machines and retention
+
+- **Growth.** A quarter of the seeds initialize one node, and run twice as long. The other 1 to 4 machines start at once but are cut off
+  until a random time, so no fault needs a case for a machine that has never run.
+- **Removal.** The operator drains and removes a lost machine in the background, after which any machine may fail again.
+- **Retention.** Each transaction has deadlines before which `ErrTxnTooOld` is a violation. They are on a clock that runs at the highest
+  rate and adds every jump of any node, so it bounds all of their clocks. An acknowledged pin extends a deadline that has not passed.
+  Excusing the error during any fault would have checked little, since faults overlap for most of a run.
+
+No earlier seed could depend on a pin: two retentions were below the 500 ms after which a client sends one, and the third was longer than a run.
+There is now a retention of 1.5 s, and a transaction may pause for 4 s.
+
+No seed showed a bug in the system. The failures of the first runs were these:
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 23 of 17,000 | Every address that the operator's client knew was lost for good, one after another. | It gets the current addresses after each loss, as `docs/operations.md` says. |
+| 2 of 17,000 (11003496, 11012589) | One of two voters was lost for good, which is outside the tolerance. The exclusion reads reports, and a node has none for 10 ms after a start. | No permanent loss while a member has not reported. |
+| 8 of 14,000 that all grow | The restarted only voter awaited a lost node: see [lost-state.md](lost-state.md). | After 10 s, the operator follows the advice of `status`. |
+
+| mutant | seeds that failed, from seed 1 |
+| --- | --- |
+| the safe point ignores pins | 55 of 600 |
+| a pin lasts a quarter of the retention | 44 of 600 |
+| a client pins its newest transaction | 14 of 600 |
+| half the version retention | 67 of 600 |
+| half the outcome retention | 24 of 600 |
+| the outcome retention counts from the start timestamp | 12 of 600 |
+| a leader sends a snapshot in which it is no voter | 32 of 2,000 |
+| the only voter campaigns with an unapplied promotion | 2 of 2,000 |
 
 ## Coverage
 
