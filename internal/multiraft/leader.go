@@ -230,6 +230,8 @@ func (r *replica) propose() bool {
 		if err := r.raft.Propose(data); err != nil {
 			panic(fmt.Sprintf("leader of group %d in term %d cannot propose: %v", r.group, r.store.term, err))
 		}
+		// reconcile takes the index of a change from the store, and may run before the next round of process.
+		r.handleReady(r.raft.Ready())
 	}
 	return true
 }

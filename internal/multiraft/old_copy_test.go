@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 func TestVoteFromAnotherRestartThanThePreVoteDoesNotCount(t *testing.T) {
@@ -74,6 +75,25 @@ func startPromotion(t *testing.T) (c *testCluster, leader *replica, index uint64
 // node 1, which forgets an urgent write that followed the promotion and reached only node 2.
 func TestEntryAfterAChangeNeedsAMajorityOfTheNewVoters(t *testing.T) {
 	c, leader, index := startPromotion(t)
+	requireUrgentWriteAwaitsPromotion(t, c, leader, index)
+}
+
+// A batch can end with a proposal, at maxRoundsPerBatch, and the tick that proposes the promotion can
+// precede the next batch.
+func TestChangeAfterAProposalWithoutAReadyBlocksProposals(t *testing.T) {
+	c, leader, index := startPromotion(t)
+	c.waitUntil(time.Second, func() bool {
+		learner := leader.leadership.getPeer(leader.applied.Learners[0])
+		return learner.isResponsive() && leader.getProgress(learner.id).Match == index-1
+	})
+	leader.machine.HandleCall(rpc.Call{Request: c.makeWrite(0, 0), Responder: responderFunc(func(*wire.Response) {})})
+	require.True(t, leader.propose())
+	leader.tick()
+	requireUrgentWriteAwaitsPromotion(t, c, leader, index+1)
+}
+
+// requireUrgentWriteAwaitsPromotion takes the index of the promotion, of which leader has no acknowledgement.
+func requireUrgentWriteAwaitsPromotion(t *testing.T, c *testCluster, leader *replica, index uint64) {
 	c.filter = func(message *wire.RaftMessage) bool {
 		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.Index < index
 	}
@@ -140,14 +160,14 @@ func TestLearnerHelpsToElectALeaderDuringItsPromotion(t *testing.T) {
 	c.write(0, 1)
 }
 
-// Node 2 inherits the promotion, and commits its first entry with node 3, a majority of the old voters.
-// Node 3 forgets that entry, and nodes 1, 3 and 4 commit another at its index.
-func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
+// commitReplaceableEntry lets node 2 inherit the promotion, and commit its first entry with node 3, a majority
+// of the old voters. restore returns node 3 to a disk without that entry.
+func commitReplaceableEntry(t *testing.T) (c *testCluster, successor *replica, restore func()) {
 	c, leader, index := startPromotion(t)
 	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || involvesNode(message, 4) }
 	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 	c.Advance(10 * time.Millisecond)
-	restore, successor := c.copyDisk(3), c.getReplica(2, 0)
+	restore, successor = c.copyDisk(3), c.getReplica(2, 0)
 	c.filter = func(message *wire.RaftMessage) bool {
 		return !involvesNode(message, 1) && (!involvesNode(message, 4) || !isFromLeader(message))
 	}
@@ -156,7 +176,13 @@ func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
 	c.getReplica(4, 0).forgetLeader()
 	successor.campaign()
 	c.waitUntil(time.Second, successor.isServing)
+	return c, successor, restore
+}
 
+// Node 3 forgets the first entry of node 2, and nodes 1, 3 and 4 commit another at its index.
+func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
+	c, successor, restore := commitReplaceableEntry(t)
+	index := successor.store.lastIndex() - 1
 	c.getNode(2).isIsolated = true
 	restore()
 	c.start(3)
