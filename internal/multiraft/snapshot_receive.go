@@ -100,6 +100,11 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 	for r.raft.HasReady() {
 		r.handleReady(r.raft.Ready()) // Brings the store up to date with the stepped messages.
 	}
+	if message.Term != r.store.term {
+		// A later leader may have replaced the snapshot's last entry: see conflictsWithCommitted.
+		r.abortIncomingSnapshot()
+		return
+	}
 	if r.skipSnapshot(message) {
 		return
 	}
