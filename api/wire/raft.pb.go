@@ -279,7 +279,7 @@ type RaftMessage struct {
 	AppliedMapVersion uint64 `protobuf:"varint,22,opt,name=applied_map_version,json=appliedMapVersion,proto3" json:"applied_map_version,omitempty"`
 	// The sender is a voter of its applied configuration, and its log does not hold its removal.
 	IsVoter bool `protobuf:"varint,23,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
-	// In a vote response or a RAFT_VOTE_PROOF: a random number that changes when the sender restarts.
+	// In a vote response, RAFT_VOTE_PROOF or RAFT_LOG_PROOF: a random number that changes when the sender restarts.
 	RunId         uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,6 +27,8 @@ type pendingAbstention struct {
 	unproven  []uint32 // The desired nodes that have not sent a RAFT_LOG_PROOF.
 	// allowedUnprovenCount is the length of unproven at which the abstention becomes final.
 	allowedUnprovenCount int
+	// earlierRunIDs is replica.witnessRunIDs as of the request.
+	earlierRunIDs []uint64
 }
 
 // beginAbstention handles a vote or pre-vote request to an empty replica.
@@ -42,7 +44,7 @@ func (r *replica) beginAbstention(request *wire.RaftMessage) {
 	pending := &pendingAbstention{
 		request: request, expiresAt: now + r.worker.config.Timing.ElectionTimeout, challenge: drawNonce(r.worker.loop),
 		unproven:             slices.DeleteFunc(slices.Clone(desired), func(nodeID uint32) bool { return nodeID == keyspace.GetNodeID(r.id) }),
-		allowedUnprovenCount: max(0, len(desired)-maxWitnessCount),
+		allowedUnprovenCount: max(0, len(desired)-maxWitnessCount), earlierRunIDs: r.witnessRunIDs,
 	}
 	// Earlier requests remain, because candidates may repeat theirs faster than the proofs arrive.
 	r.abstentions = append(slices.DeleteFunc(r.abstentions, func(earlier *pendingAbstention) bool { return earlier.expiresAt < now }), pending)
@@ -63,13 +65,27 @@ func (w *worker) receiveLogQuery(r *replica, query *wire.RaftMessage) {
 		isRefuted = r.isLogBehind(query, r.store.commit)
 	}
 	if !isRefuted {
-		w.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_LOG_PROOF, Group: query.Group, From: query.To, To: query.From, Challenge: query.Challenge})
+		if w.runID == 0 {
+			w.runID = drawNonce(w.loop)
+		}
+		w.send(&wire.RaftMessage{
+			Type: wire.RaftMessageType_RAFT_LOG_PROOF, Group: query.Group, From: query.To, To: query.From, Challenge: query.Challenge, RunId: w.runID,
+		})
 	}
 }
 
+// receiveLogProof counts proof for a vote only if its sender has not restarted since the request, which a proof
+// for the pre-vote shows. Otherwise each witness could answer from a lost disk, one after another.
 func (r *replica) receiveLogProof(proof *wire.RaftMessage) {
-	if index := slices.IndexFunc(r.abstentions, func(pending *pendingAbstention) bool { return pending.challenge == proof.Challenge }); index >= 0 {
-		pending := r.abstentions[index]
+	if !slices.Contains(r.witnessRunIDs, proof.RunId) {
+		r.witnessRunIDs = append(r.witnessRunIDs, proof.RunId)
+	}
+	index := slices.IndexFunc(r.abstentions, func(pending *pendingAbstention) bool { return pending.challenge == proof.Challenge })
+	if index < 0 {
+		return
+	}
+	pending := r.abstentions[index]
+	if pending.request.Type == wire.RaftMessageType_RAFT_PRE_VOTE || slices.Contains(pending.earlierRunIDs, proof.RunId) {
 		pending.unproven = slices.DeleteFunc(pending.unproven, func(nodeID uint32) bool { return nodeID == keyspace.GetNodeID(proof.From) })
 		r.abstainIfProven(index)
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,4 +82,55 @@ func TestOnlyVoterOfTheNextConfigurationCannotAbstain(t *testing.T) {
 	c.filter = nil
 	c.start(1)
 	require.False(t, c.advanceUntil(10*time.Second, func() bool { return c.getReplica(2, 0).leadership != nil }))
+}
+
+// Nodes 2 and 3 have left the group, node 2 without knowing it and node 3 without a tombstone. Three desired
+// nodes lose their disks in sequence, and each confirms the log of node 2 before it is rebuilt.
+func TestWitnessesThatLoseTheirDisksInSequenceConfirmNoAbstention(t *testing.T) {
+	s := startScript(t, 6, 1, 2, 3)
+	s.filter = nil
+	restore := s.copyDisk(1)
+	s.crash(2)
+	s.setPlacement(0, 4, 1, 5, 6)
+	s.waitUntil(time.Minute, func() bool { return s.findLeader(0) == 4 && len(s.getReplica(4, 0).applied.Voters) == 4 })
+	s.wipe(3)
+	s.write(0, 10)
+	s.waitUntilConverged()
+	s.filter = func(message *wire.RaftMessage) bool {
+		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_LOG_QUERY
+	}
+	s.start(2, 3)
+	s.Advance(5 * time.Millisecond)
+	deliverQuery := func(id uint32) { s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_LOG_QUERY, 3, id)) }
+	awaitRebuild := func() {
+		s.leaderID, s.followerIDs = 4, []uint32{1, 5, 6}
+		s.waitUntil(10*time.Second, func() bool {
+			return !slices.ContainsFunc(s.followerIDs, func(id uint32) bool {
+				r := s.getReplica(id, 0)
+				return r == nil || !r.recovery.isTrusted() || !r.isVoter(r.id) || r.applied.AppliedIndex != s.getReplica(4, 0).store.lastIndex()
+			})
+		})
+		s.leaderID = 0
+		s.Advance(5 * time.Millisecond)
+	}
+	confirmOnWipedNodes := func() {
+		for _, id := range []uint32{5, 6} {
+			s.restartOn(id, func() { s.wipe(id) })
+			deliverQuery(id)
+			awaitRebuild()
+		}
+	}
+
+	s.campaign(2, 3)
+	confirmOnWipedNodes()
+	s.restartOn(1, restore)
+	deliverQuery(1)
+	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PRE_VOTE, 2, 1))
+	s.requestVotes(2, 1, 3)
+	deliverQuery(1)
+	awaitRebuild()
+	confirmOnWipedNodes()
+	require.Len(t, s.getReplica(2, 0).ballots.votes, 3)
+	require.Nil(t, s.getReplica(2, 0).leadership, "node 2 leads without the acknowledged values")
+	s.requireRecovery(10)
 }

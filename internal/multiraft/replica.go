@@ -54,6 +54,7 @@ type replica struct {
 	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
 	removalWitnesses []uint32
 	abstentions      []*pendingAbstention // The oldest first.
+	witnessRunIDs    []uint64             // From each RAFT_LOG_PROOF. It is append-only.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64

@@ -26,6 +26,7 @@ type worker struct {
 	overload        overloadDetector
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
+	runID           uint64                      // Random, and 0 before the first RAFT_LOG_PROOF.
 
 	nextTickAt      time.Duration
 	checkpointCount int // The checkpoints in progress.
