@@ -25,6 +25,7 @@ type node struct {
 	isTarget   bool // May receive replicas.
 	isLeaving  bool // Must give up its replicas.
 	isLive     bool
+	isActive   bool
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
 }
@@ -42,7 +43,7 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 		health, isActive := getHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
 		n := &node{
 			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
-			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isLive: health == Live,
+			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isLive: health == Live, isActive: isActive,
 		}
 		if isActive {
 			l.activeCount++

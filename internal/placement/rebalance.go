@@ -43,8 +43,10 @@ func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves in
 		case IsSettled(clusterMap.Groups[id].NodeIds, leader):
 			settled = append(settled, g)
 		default:
-			maxMoves--
 			isChanged = l.redirectMove(g, leader) || isChanged
+			if g.findLeavingTarget(leader) == nil {
+				maxMoves--
+			}
 		}
 	}
 	// Repairs come first, and may use up the moves.
@@ -69,18 +71,28 @@ func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves in
 	return next
 }
 
-// redirectMove gives up a move whose target is leaving before it has become a voter.
+// findLeavingTarget returns a member that is leaving before it has become a voter, or nil.
+func (g *group) findLeavingTarget(leader *wire.ReplicaStatus) *node {
+	for _, member := range g.members {
+		if member.isLeaving && !slices.Contains(leader.VoterNodeIds, member.id) {
+			return member
+		}
+	}
+	return nil
+}
+
+// redirectMove gives up a move whose target is leaving, and reports whether it changed g.
 func (l *layout) redirectMove(g *group, leader *wire.ReplicaStatus) bool {
-	index := slices.IndexFunc(g.members, func(member *node) bool {
-		return member.isLeaving && !slices.Contains(leader.VoterNodeIds, member.id)
-	})
-	if index < 0 {
+	source := g.findLeavingTarget(leader)
+	if source == nil {
 		return false
 	}
-	source := g.members[index]
 	if target := l.chooseNode(g, source); target != nil {
 		g.replaceMember(source, target)
 		return true
+	}
+	if source.isActive && len(leader.VoterNodeIds) < shardReplicaCount {
+		return false // It may have been promoted since the report, and the group cannot spare a voter.
 	}
 	// No other node can take the replica, so the group keeps the voters that it has.
 	var voters []*node

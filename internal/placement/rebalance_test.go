@@ -144,3 +144,18 @@ func TestMoveToDeadNodeIsRedirected(t *testing.T) {
 		require.ElementsMatch(t, []uint32{1, 2, 3}, assigned.NodeIds)
 	}
 }
+
+// The leader may have promoted node 3 since its report, and would then remove one of three voters.
+func TestGroupKeepsADeadThirdReplicaThatNoNodeCanReplace(t *testing.T) {
+	clusterMap := topology{3, 1, 1, 2}.createMap()
+	clusterMap.Groups[2].NodeIds = []uint32{1}
+	observation := observeSettled(clusterMap, map[uint32]Health{3: Dead})
+	observation.Leaders[1] = &wire.ReplicaStatus{VoterNodeIds: []uint32{1, 2}, LearnerNodeIds: []uint32{3}}
+	next := Rebalance(clusterMap, observation, 1)
+	require.NotNil(t, next)
+	require.ElementsMatch(t, []uint32{1, 2, 3}, next.Groups[1].NodeIds)
+	require.ElementsMatch(t, []uint32{1, 2}, next.Groups[2].NodeIds, "a group that copies nothing delays no other")
+
+	clusterMap.Nodes[2].State = wire.NodeState_DRAINING
+	require.ElementsMatch(t, []uint32{1, 2}, Rebalance(clusterMap, observation, 1).Groups[1].NodeIds)
+}
