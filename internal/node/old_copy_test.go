@@ -117,3 +117,25 @@ func TestRestartedFirstNodeGrowsOnceALostSecondNodeIsRemoved(t *testing.T) {
 	}
 	require.Equal(t, []uint32{1, 3}, c.waitUntilReady().Metadata.NodeIds)
 }
+
+// Node 1 is stopped before the two clusters meet, and the new node has the ID 2.
+func TestNodeThatJoinedAnOldCopyStaysOutOfTheCluster(t *testing.T) {
+	c, oldCopy := growFromOneNode(t, 3, Config{})
+	c.getNode(2).isCutOff, c.getNode(3).isCutOff = true, true
+	c.stopNode(1)
+	require.NoError(t, c.startNode(1, oldCopy))
+	require.NoError(t, c.startNode(newNodeNumber, nil))
+	c.scheduler.Advance(time.Minute)
+	c.stopNode(1)
+	c.getNode(2).isCutOff, c.getNode(3).isCutOff = false, false
+	c.config.Join = []string{getAddress(3)}
+	c.restartNode(newNodeNumber)
+	c.scheduler.Advance(time.Minute)
+
+	joined := c.getNode(newNodeNumber)
+	require.NoError(t, joined.failure)
+	require.Len(t, joined.ClusterMap().Nodes, 2)
+	c.client = c.newClient()
+	response := c.callLeader(newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: joined.GetStatus().Report}}))
+	require.Contains(t, response.Error.GetMessage(), "reports under its ID")
+}
