@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/primakv/primakv/api/wire"
@@ -48,11 +49,11 @@ func (o *observer) countRaftMessage(sender string, message *wire.RaftMessage) {
 }
 
 func (o *observer) countResponse(sender string, request *wire.Request, response *wire.Response) {
-	isOnePhase := request.GetPrewrite().GetOnePhase()
+	isOnePhase, isRead := request.GetPrewrite().GetOnePhase(), response.GetRead() != nil || response.GetScan() != nil
 	switch status := response.GetStatus(); {
 	case response.Error != nil:
 		o.coverage[wire.ErrorCode_name[int32(response.Error.Code)]]++
-	case (response.GetRead() != nil || response.GetScan() != nil) && o.groups[request.Group].getLeaderAddress() != sender:
+	case isRead && !slices.Contains([]string{sender, ""}, o.groups[request.Group].getLeaderAddress()): // An only voter sends no append.
 		o.coverage["read served by a deposed leader"]++
 	case isOnePhase && status.GetState() == wire.TxnState_COMMITTED:
 		o.coverage["one-phase prewrite: committed"]++

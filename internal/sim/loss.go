@@ -135,7 +135,7 @@ func (s *simulation) assembleStaleMajority(*machine) func() {
 	random := s.scheduler.Rand()
 	shard := keyspace.GroupID(1 + random.IntN(s.settings.shardCount))
 	members := s.listMembers(shard)
-	if len(members) != 3 || slices.ContainsFunc(members, func(m *machine) bool { return m.endpoint.isDead }) {
+	if len(members) != 3 || slices.ContainsFunc(members, func(m *machine) bool { return m.endpoint.isDead || s.holdsOnlyCopy(m) }) {
 		return nil
 	}
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
