@@ -1,11 +1,15 @@
 package mvcc
 
-import "github.com/primakv/primakv/internal/engine"
+// Preload reads uncached keys from the engine, so that a following Get does not wait for the disk.
+type Preload struct {
+	store           *Store
+	checkpointCount uint64   // Of store, when keys were uncached.
+	keys            [][]byte // Parallel to states, which may be shorter.
+	states          []keyState
+}
 
-// PlanPreload returns nil if Get can read all of keys at ts without the engine. Otherwise it returns
-// a function that reads and discards the other keys, up to about maxSize bytes, so that a following
-// Get does not wait for the disk. That function may run concurrently with calls to the Store.
-func (s *Store) PlanPreload(keys [][]byte, ts Timestamp, maxSize int) (preload func()) {
+// PlanPreload returns nil if Get can read all of keys at ts without the engine.
+func (s *Store) PlanPreload(keys [][]byte, ts Timestamp) *Preload {
 	var uncached [][]byte
 	for _, key := range keys {
 		if s.cache.find(key) != nil {
@@ -18,14 +22,39 @@ func (s *Store) PlanPreload(keys [][]byte, ts Timestamp, maxSize int) (preload f
 	if uncached == nil {
 		return nil
 	}
-	return func() { preloadKeys(s.space, uncached, maxSize) }
+	return &Preload{store: s, checkpointCount: s.checkpointCount, keys: uncached}
 }
 
-func preloadKeys(space engine.Space, keys [][]byte, maxSize int) {
-	var engineKey, record []byte
-	for ; len(keys) > 0 && maxSize > 0; keys = keys[1:] {
-		engineKey = appendDataKey(engineKey[:0], keys[0])
-		record, _ = space.Get(engineKey, record[:0])
-		maxSize -= len(record)
+// ReadEngine reads the first keys, up to about maxSize bytes. It may run concurrently with calls to
+// the Store.
+func (p *Preload) ReadEngine(maxSize int) {
+	var engineKey []byte
+	for _, key := range p.keys {
+		engineKey = appendDataKey(engineKey[:0], key)
+		var state keyState
+		if record, found := p.store.space.Get(engineKey, nil); found {
+			state = decodeKeyState(record)
+		}
+		p.states = append(p.states, state)
+		if maxSize -= len(state.value); maxSize <= 0 {
+			return
+		}
+	}
+}
+
+// FillCache caches what ReadEngine has read. It is called like a method of the Store.
+func (p *Preload) FillCache() {
+	s := p.store
+	// A later checkpoint may have stored a newer state of a key, which may then have been evicted.
+	if s.checkpointCount != p.checkpointCount {
+		return
+	}
+	s.reclaimMemory()
+	for index, state := range p.states {
+		if key := p.keys[index]; s.cache.find(key) == nil {
+			if position := s.cache.ordered.seek(key); position.getGapSince() > s.safePoint {
+				s.cacheStoredState(&position, key, state)
+			}
+		}
 	}
 }

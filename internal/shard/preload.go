@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/mvcc"
+)
 
 // maxPreloadCount bounds a leader's concurrent reads of the disk. Further ones block its loop.
 const maxPreloadCount = 64
@@ -11,18 +14,19 @@ func (l *leader) startPreload(r request, read *wire.ReadRequest) bool {
 	if r.isPreloaded || l.preloadCount == maxPreloadCount {
 		return false
 	}
-	preload := l.store.PlanPreload(read.Keys, read.Ts, maxResponseSize)
+	preload := l.store.PlanPreload(read.Keys, read.Ts)
 	if preload != nil {
 		l.runPreload(r, preload)
 	}
 	return preload != nil
 }
 
-func (l *leader) runPreload(r request, preload func()) {
+func (l *leader) runPreload(r request, preload *mvcc.Preload) {
 	l.preloadCount++
-	l.config.Loop.Go(preload, func() {
+	l.config.Loop.Go(func() { preload.ReadEngine(maxResponseSize) }, func() {
 		l.preloadCount--
 		if r.isPreloaded = true; l.isCurrent() {
+			preload.FillCache()
 			l.dispatch(r)
 		} else {
 			r.Fail(l.newStepDownError())
