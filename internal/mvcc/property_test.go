@@ -32,7 +32,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		m.durable = m.model.clone()
 		m.store, _ = Open(m.space, m.budget)
 		operations := map[string]func(){
-			"put": m.put, "delete": m.delete, "add": m.add, "get": m.get, "scan": m.scan, "findChange": m.findChange,
+			"put": m.put, "delete": m.delete, "add": m.add, "get": m.get, "preload": m.advancePreload, "scan": m.scan, "findChange": m.findChange,
 			"putOutcome": m.putOutcome, "getOutcome": m.getOutcome,
 		}
 		actions := map[string]func(*rapid.T){
@@ -74,10 +74,11 @@ type machine struct {
 	durable         *model // As of the last committed checkpoint.
 	durableState    []byte
 	checkpointSteps []func() // The remaining steps of the checkpoint in progress.
+	preloadSteps    []func() // Likewise.
 }
 
 func (m *machine) mix(count int) {
-	operations := []func(){m.put, m.put, m.put, m.delete, m.delete, m.add, m.add, m.get, m.putOutcome, m.getOutcome}
+	operations := []func(){m.put, m.put, m.put, m.delete, m.delete, m.add, m.add, m.get, m.advancePreload, m.putOutcome, m.getOutcome}
 	rareOperations := []func(){m.scan, m.scan, m.findChange, m.advanceCheckpoint, m.advanceCheckpoint, m.collect}
 	for range count {
 		if m.random.IntN(20) == 0 {
@@ -194,8 +195,21 @@ func (m *machine) get() {
 	}
 }
 
+// advancePreload takes one step, so that other operations run between the steps of a preload.
+func (m *machine) advancePreload() {
+	if len(m.preloadSteps) > 0 {
+		m.preloadSteps[0]()
+		m.preloadSteps = m.preloadSteps[1:]
+		return
+	}
+	keys := [][]byte{m.drawKey(), m.drawKey(), m.drawKey()}
+	if preload := m.store.PlanPreload(keys, m.drawReadTS()); preload != nil {
+		m.preloadSteps = []func(){func() { preload.ReadEngine(1 + m.random.IntN(400)) }, preload.FillCache}
+	}
+}
+
 func (m *machine) scan() {
-	options := ScanOptions{TS: m.drawReadTS(), Reverse: m.random.IntN(2) == 0, SkipChanged: m.random.IntN(4) == 0}
+	options := ScanOptions{ExpectedCount: m.random.IntN(2) * m.random.IntN(100), TS: m.drawReadTS(), Reverse: m.random.IntN(2) == 0, SkipChanged: m.random.IntN(4) == 0}
 	options.Start, options.End = m.drawRange()
 	m.checkScan(options, 1<<m.random.IntN(8))
 }
@@ -290,6 +304,7 @@ func (m *machine) advanceCheckpoint() {
 
 // reopen simulates a restart, which loses everything after the last committed checkpoint.
 func (m *machine) reopen() {
+	m.preloadSteps = nil
 	m.store.Close()
 	m.checkpointSteps = nil
 	var state []byte

@@ -16,6 +16,8 @@ type ScanOptions struct {
 	TS          Timestamp
 	Reverse     bool
 	SkipChanged bool // Omit the keys that have changed above TS.
+	// ExpectedCount is about the number of keys that the caller will visit. It sizes the reads of the engine.
+	ExpectedCount int
 }
 
 // Scan calls visit for each key that is live at options.TS, in order, until visit returns false.
@@ -25,12 +27,14 @@ type ScanOptions struct {
 // continues with resume as Start, or as End if options.Reverse is true.
 func (s *Store) Scan(options ScanOptions, visit func(key, value []byte) bool) (resume []byte) {
 	t := s.newTraversal(keyRange{options.Start, options.End}, options.TS, maxInvisibleEntries)
+	t.expectedCount = options.ExpectedCount
 	if options.Reverse {
 		t.step = backward
 	}
 	isPaused := t.run(func(current *item) bool {
 		if !options.SkipChanged || current.commitTS <= t.ts {
 			if value, found := s.readValue(current, t.ts); found {
+				t.expectedCount--
 				return visit(current.key(), value)
 			}
 		}
@@ -83,6 +87,7 @@ type traversal struct {
 	step               direction
 	needsOnlyChanges   bool // The items that have not changed above ts may be omitted.
 	invisibleAllowance int
+	expectedCount      int // The keys that are still to be visited, if known.
 }
 
 func (s *Store) newTraversal(keys keyRange, ts Timestamp, invisibleAllowance int) traversal {
@@ -100,7 +105,7 @@ func (t *traversal) run(visit func(*item) bool) (isPaused bool) {
 			return true
 		}
 		t.store.reclaimMemory()
-		t.fillCache(loadLimit)
+		t.fillCache(min(max(loadLimit, t.expectedCount), maxFillKeys))
 	}
 	return false
 }

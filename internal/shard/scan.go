@@ -34,8 +34,10 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 // collectEntries returns one page of stored entries. boundary separates the examined part of the
 // range from the rest, and is nil if there is no rest.
 func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValue, boundary []byte) {
+	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
 		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.Ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
+		ExpectedCount: limit,
 	}
 	size, isPageFull := 0, false
 	boundary = l.store.Scan(options, func(key, value []byte) bool {
@@ -48,7 +50,7 @@ func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValu
 		buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 		entries = append(entries, &wire.KeyValue{Key: buffer[:len(key)], Value: buffer[len(key):]})
 		size += len(buffer)
-		isPageFull = len(entries) >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize
+		isPageFull = len(entries) >= limit || size >= maxResponseSize
 		return !isPageFull
 	})
 	if !isPageFull {
