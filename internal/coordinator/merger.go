@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
@@ -11,7 +12,12 @@ import (
 const (
 	firstPageSize = 32
 	maxPageSize   = 4096
+	// pageSlack covers the tail of a small share of a limit, which is not normally distributed.
+	pageSlack = 4
 )
+
+// prefetchWidth is about the number of cache misses that a processor can have outstanding.
+const prefetchWidth = 32
 
 // shardMerger merges the pages of a range from all its shards in scan order.
 type shardMerger struct {
@@ -19,14 +25,17 @@ type shardMerger struct {
 	options ScanOptions
 	ready   []*shardCursor // Invariant: each has an entry, and they are ordered by it.
 	drained []*shardCursor // These need another page before the merge can continue.
+
+	prefetchSum byte // Keeps the compiler from removing the loads of prefetchKeys.
 }
 
 type shardCursor struct {
-	shard     keyspace.GroupID
-	entries   []*wire.KeyValue
-	remainder *wire.KeyRange // Nil after the last page.
-	pageSize  int
-	node      listNode[wire.Request]
+	shard          keyspace.GroupID
+	entries        []*wire.KeyValue
+	remainder      *wire.KeyRange // Nil after the last page.
+	pageSize       int
+	lastPageLength int
+	node           listNode[wire.Request]
 }
 
 // locateRange returns the lowest and the highest of the shards that can hold keys of keyRange.
@@ -40,11 +49,21 @@ func (c *Coordinator) locateRange(keyRange KeyRange) (first, last keyspace.Group
 func (m *shardMerger) open(txn *Txn, keyRange KeyRange, options ScanOptions) {
 	m.txn, m.options = txn, options
 	first, last := txn.coordinator.locateRange(keyRange)
-	pageSize := min(max(firstPageSize, options.Limit/int(last-first+1)), maxPageSize)
+	pageSize := chooseFirstPageSize(options.Limit, int(last-first+1))
 	whole := &wire.KeyRange{Start: keyRange.Start, End: keyRange.End}
 	for shard := first; shard <= last; shard++ {
 		m.drained = append(m.drained, &shardCursor{shard: shard, remainder: whole, pageSize: pageSize})
 	}
+}
+
+// chooseFirstPageSize allows three standard deviations above a shard's share of limit, so that a
+// scan of hashed keys rarely needs a second round trip. A limit of 0 means none.
+func chooseFirstPageSize(limit, shardCount int) int {
+	if limit == 0 {
+		return firstPageSize
+	}
+	share := float64(limit) / float64(shardCount)
+	return int(min(share+3*math.Sqrt(share)+pageSlack, maxPageSize))
 }
 
 func (m *shardMerger) needsFetch() bool { return len(m.drained) > 0 }
@@ -59,9 +78,20 @@ func (m *shardMerger) peek() *wire.KeyValue {
 
 func (m *shardMerger) advance() {
 	cursor := m.ready[0]
-	cursor.entries = cursor.entries[1:]
+	if cursor.entries = cursor.entries[1:]; len(cursor.entries)%prefetchWidth == 0 {
+		m.prefetchKeys(cursor.entries[:min(len(cursor.entries), prefetchWidth)])
+	}
 	m.ready = slices.Delete(m.ready, 0, 1)
 	m.insert(cursor)
+}
+
+// prefetchKeys overlaps the cache misses of entries, which another goroutine has decoded.
+func (m *shardMerger) prefetchKeys(entries []*wire.KeyValue) {
+	for _, entry := range entries {
+		if len(entry.Key) > 0 {
+			m.prefetchSum += entry.Key[len(entry.Key)-1]
+		}
+	}
 }
 
 func (m *shardMerger) insert(cursor *shardCursor) {
@@ -76,10 +106,19 @@ func (m *shardMerger) insert(cursor *shardCursor) {
 	}
 }
 
-// fetch requests at most limit entries for each drained cursor. A limit of 0 means a full page.
+// fetch requests a page for each cursor that is drained or soon will be: the shards of hashed keys
+// drain at about the same time, and can then read in parallel. The caller needs at most limit more
+// entries, unless it is 0.
 func (m *shardMerger) fetch(limit int, done func(error)) {
 	cursors := m.drained
 	m.drained = nil
+	m.ready = slices.DeleteFunc(m.ready, func(cursor *shardCursor) bool {
+		isLow := cursor.remainder != nil && 2*len(cursor.entries) < cursor.lastPageLength && !m.options.SkipLocked
+		if isLow {
+			cursors = append(cursors, cursor)
+		}
+		return isLow
+	})
 	pages := &join{pendingCount: len(cursors), done: done}
 	m.txn.coordinator.loop.Post(func() {
 		for _, cursor := range cursors {
@@ -103,9 +142,10 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 	}
 	m.txn.callUnlessCongested(request, func(response *wire.Response) {
 		m.txn.pendingReads.remove(node)
-		cursor.entries, cursor.remainder = response.GetScan().GetEntries(), response.GetScan().GetRemainder()
+		page := response.GetScan().GetEntries()
+		cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, page...), response.GetScan().GetRemainder(), len(page)
 		if m.options.SkipLocked {
-			m.txn.recordReservations(cursor.entries)
+			m.txn.recordReservations(page)
 		}
 		m.insert(cursor)
 		pages.complete(m.txn.coordinator.convertError(cursor.shard, response.Error))

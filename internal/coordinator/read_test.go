@@ -114,18 +114,26 @@ func (h *harness) scan(scan *Scan, stored map[string][]byte, maxCount int, getPa
 		case HasItem:
 			entries = append(entries, entry)
 		case NeedsFetch:
-			fetched := h.newResult()
-			scan.Fetch(fetched.set)
-			h.loop.Advance(0)
-			for _, e := range h.exchanges {
-				if e.done != nil {
-					h.answer(serveScan(stored, e.request, getPageLimit()), e.name)
-				}
-			}
-			fetched.expect()
+			h.fetchPages(scan, stored, getPageLimit)
 		}
 	}
 	return entries
+}
+
+// fetchPages answers one Fetch of scan, and returns the number of entries in its pages.
+func (h *harness) fetchPages(scan *Scan, stored map[string][]byte, getPageLimit func() int) (entryCount int) {
+	fetched := h.newResult()
+	scan.Fetch(fetched.set)
+	h.loop.Advance(0)
+	for _, e := range h.exchanges {
+		if e.done != nil {
+			response := serveScan(stored, e.request, getPageLimit())
+			entryCount += len(response.GetScan().Entries)
+			h.answer(response, e.name)
+		}
+	}
+	fetched.expect()
+	return entryCount
 }
 
 func TestScanMatchesModel(t *testing.T) {
@@ -179,6 +187,39 @@ func TestScanMatchesModel(t *testing.T) {
 			expectedRanges[0].End = keyspace.Successor(entries[maxCount-1].Key)
 		}
 		require.Equal(t, expectedRanges, txn.ExportReadSet().Ranges, "seed %d", seed)
+	}
+}
+
+func TestScanOfHashedKeysReadsShardsInParallel(t *testing.T) {
+	stored := map[string][]byte{}
+	for index := range 4000 {
+		stored[fmt.Sprint(index)] = nil
+	}
+	for _, test := range []struct{ limit, expectedCount, maxFetchCount, maxFetchedCount int }{
+		{limit: 0, expectedCount: 4000, maxFetchCount: 8, maxFetchedCount: 4000},
+		{limit: 8, expectedCount: 8, maxFetchCount: 1, maxFetchedCount: 32},
+		{limit: 1000, expectedCount: 1000, maxFetchCount: 1, maxFetchedCount: 1250},
+	} {
+		h := newHarness(t)
+		scan, err := h.begin(Options{}).NewScan(KeyRange{}, ScanOptions{Limit: test.limit})
+		require.NoError(t, err)
+		fetchCount, fetchedCount, returnedCount := 0, 0, 0
+		for {
+			_, progress, err := scan.Next()
+			require.NoError(t, err)
+			if progress == Exhausted {
+				break
+			}
+			if progress == HasItem {
+				returnedCount++
+				continue
+			}
+			fetchCount++
+			fetchedCount += h.fetchPages(scan, stored, func() int { return maxPageSize })
+		}
+		require.Equal(t, test.expectedCount, returnedCount)
+		require.LessOrEqual(t, fetchCount, test.maxFetchCount, "limit %d", test.limit)
+		require.LessOrEqual(t, fetchedCount, test.maxFetchedCount, "limit %d", test.limit)
 	}
 }
 

@@ -87,7 +87,7 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) 
 	return scan, err
 }
 
-// Fetch reads the next page of each shard whose entries are used up.
+// Fetch reads the next page of each shard whose entries are used up, or nearly.
 func (s *Scan) Fetch(done func(error)) { s.stored.fetch(max(s.options.Limit-s.returnedCount, 0), done) }
 
 // Next returns a copy of the next entry and extends the read set through it.
