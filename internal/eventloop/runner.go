@@ -12,8 +12,10 @@ import (
 // wake-up, and would delay the caller's own work. See journal/thread-wakeups.md.
 const (
 	longBatchDuration = 300 * time.Microsecond
-	// inlinePause is the time after a long batch during which Dispatch behaves like Post.
-	inlinePause = 5 * time.Millisecond
+	// After a long batch, Dispatch behaves like Post for inlinePauseFactor times its duration, up to
+	// maxInlinePause. The loops then serve their parts of a series of large requests in parallel.
+	inlinePauseFactor = 32
+	maxInlinePause    = time.Second
 )
 
 // BatchObserver combines the output of the batches between BeginBatch and EndBatch. A Runner
@@ -208,7 +210,7 @@ func (r *Runner) runBatch() {
 		r.recordBatch(r.origin.Add(r.now), r.origin.Add(end))
 	}
 	if end-r.now >= longBatchDuration {
-		r.inlinePauseEnd = end + inlinePause
+		r.inlinePauseEnd = max(r.inlinePauseEnd, end+min(inlinePauseFactor*(end-r.now), maxInlinePause))
 	}
 	if timers := r.timers.timers; len(timers) > 0 && (timers[0].deadline != r.alarmDeadline || r.alarmDeadline <= r.now) {
 		r.alarmDeadline = timers[0].deadline
