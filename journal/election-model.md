@@ -69,7 +69,7 @@ Options that were not taken:
 | An old copy holds any log that has existed. A wiped voter may be admitted under its ID. | More behavior than the product has. |
 | A replica has no commit index. Each step assumes the one that permits most. | More behavior. |
 | A leader commits, admits and counts proofs as early as it can. It applies a change at any later time. | Argued to hide nothing. |
-| An admission's round, the witnesses of an abstention, the pre-votes of a repeated campaign and the entries from a removed replica are one step each. | **Could hide a bug**, as the single step for proofs did. |
+| An admission's round, the witnesses of an abstention, the pre-votes of a repeated campaign and the entries from a removed replica are one step each. | **Could hide a bug**, as the single steps for proofs and for witnesses did. See the review below. |
 | States that differ in the order of replicas are one. A state is stored as a 64-bit hash. | The chance of any collision in the largest search is 7 in 100,000. |
 
 Committing and admitting early, and keeping only the configuration of each commit index, cut 4,068,915 states to 839,317 in one case.
@@ -157,3 +157,59 @@ challenge and a ballot before its sync, so `ballots_test.go` was added.
 - Verdicts of lost state, truncated logs, snapshots apart from the log that they install, and a follower's commit index.
 - A commit without the leader's own sync. A leader does lose uncommitted entries in a restart.
 - A difference between the model and the product. Only the scripted tests tie them together.
+
+## Review: three bugs outside the model
+
+The eight fixes held, and they changed no existing test. The three bugs are older, and each is a place where the product did not
+match the model. All were found by reading, and each test failed before its fix.
+
+| what the model assumes | what the product did | test | fix |
+| --- | --- | --- | --- |
+| No command follows an unapplied change. | A batch could end with a proposal that the store lacked. A tick before the next batch recorded that entry's index for its change, so an urgent command could follow the change. **An acknowledged write was lost with one old disk.** | `TestChangeAfterAProposalWithoutAReadyBlocksProposals` | `propose` handles its `Ready` at once. |
+| The witnesses of an abstention answer at one instant. | Each answered from a lost disk, one after another. **A removed replica led without the acknowledged writes**, after 5 losses in sequence within one campaign. | `TestWitnessesThatLoseTheirDisksInSequenceConfirmNoAbstention` | A log proof names its node's run. It counts for a vote only if a proof before the request named that run. |
+| A snapshot is installed in its sender's term. | The last chunk was written while the replica followed a later leader, which had replaced the snapshot's last, empty entry. **A trusted voter discarded a committed command that it had acknowledged.** Losing it for good needs a second loss, which is argued, not shown. | `TestSnapshotOfAnEarlierTermDiscardsNoAcknowledgedEntry` | The installation requires the chunk's term. |
+
+The first test calls `propose` and `tick` itself. In 400 simulator seeds, 174 batches reached `maxRoundsPerBatch`, and none of them
+ended with a proposal. The first version of the third test passed, because a new command arrives with a commit index that makes the
+replica skip the snapshot. It takes an inherited command.
+
+Within one run, a node that refutes a log goes on refuting it, unless its replica is replaced for lost state. So with the second fix, all
+witnesses would have confirmed at the instant of the request, as in the model. The pre-vote already collects the runs, so it costs no
+message. Two options were reasoned and not built:
+checking a request's expiry when its proof arrives depends on a clock, and a second round of queries adds a round trip to an election that
+barely fits its timeout (see below).
+
+With the three fixes, simulator seeds 7,000,001 to 7,020,000 passed, as did 1,000 seeds of each move test and 100 of `TestRandomFaults`.
+
+### Attacks that failed
+
+A throwaway copy of the model collected the acknowledgements of an admission one by one. It also required that no majority confirms a
+leader, even one answer at a time and after that leader has stopped, once a later leader has committed. That covers `ConfirmLeadership`
+and `GetTerm`. It passed 38 million states in 24 cases, with up to 5 voters, 2 campaigns, 2 restarts and 3 losses. It was not kept, since
+it found nothing. The cases of `-large-model` were stopped at 16 GiB, before all but one had ended.
+
+| attack | why it fails |
+| --- | --- |
+| A provisional abstention makes an elector, which the model did not allow. | Its nonce is in the pre-vote, so all votes follow its restart. The copy passed 10 million states with this rule. |
+| A new learner is empty without a loss, and abstains. | It counts only for a candidate that holds its promotion, which follows its catching up. |
+| The addition of a learner hides an earlier unapplied change from `listNextVoters`. | It arrives with a commit index that covers that change, and Raft does not campaign until that is applied. |
+| A voter becomes trusted between its vote and the sync, and sends nonce 0. | Callbacks run in order, so the entries that made it trusted preceded the vote. |
+| A restored leader repeats its term through a delayed `RAFT_TIMEOUT_NOW`. | It must first be admitted in the earlier term. The model has this step. |
+| A snapshot gives a replica a new `runID` without a restart. | Its vote then has no proof, which costs one election timeout. |
+
+### Progress
+
+Mean seconds until a leader serves, before and after all fixes, in the test cluster with 500 seeds (5,000 in the first row). With
+4 or 5 voters, one node stays down.
+
+| case | round trip of 2 ms | 100 ms | 270 ms | 350 ms |
+| --- | --- | --- | --- | --- |
+| 3 voters, the leader crashes | 0.78, 0.79 | 1.23, 1.23 | 2.26, 2.28 | 2.92, 2.96 |
+| 3 voters restart, one wiped | 0.02, 0.02 | 0.75, 0.75 | 1.91, 1.91 | 2.68, 2.75 |
+| 4 voters, the leader crashes | 0.78, 0.79 | 1.28, 1.45 | 2.49, 2.94 | 3.25, 4.01 |
+| 4 voters restart, one wiped | 0.05, 0.05 | 1.08, 1.18 | 2.74, 3.82 | 3.8, **10.5** |
+| 5 voters restart, one wiped | 0.02, 0.02 | 0.85, 0.85 | 3.22, 3.12 | 11.1, 10.8 |
+
+A vote with an abstention and proofs takes 3 round trips, and an election timeout is 0.7 to 1.2 s. At 350 ms, 20 of the 500 seeds with 4
+voters had no leader after 30 s (none before), as had 47 with 5 voters (59 before). The means omit those. It was not changed: such
+a network needs a longer election timeout, for which the server has no flag.

@@ -36,7 +36,8 @@ each of those voters whether it still has its vote. A voter that forgets it afte
 admitted, since by then the others have voted too. This costs one round trip and no sync, and a lost
 answer costs an election timeout. With up to four voters the candidate is in every confirming quorum,
 so the round is skipped, unless the candidate is being removed. Confirming an admission with all other voters would also work, but one dead
-node would then keep every restarted one out.
+node would then keep every restarted one out. [A model of elections](election-model.md) later refuted the argument for
+four voters, and has the present rules for proofs and ballots.
 
 **Vouching** marks a node's non-empty replicas as trusted and lets them count abstentions as grants
 until they follow a leader, or lead and hear from a trusted voter, so one disk can restore a group.
@@ -253,8 +254,7 @@ Each test failed before its fix. The four commits of the second review held.
 | **A trusted voter accepted no entry again.** A leader that inherits a promotion commits its empty first entry on {2,3} of the old voters. Node 3 forgets it and {1,3,4} replace it. Raft never truncates a committed entry. No command is lost. | reasoning | `TestReplicaWithAReplacedCommittedEntryIsRebuilt` | An append that conflicts with a committed entry starts a recovery, which replaces the replica. |
 | **No leader while all nodes ran.** Only the learner of a group of two kept that first entry, so it refused every candidate. The second review had expected the failed leader to end the wait, but it may have lost the entry. | 2 of 30,000 seeds of the search below | `TestLearnerWithTheLongestLogDoesNotBlockAnElection` | A learner as of its commit index compares only its committed entries. |
 | **No leader, and acknowledged writes only on a removed replica.** A removal from three voters commits on the leader and the removed replica, and the leader is wiped. `recover` on the third, whose disk is current, would have lost the writes. | reasoning, then 1 of 20,000 seeds | `TestRemovedReplicaPassesOnItsCommittedEntries` | Its rejection of a pre-vote carries the committed entries after the candidate's commit index. |
-| **A removed replica of a group of two led after the only voter was wiped**, with that voter's abstention as the whole next configuration. The writes are lost anyway, but no operator had accepted that. | reasoning | `TestOnlyVoterOfTheNextConfigurationCannotAbstain` | The same. | Its rejection is delayed until the candidate has the replacing entries. | A command arrives with a commit index beyond the rejection's `index`, which is then ignored. |
-| Each configuration needs a grant. |
+| **A removed replica of a group of two led after the only voter was wiped**, with that voter's abstention as the whole next configuration. The writes are lost anyway, but no operator had accepted that. | reasoning | `TestOnlyVoterOfTheNextConfigurationCannotAbstain` | Each configuration needs a grant. |
 
 For the third, the leader could instead withhold acknowledgements from Raft until the next voters are a majority. If two of those then
 restart, it can neither commit nor admit them, and the old voters still pass its quorum check. Reasoned, not built.
@@ -297,7 +297,7 @@ followed changes of term, vote, trust or configuration. A seed costs 0.1 CPU sec
 | with all fixes | 0 of 20,000 |
 
 So it does not reach the interleavings of the first three bugs, and passing it is weak evidence. It was not kept. An exhaustive model of
-elections with one unapplied change is the missing tool.
+elections with one unapplied change was the missing tool: see [election-model.md](election-model.md).
 
 ### The tests that the second review changed
 
@@ -357,6 +357,7 @@ Read for safety, with no finding. Each of their rules fails its test when it is 
 | A replaced committed entry starts a recovery. | A delayed append removes a healthy replica. | Appends of earlier terms are dropped first, and the verdict needs the challenge. |
 | A learner compares only committed entries. | It acknowledged a command as a voter, restarts, and is a learner again. | The record with that command holds a commit index that covers the promotion. |
 | A removed replica passes on entries. | It passes on a replaced first entry over acknowledged ones. | The replacing term is higher, so such a candidate is not behind and gets no entries. |
+| The same. | Its rejection is delayed until the candidate has the replacing entries. | A command arrives with a commit index beyond the rejection's `index`, which is then ignored. |
 | Each configuration needs a grant. | None: it only refuses elections. | |
 
 ## Review of the only voter: an old copy that changes its map
