@@ -397,8 +397,21 @@ What remains, all reasoned:
 
 - An operator who removes node 2 through the copy, or a wiped node 2 that joins it, leaves maps that agree on every ID.
 - So does a node 2 that never became a voter and has been cut off since, if it reaches only the copy.
-- Placement redirects a move by the leader's last report. A promotion after that report can leave two desired nodes with a move
-  between them, which `abstention.go` excludes. A stale election needs that twice in one group, and two lost disks.
+- Placement redirects a move to another node by the leader's last report. A promotion after that report can leave two desired nodes
+  with a move between them, which `abstention.go` excludes. A stale election needs that twice in one group, and two lost disks.
 
 No finding in the other rules of that commit or in the readiness of a growing cluster. Placement adds a replica whenever `status`
 awaits one, since every live active node is a target. The simulator now grows from one node and stopped no node with a current or wiped disk.
+
+### A late report shrank a group
+
+Simulator seed 11327624, in which every group grows, left a shard without a leader after one wiped disk. Node 3 was promoted just as a clock
+jump made it look dead. The last report still showed a learner, and no other node could take the replica, so placement returned to {1,2}. The
+removal committed on {2,3} while node 1 was down, and node 2 was then wiped. This is the fifth bug of the third review, at the limit of its fix:
+node 3 had truncated its log through index 56, and node 1 needed the entries after 53.
+
+That review was wrong to say that placement does not shrink a group of three. It now keeps a dead target in the map of a group with fewer than
+three voters, as it keeps a dead voter, and such a group takes none of the 8 moves (`TestGroupKeepsADeadThirdReplicaThatNoNodeCanReplace`).
+
+The limit itself remains, since a removed replica sends no snapshot. Two paths still reach it, both reasoned: a replica that is removed for lost
+state and is whole again before that commits, and a target that is drained as it is promoted while no other node can take its replica.

@@ -88,13 +88,16 @@ repeated bug 3. [lost-state.md](lost-state.md) has that fix, and the bugs that t
 No earlier seed could depend on a pin: two retentions were below the 500 ms after which a client sends one, and the third was longer than a run.
 There is now a retention of 1.5 s, and a transaction may pause for 4 s.
 
-No seed showed a bug in the system. The failures of the first runs were these:
+Seeds 11,000,001 to 11,017,000 and 11,200,001 to 11,260,000 ran as committed. Seeds 11,100,001 to 11,114,000 and 11,300,001 to 11,330,000
+ran on a build in which every seed grows, so they replay only there. These failed:
 
 | seeds | cause | change |
 | --- | --- | --- |
 | 23 of 17,000 | Every address that the operator's client knew was lost for good, one after another. | It gets the current addresses after each loss, as `docs/operations.md` says. |
 | 2 of 17,000 (11003496, 11012589) | One of two voters was lost for good, which is outside the tolerance. The exclusion reads reports, and a node has none for 10 ms after a start. | No permanent loss while a member has not reported. |
 | 8 of 14,000 that all grow | The restarted only voter awaited a lost node: see [lost-state.md](lost-state.md). | After 10 s, the operator follows the advice of `status`. |
+| 1 of 30,000 that all grow (11324109) | `assembleStaleMajority` took its own copy, from an only voter, which is outside the tolerance. The node stopped as documented. | It has the same exclusion. |
+| 1 of 30,000 that all grow (11327624) | **A bug:** no leader after one wiped disk. See "A late report shrank a group" in [lost-state.md](lost-state.md). | Placement keeps the third replica. |
 
 | mutant | seeds that failed, from seed 1 |
 | --- | --- |
