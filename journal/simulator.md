@@ -99,6 +99,9 @@ ran on a build in which every seed grows, so they replay only there. These faile
 | 1 of 30,000 that all grow (11324109) | `assembleStaleMajority` took its own copy, from an only voter, which is outside the tolerance. The node stopped as documented. | It has the same exclusion. |
 | 1 of 30,000 that all grow (11327624) | **A bug:** no leader after one wiped disk. See "A late report shrank a group" in [lost-state.md](lost-state.md). | Placement keeps the third replica. |
 
+With those changes, seeds 11,400,001 to 11,435,000 passed, as did 11,500,001 to 11,515,000 on the build in which every seed grows.
+That is too few to show that a failure at 1 in 30,000 is gone; the scripted test is the evidence.
+
 | mutant | seeds that failed, from seed 1 |
 | --- | --- |
 | the safe point ignores pins | 55 of 600 |
