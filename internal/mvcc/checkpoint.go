@@ -6,13 +6,8 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 )
 
-const (
-	// maxUnstoredBytes is the amount of unstored data at which a store requests a checkpoint.
-	maxUnstoredBytes = 80 << 20
-	// maxCarriedBytes limits the dirty items that a checkpoint does not write back, all of which
-	// Open has to load.
-	maxCarriedBytes = 24 << 20
-)
+// maxUnstoredBytes is the amount of unstored data at which a store requests a checkpoint.
+const maxUnstoredBytes = 80 << 20
 
 // getUnstoredBytes returns the data that the next checkpoint writes, unless it expires first.
 func (s *Store) getUnstoredBytes() int {
@@ -51,7 +46,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		checkpointNumber: s.checkpointCount,
 		safePoint:        s.safePoint,
 		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
-		carryAllowance:   min(maxCarriedBytes, s.budget.getShare()/4),
+		carry:            s.planCarry(s.lastCarry),
 		segments:         s.cache.freeze(),
 	}
 	manifest := s.encodeManifest()
@@ -65,7 +60,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		undo.write(batch)
 	}
 	end = func() {
-		s.isCheckpointing = false
+		s.isCheckpointing, s.lastCarry = false, items.carry
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()
 		s.primaryOutcomes.endCheckpoint()

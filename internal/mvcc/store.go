@@ -43,6 +43,7 @@ type Store struct {
 	blindWriteCount uint64
 	checkpointCount uint64
 	isCheckpointing bool
+	lastCarry       carryPolicy // Of the last checkpoint that has ended.
 
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.

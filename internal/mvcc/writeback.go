@@ -11,16 +11,15 @@ const minPurgedKeys = 1 << 16
 
 // itemWriter writes the dirty items of a checkpoint, outside the loop.
 //
-// An item that has changed above the safe point is likely to change again or to be deleted, so it
-// is carried: it is packed into a block, which costs far less than an engine key, and stays dirty.
-// The other items, and those beyond carryAllowance, are written back to their data keys.
+// An item that is likely to change again or to be deleted is carried: it is packed into a block, which
+// costs far less than an engine key, and stays dirty. The other items are written back to their data keys.
 type itemWriter struct {
 	space            engine.Space
 	blockSize        int
 	checkpointNumber uint64
 	safePoint        Timestamp
 	firstUndo        undoAddress // All earlier records have expired.
-	carryAllowance   int
+	carry            carryPolicy
 	segments         []*segment
 	cleanedBytes     []int // The result, by index in segments.
 
@@ -57,8 +56,7 @@ func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
 		for current := range frozen.iterateItems() {
 			switch {
 			case current.status == statusClean:
-			case current.commitTS > w.safePoint && int(current.size) <= w.carryAllowance:
-				w.carryAllowance -= int(current.size)
+			case w.carry.admit(current):
 				if block = appendCarriedItem(block, current); len(block) >= w.blockSize {
 					flushBlock()
 				}

@@ -1,0 +1,31 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestValuesAreCarriedOnlyWhileTheyChange(t *testing.T) {
+	const keyCount = 1000
+	store, _ := openStore(1 << 20)
+	var ts Timestamp
+	// writeKeys returns the bytes that the following checkpoint carries.
+	writeKeys := func(firstIndex int) int {
+		for index := range keyCount {
+			ts++
+			store.Put(formatKey(firstIndex+index), make([]byte, 200), ts)
+		}
+		runCheckpoint(store)
+		return store.cache.dirtyBytes
+	}
+	allowance := writeKeys(0)
+	require.InEpsilon(t, store.budget.getShare()/4, allowance, 0.01)
+	writeKeys(keyCount)
+	for round := 2; round < 6; round++ {
+		require.LessOrEqual(t, writeKeys(round*keyCount), allowance/carrySampleDivisor, "new keys in round %d", round)
+	}
+	writeKeys(0)
+	writeKeys(0)
+	require.Equal(t, allowance, writeKeys(0), "the same keys again")
+}
