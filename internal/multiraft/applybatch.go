@@ -41,10 +41,20 @@ func (r *replica) queueApply(message *raftpb.Message) {
 }
 
 // isBacklog reports whether the entries of a MsgStorageApply were read from the disk. They are applied
-// at once, on the loop: Raft yields no more entries until a truncated result of store.Entries is
+// at once: Raft yields no more entries until a truncated result of store.Entries is
 // applied, so any delay would recur every maxReadsPerCall records.
 func (r *replica) isBacklog(message *raftpb.Message) bool {
 	return message.Entries[0].GetIndex() < r.store.firstCachedIndex()
+}
+
+// isSmallBacklog reports whether message is a backlog that is faster to apply on the loop than to pass
+// to another goroutine.
+func (r *replica) isSmallBacklog(message *raftpb.Message) bool {
+	size := 0
+	for _, entry := range message.Entries {
+		size += measureEntry(entry)
+	}
+	return r.isBacklog(message) && size < applyBurstSize/2
 }
 
 func (r *replica) isApplyDue() bool {
