@@ -50,6 +50,7 @@ func (r *replica) releaseApplied() {
 	}
 	r.store.evict(r.applied.AppliedIndex, retainedSize)
 	r.checkpointIfMemoryIsShort()
+	r.releaseAcknowledgement()
 }
 
 // applyEntries reports whether all of entries are now applied.

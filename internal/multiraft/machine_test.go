@@ -25,6 +25,7 @@ type listMachine struct {
 
 	queued, proposed                     []rpc.Call
 	isLeading, isCheckpointing, isClosed bool
+	isBlocked                            bool // Makes the machine full.
 }
 
 func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.Space, replica Replica) *listMachine {
@@ -129,7 +130,7 @@ func (m *listMachine) NeedsCheckpoint() bool {
 
 func (m *listMachine) IsFull() bool {
 	m.requireExclusiveUse()
-	return m.countUnsaved() >= m.cluster.memoryLimit
+	return m.isBlocked || m.countUnsaved() >= m.cluster.memoryLimit
 }
 
 func (m *listMachine) BeginCheckpoint() (write func(engine.Batch), end func()) {

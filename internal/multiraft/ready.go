@@ -105,14 +105,13 @@ func (r *replica) dispatch(message *raftpb.Message) {
 // deliverResponses handles the messages that had to wait for the log to be durable.
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		kind := response.GetType()
-		if response.GetTo() == r.id && kind != raftpb.MsgPreVoteResp && kind != raftpb.MsgVoteResp {
+		switch kind := response.GetType(); {
+		case response.GetTo() == r.id && kind != raftpb.MsgPreVoteResp && kind != raftpb.MsgVoteResp:
 			r.step(response)
-			continue
+		case kind == raftpb.MsgAppResp && !response.GetReject():
+			r.acknowledgeAppend(response)
+		default:
+			r.send(encodeMessage(response))
 		}
-		if kind == raftpb.MsgAppResp && !response.GetReject() {
-			r.recovery.recordMatch(response.GetTerm(), response.GetIndex())
-		}
-		r.send(encodeMessage(response))
 	}
 }

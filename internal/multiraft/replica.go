@@ -39,6 +39,8 @@ type replica struct {
 	pendingApplies []*raftpb.Message
 	applyBatch     applyBatch
 	background     backgroundApply
+	// heldAcknowledgement is nil unless the replica is falling behind.
+	heldAcknowledgement *raftpb.Message
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 

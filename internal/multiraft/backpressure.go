@@ -1,0 +1,34 @@
+package multiraft
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// A follower that appends faster than it applies would accumulate a backlog without bound. It holds
+// back its acknowledgements instead, which Raft takes for a slow network. See journal/bulk-load.md.
+
+// isFallingBehind reports whether committed entries have left the cache before they were applied. A
+// recovering replica is exempt, because the group tolerates no other failure until it is trusted.
+func (r *replica) isFallingBehind() bool {
+	return r.applied.AppliedIndex < min(r.store.commit, r.store.firstCachedIndex()-1) && r.recovery.isTrusted()
+}
+
+// acknowledgeAppend sends response, an accepting MsgAppResp, unless a later one replaces it first.
+func (r *replica) acknowledgeAppend(response *raftpb.Message) {
+	r.recovery.recordMatch(response.GetTerm(), response.GetIndex())
+	if held := r.heldAcknowledgement; held.GetTerm() != response.GetTerm() || held.GetIndex() < response.GetIndex() {
+		r.heldAcknowledgement = response
+	}
+	r.releaseAcknowledgement()
+}
+
+// releaseAcknowledgement sends the held acknowledgement, or else expedites the entries that delay it.
+func (r *replica) releaseAcknowledgement() {
+	switch held := r.heldAcknowledgement; {
+	case held == nil:
+	case !r.isFallingBehind():
+		r.heldAcknowledgement = nil
+		r.send(encodeMessage(held))
+	case !r.applyBatch.isDue:
+		r.applyBatch.isDue = true
+		r.resumeApplying()
+	}
+}
