@@ -86,10 +86,16 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		}
 	}
 	switch {
-	case len(downIDs) > 0 && len(recoveringIDs) > 0:
+	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
+		// recover skips an empty replica, whose abstention counts for a recovered survivor.
+		vouchedIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
+		cause := d.describeRestarts(vouchedIDs)
+		if len(vouchedIDs) == 0 {
+			vouchedIDs, cause = survivorIDs, fmt.Sprintf("the replicas on %s have no data", d.nameNodes(emptyIDs))
+		}
 		return diagnosis{
-			fmt.Sprintf("no leader; %s, and those on %s are down", d.describeRestarts(recoveringIDs), d.nameNodes(downIDs)),
-			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(recoveringIDs))),
+			fmt.Sprintf("no leader; %s, and those on %s are down", cause, d.nameNodes(downIDs)),
+			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(vouchedIDs))),
 		}
 	case len(downIDs) > 0:
 		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
