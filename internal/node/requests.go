@@ -58,8 +58,8 @@ func (n *Node) handleAdmin(call rpc.Call) {
 func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
 	response := new(wire.RecoverResponse)
 	for _, replica := range report.Replicas {
-		// A replica whose peers have lost their disks is trusted, but finds no leader.
-		if replica.Status.Recovering || replica.Status.LeaderNodeId == 0 {
+		// A replica whose peers have lost their disks is trusted, but finds no leader. Vouch skips an empty one.
+		if replica.Status.LastIndex > 0 && (replica.Status.Recovering || replica.Status.LeaderNodeId == 0) {
 			response.Replicas = append(response.Replicas, replica.Status)
 			response.Warnings = append(response.Warnings, describePossibleLoss(replica.Status))
 		}
