@@ -50,7 +50,7 @@ func (s *simulation) waitForRecovery() error {
 	}
 	s.addSpareMachines()
 	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
-		if len(s.machines[0].findReplicaStatus(keyspace.MetadataGroup).GetVoterNodeIds()) == 1 {
+		if first := s.machines[0]; first.startCount > 1 && len(first.findReplicaStatus(keyspace.MetadataGroup).GetVoterNodeIds()) == 1 {
 			s.coverage["operator removed a node that the only voter awaited"]++
 			s.removeNode(s.damaged)
 		}
@@ -71,16 +71,19 @@ func isUnconfirmed(replica *wire.ReplicaReport) bool { return replica.Status.Rec
 // addSpareMachines provides a usable node for each replica. A lost node counts as active until it
 // is drained, so it can raise the metadata group's replica count.
 func (s *simulation) addSpareMachines() {
-	unusableCount := 0
+	unusableCount, removedCount := 0, 0
 	for _, m := range s.machines {
 		if m.isLost {
 			unusableCount++
+			if s.findNode(m).GetState() == wire.NodeState_REMOVED {
+				removedCount++
+			}
 		}
 	}
 	if s.isDraining {
 		unusableCount++
 	}
-	for len(s.machines)-unusableCount < placement.GetReplicaCount(keyspace.MetadataGroup, len(s.machines)) {
+	for len(s.machines)-unusableCount < placement.GetReplicaCount(keyspace.MetadataGroup, len(s.machines)-removedCount) {
 		s.addMachine().start()
 	}
 }

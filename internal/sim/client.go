@@ -14,15 +14,16 @@ import (
 type client struct {
 	*endpoint
 	sim         *simulation
+	seeds       []string
 	router      *router.Router
 	coordinator *coordinator.Coordinator
 }
 
 func (s *simulation) startClient() *client {
 	s.clientCount++
-	c := &client{endpoint: s.network.attach(fmt.Sprint("client-", s.clientCount)), sim: s}
+	c := &client{endpoint: s.network.attach(fmt.Sprint("client-", s.clientCount)), sim: s, seeds: s.listNodeAddresses()}
 	c.receiver = c
-	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: s.listNodeAddresses()})
+	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds})
 	c.coordinator = coordinator.New(coordinator.Config{Loop: c.process, Router: c.router, ShardCount: s.settings.shardCount})
 	return c
 }

@@ -88,7 +88,10 @@ func (s *simulation) loseMachine(target *machine) func() {
 		s.logf("%s is lost", m.address)
 		m.isLost = true
 		s.addMachine().start()
-		s.operator = s.startClient() // The previous one may know only lost machines.
+		if !s.operator.knowsRunningMachine() {
+			s.coverage["operator knew only lost machines"]++
+			s.operator = s.startClient()
+		}
 		if s.scheduler.Rand().IntN(2) == 0 {
 			s.settings.duration += 2 * time.Second // Leaves time for the next loss.
 			s.addSpareMachines()
@@ -96,6 +99,14 @@ func (s *simulation) loseMachine(target *machine) func() {
 		}
 	}
 	return nil
+}
+
+// knowsRunningMachine reports whether a seed of c, or a node of its map, is not lost.
+func (c *client) knowsRunningMachine() bool {
+	return slices.ContainsFunc(c.sim.machines, func(m *machine) bool {
+		clusterMap := c.router.ClusterMap()
+		return !m.isLost && (slices.Contains(c.seeds, m.address) || clusterMap != nil && placement.FindAddress(clusterMap, m.address) != nil)
+	})
 }
 
 // removeNode does what `primakv node remove` does, in the background and until it succeeds.

@@ -22,14 +22,15 @@ type disk struct {
 
 // machine runs one node at a time.
 type machine struct {
-	sim      *simulation
-	address  string
-	disk     disk
-	oldCopy  *disk      // An earlier crash-consistent state of disk, or nil.
-	endpoint *endpoint  // The latest process.
-	loops    []*process // Those of endpoint.
-	node     *node.Node // Runs on loops.
-	isLost   bool       // The machine never starts again.
+	sim        *simulation
+	address    string
+	disk       disk
+	oldCopy    *disk      // An earlier crash-consistent state of disk, or nil.
+	endpoint   *endpoint  // The latest process.
+	loops      []*process // Those of endpoint.
+	node       *node.Node // Runs on loops.
+	isLost     bool       // The machine never starts again.
+	startCount int
 }
 
 func (s *simulation) addMachine() *machine {
@@ -70,6 +71,7 @@ func (m *machine) start() {
 	s := m.sim
 	m.endpoint = s.network.attach(m.address)
 	m.loops = nil
+	m.startCount++
 	var loops []eventloop.Loop
 	for index := range s.settings.loopCount {
 		m.loops = append(m.loops, m.endpoint.newLoop())
