@@ -415,3 +415,32 @@ three voters, as it keeps a dead voter, and such a group takes none of the 8 mov
 
 The limit itself remains, since a removed replica sends no snapshot. Two paths still reach it, both reasoned: a replica that is removed for lost
 state and is whole again before that commits, and a target that is drained as it is promoted while no other node can take its replica.
+
+## Review of the map checks and of the dead third replica
+
+The review covered 0c37035, 0e2cb04 and 5713846, and the three fixes of [election-model.md](election-model.md#review-three-bugs-outside-the-model),
+which were only read. It found no lost write and no node that is stopped wrongly. It found two bugs in the way out of an outage, with server
+processes: node 3 was lost before its promotion, and node 2 was then wiped. Each test failed before its fix.
+
+| bug | test | fix |
+| --- | --- | --- |
+| **`status` advised `recover` on the wiped node**, which changes nothing. The cluster stayed unavailable until `recover` ran on node 1, which `status` did not name. The same holds for any group with one replica down and one empty. | `TestRecoverIsNotSuggestedForAnEmptyReplica` | It names the restarted nodes that have data, or else the other nodes with data. |
+| **`recover` on that node printed "recovered 3 replicas"**, although it skips empty ones. | `TestRecoverReportsNoEmptyReplica` | It lists no empty replica. |
+
+The restarted replicas of `TestOverlappingFailuresSuggestRecover` had a last index of 0, and now have data. Its assertions are unchanged.
+
+That outage is a cost of 5713846. The dead target now stays in the map, so it is a witness that the abstention of node 2 needs. These are two
+overlapping losses, which is outside the tolerance, and `docs/operations.md` now names the case.
+
+These procedures ended in a ready cluster with every key, one run each and without load:
+
+- A start on another address is refused, and the node then starts on its own.
+- A wiped node rejoins at its address, also the first node of a grown cluster without `--join`.
+- A new machine takes the address of a removed node, including that of node 1. It is then wiped, and later removed by that address.
+- A removed node starts on its old disk, and deletes its replicas.
+- Four removals of dead nodes in sequence, each with only 3 live nodes, and then a restart of all nodes.
+- A restarted only voter awaits a lost node, which `node remove` retires without a spare node.
+- An old copy of the first node stops, and the node is rebuilt.
+
+Reasoned and not changed: an awaited node can be drained with no spare node, so a shard on {1,2} can later move to {1,3}. That is another
+path to a move between two desired nodes, which `abstention.go` excludes.

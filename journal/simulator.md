@@ -113,6 +113,24 @@ That is too few to show that a failure at 1 in 30,000 is gone; the scripted test
 | a leader sends a snapshot in which it is no voter | 32 of 2,000 |
 | the only voter campaigns with an unapplied promotion | 2 of 2,000 |
 
+### Independent check of these changes
+
+No check of a history, of the leaders or of the replicas was weakened, and no timeout grew. A run whose lost machine is removed is checked
+more strictly than before, since its operator no longer runs `recover`. Each excluded failure is outside the documented tolerance, but the
+operator had three advantages that no failure required.
+
+| change | verdict |
+| --- | --- |
+| No permanent loss while a member has not reported (11003496, 11012589). | Accepted, from the code: the loss of one of two voters is that of a majority. Neither seed fails on 035c728 with the exclusion reverted, so their diagnosis was not confirmed. It is narrow: 35 of 4,893 draws. |
+| No permanent loss of a member of a group that reports one voter. | Accepted, but wider than the tolerance, since the member may still be a learner: 160 of 4,893 draws. `TestRestartedFirstNodeGrowsOnceALostSecondNodeIsRemoved` covers only a loss right after the join. |
+| No loss or copy of the first node while it holds an only copy (11324109). | Accepted. The seed replays on 035c728 if every seed grows: the copy is from 7.670 s, and the metadata group's second voter from 7.690 s. `docs/operations.md` forbids that copy, and the node stopped as it says. |
+| A new client for the operator after each loss (23 seeds). | **Too wide, narrowed.** Only that client must make progress at the end, so no run required a client to outlive a lost machine. It is now replaced only if every seed address and every node of its map is lost: 7 of 8,000 seeds. |
+| `node remove` if the first node is the only voter after 10 s (8 seeds). | Documented, but **too wide, narrowed.** The documents require it only after a restart of that node, and so does the operator now. It does not check that the restart followed the join. |
+| Spare machines after a loss. | **Too wide, narrowed.** Removed nodes still raised the metadata group's replica count, so a cluster of 3 got 5 usable nodes at its second loss. |
+
+The draws are from seeds 12,100,001 to 12,112,000 on a build in which every seed grows; 1,822 more were excluded because a report showed two voters.
+With the three restrictions, those seeds passed, 3 of them with that `node remove`, as did 12,000,001 to 12,008,000 on the normal build.
+
 ## Coverage
 
 15,000 seeds (20,001 to 35,000) passed, at 0.086 CPU seconds each on 8 shared CPUs.
