@@ -40,6 +40,7 @@ var suites = map[string]suite{
 	"put":             measurePuts,
 	"bulk":            func(ctx context.Context, f *fixture) error { return measureBulk(ctx, f, f.bulkKeyCount) },
 	"bulk-large":      func(ctx context.Context, f *fixture) error { return measureBulk(ctx, f, 10*f.bulkKeyCount) },
+	"cold":            measureColdReads,
 	"queue":           measureOldQueue,
 	"queue-snapshot":  measureOldQueueWithSnapshot,
 	"counter":         measureOldCounter,
@@ -47,7 +48,7 @@ var suites = map[string]suite{
 	"failover-shard":  measureShardFailover,
 }
 
-const allSuites = "requests,put,bulk,bulk-large,queue,queue-snapshot,counter,failover-oracle,failover-shard"
+const allSuites = "requests,put,bulk,bulk-large,cold,queue,queue-snapshot,counter,failover-oracle,failover-shard"
 
 func runSuites() error {
 	var c config
