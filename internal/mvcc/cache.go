@@ -30,10 +30,19 @@ func newCache(segmentSize int) *cache {
 
 func (c *cache) getUsage() int { return c.getTotalBytes() + c.getItemCount()*indexBytesPerItem }
 
+func (c *cache) getUsedBytes() int {
+	return c.values.usedBytes + c.tombstones.usedBytes + c.deletions.usedBytes
+}
+
 // estimateDirtyIndexBytes assumes that dirty items have the average size.
 func (c *cache) estimateDirtyIndexBytes() int {
-	usedBytes := c.values.usedBytes + c.tombstones.usedBytes + c.deletions.usedBytes
-	return c.dirtyBytes * c.getItemCount() / usedBytes * indexBytesPerItem
+	return c.dirtyBytes * c.getItemCount() / c.getUsedBytes() * indexBytesPerItem
+}
+
+// estimateItemBytes returns the bytes of the items of average size that fit in usage with their index entries.
+func (c *cache) estimateItemBytes(usage int) int {
+	itemSize := c.getUsedBytes() / c.getItemCount()
+	return usage / (itemSize + indexBytesPerItem) * itemSize
 }
 
 func (c *cache) find(key []byte) *item { return c.hashed.find(key) }

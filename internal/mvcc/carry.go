@@ -26,7 +26,9 @@ type carryPolicy struct {
 
 // planCarry returns the policy of the checkpoint that follows the one with previous.
 func (s *Store) planCarry(previous carryPolicy) carryPolicy {
-	allowance := min(maxCarriedBytes, s.budget.getShare()/4)
+	// Carried items stay dirty. With their index entries, they must not reach the limit of NeedsCheckpoint.
+	share := s.budget.getShare()
+	allowance := min(maxCarriedBytes, share/4, s.cache.estimateItemBytes(share/3))
 	next := carryPolicy{
 		safePoint: s.safePoint, maxCommitTS: s.maxCommitTS, allowance: allowance, maxValueBytes: allowance,
 		previousMaxCommitTS: previous.maxCommitTS, previousValueBytes: previous.valueBytes,

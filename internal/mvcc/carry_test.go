@@ -29,3 +29,18 @@ func TestValuesAreCarriedOnlyWhileTheyChange(t *testing.T) {
 	writeKeys(0)
 	require.Equal(t, allowance, writeKeys(0), "the same keys again")
 }
+
+// The index entries of small items exceed the items, and count toward the memory that needs a checkpoint.
+func TestCarriedItemsAloneNeedNoCheckpoint(t *testing.T) {
+	const limit = 1 << 20
+	for _, valueSize := range []int{0, 8, 50, 200} {
+		store, _ := openStore(limit)
+		store.budget.usage.Add(limit) // Other stores keep the budget exceeded.
+		for index := 0; store.cache.dirtyBytes < limit/4; index++ {
+			store.Put(formatKey(index), make([]byte, valueSize), Timestamp(index+1))
+		}
+		runCheckpoint(store)
+		require.Positive(t, store.cache.dirtyBytes, "valueSize %d", valueSize)
+		require.False(t, store.NeedsCheckpoint(), "valueSize %d", valueSize)
+	}
+}
