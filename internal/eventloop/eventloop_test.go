@@ -90,3 +90,11 @@ func TestConcurrentCallbacksRunExclusivelyAndInOrder(t *testing.T) {
 	runner.Stop()
 	require.Equal(t, senderCount*callbackCount, totalCount)
 }
+
+func TestLongBatchPausesInlineBatchesInProportion(t *testing.T) {
+	const batchDuration = 10 * time.Millisecond
+	runner := StartRunner()
+	runner.Dispatch(func() { time.Sleep(batchDuration) })
+	runner.Stop()
+	require.GreaterOrEqual(t, runner.inlinePauseEnd, inlinePauseFactor*batchDuration)
+}
