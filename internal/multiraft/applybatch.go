@@ -9,10 +9,7 @@ import (
 // A follower applies entries in bursts, since nobody waits for its state. A transaction's prewrite
 // and commit then tend to fall into one burst, and the second finds the first's data in the
 // processor's cache. See journal/apply-path.md.
-const (
-	applyBurstSize = 128 << 10
-	maxApplyDelay  = 80 * time.Millisecond
-)
+const maxApplyDelay = 80 * time.Millisecond
 
 // applyBatch tracks the committed entries that a follower holds back.
 type applyBatch struct {
@@ -28,7 +25,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 	batch.isDue = batch.isDue || r.isBacklog(message)
 	for _, entry := range message.Entries {
 		batch.size += measureEntry(entry)
-		batch.isDue = batch.isDue || batch.size >= applyBurstSize || entry.GetType() != raftpb.EntryNormal
+		batch.isDue = batch.isDue || batch.size >= r.worker.config.Timing.ApplyBurstBytes || entry.GetType() != raftpb.EntryNormal
 	}
 	if !r.isApplyDue() && !batch.isTimerSet {
 		batch.isTimerSet = true
@@ -54,7 +51,7 @@ func (r *replica) isSmallBacklog(message *raftpb.Message) bool {
 	for _, entry := range message.Entries {
 		size += measureEntry(entry)
 	}
-	return r.isBacklog(message) && size < applyBurstSize/2
+	return r.isBacklog(message) && size < r.worker.config.Timing.ApplyBurstBytes/2
 }
 
 func (r *replica) isApplyDue() bool {

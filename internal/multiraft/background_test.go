@@ -35,3 +35,15 @@ func TestDestructionWaitsForBackgroundApply(t *testing.T) {
 	c.Advance(time.Second)
 	require.NotContains(t, storage.ListSpaces(), follower.store.space)
 }
+
+func TestOnlyLargeBacklogIsAppliedInBackground(t *testing.T) {
+	const writeCount = 20
+	for burstBytes, expectedCount := range map[int]int{entryOverhead: writeCount, 1 << 20: 0} {
+		c := startCluster(t, 1, Timing{EntryCacheBytes: 1, ApplyBurstBytes: burstBytes}, 3, threeNodes)
+		c.crash(3)
+		c.write(0, writeCount)
+		c.start(3)
+		c.waitUntilConverged()
+		require.Equal(t, expectedCount, c.getReplica(3, 0).machine.(*listMachine).backgroundCount, "burstBytes %d", burstBytes)
+	}
+}

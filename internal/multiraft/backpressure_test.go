@@ -24,3 +24,29 @@ func TestFollowerThatCannotApplyStopsAcknowledging(t *testing.T) {
 	c.waitUntilConverged()
 	require.Equal(t, leader.store.lastIndex(), leader.getProgress(follower.id).Match)
 }
+
+func TestRecoveringFollowerThatCannotApplyBecomesTrusted(t *testing.T) {
+	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
+	c.crash(3)
+	c.write(0, 200)
+	c.start(3)
+	c.Advance(0)
+	follower := c.getReplica(3, 0)
+	follower.machine.(*listMachine).isBlocked = true
+	c.waitUntil(5*time.Second, follower.recovery.isTrusted)
+}
+
+func TestHeldAcknowledgementDoesNotOutlastAnElection(t *testing.T) {
+	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
+	follower := c.getReplica(3, 0)
+	follower.machine.(*listMachine).isBlocked = true
+	c.write(0, 50)
+	require.NotNil(t, follower.heldAcknowledgement)
+	previousTerm := follower.store.term
+
+	c.crash(1)
+	c.waitUntil(5*time.Second, func() bool { return follower.store.term > previousTerm })
+	follower.machine.(*listMachine).isBlocked = false
+	c.write(0, 1)
+	require.Nil(t, follower.heldAcknowledgement)
+}

@@ -44,6 +44,9 @@ type Timing struct {
 	LogRetentionBytes int64
 	// EntryCacheBytes bounds each replica's cache of log entries. The default is MemoryLimit/256.
 	EntryCacheBytes int
+	// ApplyBurstBytes is the size of the committed entries at which a follower applies them without
+	// further delay. The default is 128 KiB.
+	ApplyBurstBytes int
 	// SnapshotChunkBytes is the size at which a snapshot chunk ends. The default is 512 KiB.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits each snapshot transfer. The default is 32 MiB.
@@ -59,6 +62,7 @@ func (c Config) withDefaults() Config {
 	t.LeaderTransferDelay = cmp.Or(t.LeaderTransferDelay, 20*t.HeartbeatInterval)
 	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit, 1<<30))
 	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/256))
+	t.ApplyBurstBytes = cmp.Or(t.ApplyBurstBytes, 128<<10)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
 	return c

@@ -62,6 +62,7 @@ func drawSettings(random *rand.Rand) settings {
 			LeaderTransferDelay: drawOne(random, []time.Duration{0, 300 * ms}),
 			LogRetentionBytes:   drawOne(random, []int64{0, 500, 4000, 30000}),
 			EntryCacheBytes:     drawOne(random, []int{0, 1, 1000}),
+			ApplyBurstBytes:     drawOne(random, []int{0, 1, 1000}),
 			SnapshotChunkBytes:  drawOne(random, []int{0, 100, 1000}),
 		},
 	}
