@@ -6,13 +6,20 @@ import "go.etcd.io/raft/v3/raftpb"
 // back its acknowledgements instead, which Raft takes for a slow network. See journal/bulk-load.md.
 
 // isFallingBehind reports whether committed entries have left the cache before they were applied. A
-// recovering replica is exempt, because the group tolerates no other failure until it is trusted.
+// recovering replica is exempt, because the group tolerates no other failure until it is trusted. For the
+// same reason, the backlog with which it becomes trusted delays no acknowledgement unless it grows.
 func (r *replica) isFallingBehind() bool {
-	return r.applied.AppliedIndex < min(r.store.commit, r.store.firstCachedIndex()-1) && r.recovery.isTrusted()
+	return r.applied.AppliedIndex < min(r.store.commit, r.store.firstCachedIndex()-1) && r.recovery.isTrusted() &&
+		r.countUnappliedEntries() > r.allowedBacklogLength
 }
+
+func (r *replica) countUnappliedEntries() uint64 { return r.store.lastIndex() - r.applied.AppliedIndex }
 
 // acknowledgeAppend sends response, an accepting MsgAppResp, unless a later one replaces it first.
 func (r *replica) acknowledgeAppend(response *raftpb.Message) {
+	if !r.recovery.isTrusted() {
+		r.allowedBacklogLength = r.countUnappliedEntries()
+	}
 	r.recovery.recordMatch(response.GetTerm(), response.GetIndex())
 	if held := r.heldAcknowledgement; held.GetTerm() != response.GetTerm() || held.GetIndex() < response.GetIndex() {
 		r.heldAcknowledgement = response
@@ -26,6 +33,7 @@ func (r *replica) releaseAcknowledgement() {
 	case held == nil:
 	case !r.isFallingBehind():
 		r.heldAcknowledgement = nil
+		r.allowedBacklogLength = min(r.allowedBacklogLength, r.countUnappliedEntries())
 		r.send(encodeMessage(held))
 	case !r.applyBatch.isDue:
 		r.applyBatch.isDue = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestFollowerThatCannotApplyStopsAcknowledging(t *testing.T) {
@@ -25,15 +26,12 @@ func TestFollowerThatCannotApplyStopsAcknowledging(t *testing.T) {
 	require.Equal(t, leader.store.lastIndex(), leader.getProgress(follower.id).Match)
 }
 
-func TestRecoveringFollowerThatCannotApplyBecomesTrusted(t *testing.T) {
-	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
-	c.crash(3)
-	c.write(0, 200)
-	c.start(3)
-	c.Advance(0)
-	follower := c.getReplica(3, 0)
-	follower.machine.(*listMachine).isBlocked = true
-	c.waitUntil(5*time.Second, follower.recovery.isTrusted)
+func TestBacklogOfARecoveredFollowerDoesNotGrow(t *testing.T) {
+	const writeCount = 200
+	c, follower := startWithRecoveredFollower(t, writeCount)
+	previousIndex := follower.store.lastIndex()
+	c.write(0, writeCount)
+	require.Less(t, follower.store.lastIndex(), previousIndex+writeCount/2)
 }
 
 func TestHeldAcknowledgementDoesNotOutlastAnElection(t *testing.T) {
@@ -49,4 +47,37 @@ func TestHeldAcknowledgementDoesNotOutlastAnElection(t *testing.T) {
 	follower.machine.(*listMachine).isBlocked = false
 	c.write(0, 1)
 	require.Nil(t, follower.heldAcknowledgement)
+}
+
+func TestAcknowledgementOfALaterTermReplacesAHigherIndex(t *testing.T) {
+	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
+	follower := c.getReplica(3, 0)
+	follower.machine.(*listMachine).isBlocked = true
+	c.write(0, 50)
+	later := proto.CloneOf(follower.heldAcknowledgement)
+	later.Term, later.Index = new(later.GetTerm()+1), new(later.GetIndex()-1)
+	follower.acknowledgeAppend(later)
+	require.Same(t, later, follower.heldAcknowledgement)
+}
+
+// startWithRecoveredFollower returns once the result, on node 3, is trusted and blocked with a backlog.
+func startWithRecoveredFollower(t *testing.T, backlogLength int) (*testCluster, *replica) {
+	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
+	c.crash(3)
+	c.write(0, backlogLength)
+	c.start(3)
+	c.Advance(0)
+	follower := c.getReplica(3, 0)
+	follower.machine.(*listMachine).isBlocked = true
+	c.waitUntil(5*time.Second, follower.recovery.isTrusted)
+	return c, follower
+}
+
+func TestRecoveredFollowerCommitsWhileItAppliesItsBacklog(t *testing.T) {
+	const backlogLength = 2000
+	c, follower := startWithRecoveredFollower(t, backlogLength)
+	c.crash(2)
+	follower.machine.(*listMachine).isBlocked = false
+	c.write(0, 5)
+	require.Less(t, follower.applied.AppliedIndex, uint64(backlogLength/2))
 }

@@ -41,6 +41,8 @@ type replica struct {
 	background     backgroundApply
 	// heldAcknowledgement is nil unless the replica is falling behind.
 	heldAcknowledgement *raftpb.Message
+	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.
+	allowedBacklogLength uint64
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 
