@@ -223,6 +223,25 @@ func TestScanOfHashedKeysReadsShardsInParallel(t *testing.T) {
 	}
 }
 
+// A page reserves its entries, which other workers then skip.
+func TestSkipLockedScanFetchesOnlyDrainedShards(t *testing.T) {
+	stored := map[string][]byte{}
+	for index := range 4000 {
+		stored[fmt.Sprint(index)] = nil
+	}
+	h := newHarness(t)
+	scan, err := h.begin(Options{}).NewScan(KeyRange{}, ScanOptions{SkipLocked: true, Limit: len(stored)})
+	require.NoError(t, err)
+	const pageLimit = 50
+	getPageLimit := func() int { return pageLimit }
+	require.Equal(t, testShardCount*pageLimit, h.fetchPages(scan, stored, getPageLimit))
+	for progress := HasItem; progress == HasItem; {
+		_, progress, err = scan.Next()
+		require.NoError(t, err)
+	}
+	require.Equal(t, pageLimit, h.fetchPages(scan, stored, getPageLimit))
+}
+
 func TestScannedRangeIsValidatedOnEveryShard(t *testing.T) {
 	h := newHarness(t)
 	txn := h.begin(Options{})

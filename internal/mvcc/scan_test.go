@@ -94,3 +94,18 @@ func TestWritesLearnThatARangeIsEmpty(t *testing.T) {
 	store.SetSafePoint(2*keyCount + 1)
 	require.Less(t, space.countReads(func() { reopenStore(store) }), keyCount/20)
 }
+
+func TestColdScanReadsItsExpectedCountAtOnce(t *testing.T) {
+	const count = 200
+	store, space := openStore(ampleLimit)
+	for index := range 2 * count {
+		store.Put(formatKey(index), nil, 1)
+	}
+	store.SetSafePoint(1)
+	countScanReads := func(expectedCount int) int {
+		store = reopenStore(store)
+		options := ScanOptions{Start: queueStart, End: queueEnd, TS: 1, ExpectedCount: expectedCount}
+		return space.countReads(func() { scanPairs(store, options, count) })
+	}
+	require.Less(t, countScanReads(count), countScanReads(0))
+}
