@@ -5,12 +5,11 @@ import "go.etcd.io/raft/v3/raftpb"
 // A follower that appends faster than it applies would accumulate a backlog without bound. It holds
 // back its acknowledgements instead, which Raft takes for a slow network. See journal/bulk-load.md.
 
-// isFallingBehind reports whether committed entries have left the cache before they were applied. A
-// recovering replica is exempt, because the group tolerates no other failure until it is trusted. For the
-// same reason, the backlog with which it becomes trusted delays no acknowledgement unless it grows.
+// isFallingBehind reports whether committed entries have left the cache before they were applied. The
+// backlog of a recovery counts only if it grows afterward, because the group tolerates no other failure
+// until the replica acknowledges entries.
 func (r *replica) isFallingBehind() bool {
-	return r.applied.AppliedIndex < min(r.store.commit, r.store.firstCachedIndex()-1) && r.recovery.isTrusted() &&
-		r.countUnappliedEntries() > r.allowedBacklogLength
+	return r.applied.AppliedIndex < min(r.store.commit, r.store.firstCachedIndex()-1) && r.countUnappliedEntries() > r.allowedBacklogLength
 }
 
 func (r *replica) countUnappliedEntries() uint64 { return r.store.lastIndex() - r.applied.AppliedIndex }
