@@ -103,3 +103,19 @@ With the log's [spare segment](write-ahead-log.md#a-spare-segment-for-a-growing-
 
 The worst p99.9 rose from 43 to 69 ms. On new clusters of another machine, Zipf had only 2,876-3,090 txn/s at c3ac543. That
 was not alternated, so the host, the new cluster and the commits in between are all possible causes.
+
+Those commits change no code on the path of a transaction. Within two minutes on one cluster, 1,024 workers later reached 105% and 80% of the
+serial limit, and 24 workers 109%, so the host is the likely cause.
+
+## A later attempt
+
+| change | `claim` uniform |
+| --- | --- |
+| profile-guided optimization of nodes and client | +1.6% |
+| 1 GiB between the generator's collections instead of 128 MiB | +3.4%, p99 -5%. Not taken: it changes the generator, not the product. |
+| `GOGC=400` everywhere | +1.7% |
+| less work in checkpoints | at most 3.5% of the servers' CPU time; see [bulk-load.md](bulk-load.md#what-did-not-work) |
+
+Estimated from profiles at 1-2% each, and not built: reusing the leader's commands, decoding responses into reused objects, one `Finalize`
+for many transactions, a filter of recent writes before the conflict check, and direct I/O. The same effort found gains of 1.4 to 4 times
+where data exceeds memory: [bulk-load.md](bulk-load.md) and [cold-reads.md](cold-reads.md).
