@@ -22,8 +22,7 @@ is one run, and repeats differ by 20%. [Performance](../docs/performance.md#othe
 | the index counts | 814,000 | 0.9 s | 654,000 | 2,340-2,530 |
 | and uncommitted batches are limited to two memtables | 779,000 | 1.5 s | 720,000 | 2,190-2,390 |
 
-The second change shows no gain in rate. It is kept for the collector's headroom, which halved its cycles in one pair and
-cut them by a quarter in the other.
+The second change shows no gain in rate. It is kept for the collector's headroom, which cut its cycles by a quarter in both pairs.
 
 ## The faster load left a cluster that did not serve
 
@@ -52,9 +51,22 @@ It has a price. The slower follower of a group falls behind in its log. When the
 for the slower one to catch up, and the slowest transaction of a load took 2.8-5.4 s instead of 1.7. Letting the leader wait for its
 slowest follower would avoid that, but one slow disk would then slow all of its groups. That was not built.
 
-A recovering replica never holds an acknowledgement, because its group tolerates no other failure until it is trusted.
+A recovering replica never holds an acknowledgement, because its group tolerates no other failure until it is trusted. With one
+replica down, a group commits at the rate at which its remaining follower applies. A follower that was slowed must first catch up, and
+needs a snapshot if it has fallen behind the leader's log.
 
 With all changes, 100 million keys took 135 s, and the next 30 s of `jobqueue` had 34,450 txn/s.
+
+## Review
+
+An independent review found two bugs. Each has a test that failed first.
+
+| bug | fix |
+| --- | --- |
+| A restarted follower held every acknowledgement from when it was trusted until it had applied its whole log. If another replica failed then, the group committed nothing. | That backlog holds acknowledgements only if it grows. |
+| Very small carried items and their index entries exceeded the threshold of the next checkpoint, so checkpoints never paused. | They are limited to a third of the store's share. |
+
+The simulator had never applied a backlog outside the loop, and now draws that threshold. This changes the run of every seed.
 
 ## What did not work
 
