@@ -298,3 +298,63 @@ Not checked: power loss on real machines (a killed process keeps the page cache,
 spare segment), an old copy of the only voter under load, two overlapping losses, TLS in a checked history, and the whole suite under
 `-race`. The two fixes to garbage collection have no targeted black-box check: seed 5004 outlasts the 10 s retention, but no run
 reaches the one-hour limit of a pin. The changes were not reviewed line by line.
+
+## Sixth check
+
+Commit `c104274`, after the work on vote proofs, cold reads, scans, checkpoints and the followers' backpressure. **No history violated
+P1 to P7** in 2,336,009 attempts (792,562 committed) and 184 faults. No code was changed. Two targets were missed (findings 12 and 13).
+
+| seed | test | setup | faults | attempts | committed |
+| --- | --- | --- | --- | --- | --- |
+| 6001 | history | 64 updaters, 200,000 values, 128 MiB | 11 | 72,855 | 47,874 |
+| 6002 | deletion | 64 updaters, 100,000 values, 128 MiB | 14 | 50,543 | 28,198 |
+| 6003 | disk loss | | 10 | 87,329 | 57,966 |
+| 6004 | growth | | 9 | 63,020 | 41,674 |
+| 6005 | growth | | 11 | 102,825 | 68,274 |
+| 6006 | disk loss | 100,000 values, 128 MiB | 7 | 48,196 | 31,872 |
+| 6007 | history | 96 workers, outages up to 1.5 s | 23 | 102,722 | 43,288 |
+| 6008 | history | 48 workers, outages up to 15 s | 7 | 58,133 | 33,626 |
+| 6009 | deletion | 64 updaters, 200,000 values, 128 MiB, 2 shards | 11 | 99,871 | 58,081 |
+| 6010 | history | 96 workers, outages up to 1.5 s | 22 | 77,238 | 31,947 |
+| 6011 | oracle | | 19 | 573,524 | 57,596 |
+| 6012 | oracle | | 18 | 412,239 | 41,448 |
+| 6013 | large write | | 4 | 33,505 | 23,132 |
+| 6014 | large write | 128 MiB | 4 | 17,699 | 12,143 |
+| 6015 | history | 4,000 updaters, 200,000 values, 128 MiB | 7 | 471,897 | 175,155 |
+| 6017 | deletion | `-race` in nodes, 40,000 values, 128 MiB, 2 shards | 4 | 37,968 | 22,137 |
+| 6019 | history | `-race` in nodes, 60,000 values, 128 MiB | 3 | 26,445 | 18,151 |
+
+All passed at their first run, with `-duration` 45s or 60s, each on 4 or 8 CPUs of its own. Seed 6015 had 901,279 calls refused with
+`ErrOverloaded`. Seeds 6016 and 6018 were not run.
+
+- `cmd/chaos`: seeds 3001 to 3003 of all 7 scenarios had no violation and left no lock.
+- `cmd/sim`: seeds 13,000,001 to 13,030,000 passed, with 4,082,619 checked transactions, and so did the next 6,000.
+- `go test -race ./...` passed at its first run. The module `benchmarks/peers` was only linted.
+- Four runs of `bench load` with 5 to 12 million keys verified, and a scan counted every key. In each, two nodes were killed with SIGKILL
+  in turn and restarted after 3 s. The cluster was ready 2 to 15 s after each restart.
+- In a fresh clone, these worked as documented: the README's commands, the gateway's `curl` example, about 20 invalid commands with their
+  exit codes, and from `docs/operations.md` a TLS cluster, a node's replacement, SIGHUP, a restart, `recover` after a restart and after
+  two lost disks, and a restore.
+- `docs/testing.md` mapped only P1 to P7 to checks. It now also maps the promises of the other pages.
+
+12. **`resolver-storm` missed its p99 of 25 ms in two of three seeds**, on 8 CPUs of its own while the other 24 were busy. To find the
+    cause, it ran again under other conditions, on the idle machine alternately with the nodes of `ffa3f11`:
+
+    | the other 24 CPUs | nodes | seeds | resolvers' p99 in ms |
+    | --- | --- | --- | --- |
+    | simulator, `-race` suite and two histories | `c104274` | 3001 to 3003 | **26.9**, **115.7**, 23.6 |
+    | idle | `c104274` | 3001 to 3007 | 19.7, 14.4, 19.5, 17.5, 13.1, 14.7, 12.2 |
+    | idle | `ffa3f11` | 3001 to 3007 | 9.8, 10.0, **26.0**, 17.9, 16.6, 12.9, 11.0 |
+    | simulator, which uses no disk | `c104274` | 3001, 3002 | **38.8**, **30.3** |
+    | a bulk load on 12 of them, on the same disk | `c104274` | 3001, 3002 | 21.7, 23.8 |
+
+    The first guess was the shared disk, but load on the guest's other CPUs is enough to miss the target. The 116 ms did not recur, so its
+    cause is not proved. The medians of the two commits, 14.7 and 12.9 ms, differ by less than their runs do.
+13. **A bulk load exceeds the smallest `--memory-limit`, 128MiB, by up to 35%.** The peak RSS was 149 to 173 MiB. One sampled node had up to
+    141 MiB of anonymous memory and 23 MiB of mapped files. `ffa3f11` reached 157 to 193 MiB, so it is no regression, and 256MiB and 1GiB held.
+    At 128MiB the slowest transaction of 5 million keys took 38 s, against 19 s at `ffa3f11`, and the median 69 against 238 ms, in one run each.
+    Not fixed; `docs/operations.md` now states the excess.
+14. A bulk load at 256MiB logged `storage engine stalls writes` about 400 times in 26 s on three nodes. The warning has no rate limit. Not fixed.
+
+Not checked: power loss, an old copy of the only voter under load, two overlapping losses under load, and TLS in a checked history. No
+metric shows that a follower held an acknowledgement, so it is not known which runs reached that path. The changes were not reviewed line by line.
