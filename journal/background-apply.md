@@ -117,5 +117,5 @@ serial limit, and 24 workers 109%, so the host is the likely cause.
 | less work in checkpoints | at most 3.5% of the servers' CPU time; see [bulk-load.md](bulk-load.md#what-did-not-work) |
 
 Estimated from profiles at 1-2% each, and not built: reusing the leader's commands, decoding responses into reused objects, one `Finalize`
-for many transactions, a filter of recent writes before the conflict check, and direct I/O. The same effort found gains of 1.4 to 4 times
+for many transactions, a filter of recent writes before the conflict check, and direct I/O. The same effort found gains of 1.4 to 3 times
 where data exceeds memory: [bulk-load.md](bulk-load.md) and [cold-reads.md](cold-reads.md).

@@ -7,7 +7,7 @@ for the cost of compactions. A profile of a load of 30 million keys showed the c
 time, with cycles back to back. Its live heap was 3.4 GiB, and the soft limit 2.9.
 
 All runs here are `bench load` with 3 nodes on 12 CPUs and default settings, on a host that other work shared. Each figure
-is one run, and repeats differ by 20%. [Performance](../docs/performance.md#other-operations) has alternating runs.
+is one run, and repeats differ by 20%. The alternating runs are under [Together](#together).
 
 ## Memory
 
@@ -67,6 +67,20 @@ An independent review found two bugs. Each has a test that failed first.
 | Very small carried items and their index entries exceeded the threshold of the next checkpoint, so checkpoints never paused. | They are limited to a third of the store's share. |
 
 The simulator had never applied a backlog outside the loop, and now draws that threshold. This changes the run of every seed.
+
+## Together
+
+In turn on an otherwise idle machine, with 30 million keys:
+
+| | ffa3f11 | c104274 |
+| --- | --- | --- |
+| keys/s | 348,000, 589,000, 571,000 | 848,000, 812,000, 765,000 |
+| the slowest transaction, s | 3.2, 5.3, 6.0 | 3.3, 3.5, 4.4 |
+| the next 8 s of `jobqueue`, txn/s | 28,793, 12,546, 12,510 | 35,041, 25,975, 33,096 |
+| peak RSS of any node, MiB | 3,292, 3,559, 3,536 | 3,013, 2,967, 2,968 |
+
+Filling 16 million untagged keys with 8 writers did not gain: 37, 30 and 36 s before, and 36, 35 and 38 s after. With
+`--memory-limit 128MiB`, the slowest transaction of a load took 38 s instead of 19 (one run each).
 
 ## What did not work
 

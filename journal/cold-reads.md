@@ -6,7 +6,6 @@ All reads had been timed on data that fits the cache. With 14 million random key
 313,000 keys/s while the servers used one core of 12, and 64 callers that each asked for 100 keys got 171,000 keys/s from 11 cores.
 
 One run per figure, from a throwaway generator, with the files in the operating system's cache.
-[Performance](../docs/performance.md#other-operations) has alternating runs of `benchmarks/operations`.
 
 ## Causes and changes
 
@@ -20,6 +19,18 @@ One run per figure, from a throwaway generator, with the files in the operating 
 
 I expected the third change alone to give most of the gain. It gave 5%, and the next one was not measured without it. The last two
 runs had 12 million keys. The longer pause changed `claim` by +2% with 900 workers, +1% with one and +5% on Zipf, all near the noise.
+
+## Together
+
+The suite `cold` of `benchmarks/operations`, in turn on an otherwise idle machine. Its batches read adjacent keys. One caller's p50:
+
+| | ffa3f11 | c104274 |
+| --- | --- | --- |
+| batch of 100, ms | 1.28, 1.16, 1.34 | 1.23, 1.04, 1.20 |
+| batch of 1,000, ms | 4.14, 3.69, 4.23 | 3.32, 3.13, 3.36 |
+| scan of 100, ms | 2.00, 1.90, 2.11 | 1.34, 1.30, 1.41 |
+| scan of 1,000, ms | 8.88, 8.03, 9.00 | 3.08, 2.68, 2.96 |
+| scan of 1 million, s | 3.31, 1.80, 3.59 | 1.19, 1.41, 1.16 |
 
 ## Why a preloaded state is current
 
