@@ -82,6 +82,10 @@ In turn on an otherwise idle machine, with 30 million keys:
 Filling 16 million untagged keys with 8 writers did not gain: 37, 30 and 36 s before, and 36, 35 and 38 s after. With
 `--memory-limit 128MiB`, the slowest transaction of a load took 38 s instead of 19 (one run each).
 
+Two failovers at 36,000 txn/s on a slow host never drained their backlog, and I suspected the held acknowledgements. In three pairs of runs
+in turn, both commits drained it within 3 s, and both had later half seconds above 25 ms: up to 41 ms before, and 53 ms after.
+The cause of those two runs is therefore likely the host, but that is not proved.
+
 ## What did not work
 
 Checkpoints, flushes and compactions are 6-11% of `claim`. Of the flushed bytes, 53% are undo chunks, 24% carried items and 13%
