@@ -47,11 +47,14 @@ func (r *replica) isBacklog(message *raftpb.Message) bool {
 // isSmallBacklog reports whether message is a backlog that is faster to apply on the loop than to pass
 // to another goroutine.
 func (r *replica) isSmallBacklog(message *raftpb.Message) bool {
+	if !r.isBacklog(message) {
+		return false
+	}
 	size := 0
 	for _, entry := range message.Entries {
 		size += measureEntry(entry)
 	}
-	return r.isBacklog(message) && size < r.worker.config.Timing.ApplyBurstBytes/2
+	return size < r.worker.config.Timing.ApplyBurstBytes/2
 }
 
 func (r *replica) isApplyDue() bool {
