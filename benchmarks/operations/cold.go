@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-
-	"github.com/primakv/primakv"
 )
 
 // coldKeyCount is about twice what the default memory limit caches.
@@ -21,15 +18,10 @@ func measureColdReads(ctx context.Context, f *fixture) error {
 		return failures
 	}
 	for _, count := range []int{100, 1000} {
-		failures = errors.Join(failures, f.printViewLatency(ctx, fmt.Sprintf("cold batch get %d", count), func(txn *primakv.Txn) error {
-			return rows.checkBatchGet(ctx, txn, rand.IntN(coldKeyCount-count), count)
-		}))
+		failures = errors.Join(failures, f.printBatchGetLatency(ctx, fmt.Sprintf("cold batch get %d", count), rows, coldKeyCount, count))
 	}
 	for _, count := range []int{100, 1000, 1_000_000} {
-		failures = errors.Join(failures, f.printViewLatency(ctx, fmt.Sprintf("cold scan %d, all shards", count), func(txn *primakv.Txn) error {
-			start := rand.IntN(coldKeyCount - count)
-			return rows.checkScan(ctx, txn, start, start, count)
-		}))
+		failures = errors.Join(failures, f.printScanLatency(ctx, fmt.Sprintf("cold scan %d, all shards", count), rows, coldKeyCount, count))
 	}
 	return failures
 }

@@ -41,6 +41,21 @@ func (f *fixture) printViewLatency(ctx context.Context, name string, read func(*
 	return f.printLatency(name, func(int) error { return f.client.View(ctx, read) })
 }
 
+// printBatchGetLatency measures reads of readCount adjacent keys, chosen at random among the keyCount of t.
+func (f *fixture) printBatchGetLatency(ctx context.Context, name string, t table, keyCount, readCount int) error {
+	return f.printViewLatency(ctx, name, func(txn *primakv.Txn) error {
+		return t.checkBatchGet(ctx, txn, rand.IntN(keyCount-readCount), readCount)
+	})
+}
+
+// printScanLatency is printBatchGetLatency for scans.
+func (f *fixture) printScanLatency(ctx context.Context, name string, t table, keyCount, readCount int) error {
+	return f.printViewLatency(ctx, name, func(txn *primakv.Txn) error {
+		start := rand.IntN(keyCount - readCount)
+		return t.checkScan(ctx, txn, start, start, readCount)
+	})
+}
+
 // printWriteLatency measures transactions that each put keyCount new keys, and reads the first back.
 func (f *fixture) printWriteLatency(ctx context.Context, name string, t table, keyCount int) error {
 	if err := f.printLatency(name, func(index int) error {
@@ -60,22 +75,13 @@ func measureReads(ctx context.Context, f *fixture, scale int) error {
 		}
 	}
 	count := scale * 100
-	pickStart := func() int { return rand.IntN(tableKeyCount - count) }
-	scanTable := func(t table) func(*primakv.Txn) error {
-		return func(txn *primakv.Txn) error {
-			start := pickStart()
-			return t.checkScan(ctx, txn, start, start, count)
-		}
-	}
 	return errors.Join(
 		f.printViewLatency(ctx, fmt.Sprintf("get %d B", points.valueSize), func(txn *primakv.Txn) error {
-			return points.checkGet(ctx, txn, pickStart())
+			return points.checkGet(ctx, txn, rand.IntN(tableKeyCount-count))
 		}),
-		f.printViewLatency(ctx, fmt.Sprintf("batch get %d", count), func(txn *primakv.Txn) error {
-			return spread.checkBatchGet(ctx, txn, pickStart(), count)
-		}),
-		f.printViewLatency(ctx, fmt.Sprintf("scan %d, one shard", count), scanTable(tagged)),
-		f.printViewLatency(ctx, fmt.Sprintf("scan %d, all shards", count), scanTable(spread)))
+		f.printBatchGetLatency(ctx, fmt.Sprintf("batch get %d", count), spread, tableKeyCount, count),
+		f.printScanLatency(ctx, fmt.Sprintf("scan %d, one shard", count), tagged, tableKeyCount, count),
+		f.printScanLatency(ctx, fmt.Sprintf("scan %d, all shards", count), spread, tableKeyCount, count))
 }
 
 func measurePuts(ctx context.Context, f *fixture) error {
