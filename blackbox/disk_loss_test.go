@@ -12,10 +12,10 @@ func TestDiskLossHistory(t *testing.T) {
 	runScenario(t, scenario{listFaults: (*faultInjector).listDiskFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount})
 }
 
-// TestGrowthHistory grows a cluster from one node under load, and then injects the faults of TestDiskLossHistory.
+// TestGrowthHistory grows a cluster from two nodes under load, and then injects the faults of TestDiskLossHistory.
 func TestGrowthHistory(t *testing.T) {
 	runScenario(t, scenario{
-		startsWithOneNode: true, listFaults: (*faultInjector).listDiskFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount,
+		startsWithTwoNodes: true, listFaults: (*faultInjector).listDiskFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount,
 	})
 }
 

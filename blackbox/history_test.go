@@ -28,7 +28,7 @@ type scenario struct {
 	generateUpdate func(*rand.Rand) program
 	updaterCount   uint64
 
-	startsWithOneNode bool // The other nodes join under load, before the first fault.
+	startsWithTwoNodes bool // The other nodes join under load, before the first fault.
 }
 
 // TestHistory records transactions during faults and checks the record against P1 to P7.
@@ -42,8 +42,8 @@ func getNodeCount() int { return 5 - 2*int(*seed%2) }
 
 func runScenario(t *testing.T, s scenario) {
 	initialNodeCount := getNodeCount()
-	if s.startsWithOneNode {
-		initialNodeCount = 1
+	if s.startsWithTwoNodes {
+		initialNodeCount = 2
 	}
 	c := startClusterOn(t, s.network, initialNodeCount, *historyShardCount)
 	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
@@ -98,7 +98,7 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
-	if s.startsWithOneNode {
+	if s.startsWithTwoNodes {
 		injector.growCluster(getNodeCount())
 	}
 	injector.injectFaults(s.listFaults(&injector), *loadDuration)

@@ -345,7 +345,7 @@ The rules cover each other, so at first 7 of 9 could be removed without a failur
 
 The simulator then started with at least 3 nodes, so its seeds showed only that these rules broke nothing else.
 `TestGrowthFromOneVoterUnderRandomFaults` checks that they stop no node with a current or wiped disk.
-[Operations](../docs/operations.md#an-old-copy-of-the-first-node) lists what cannot be detected.
+These rules were later removed with their cause: see [single-node-cluster.md](single-node-cluster.md).
 
 ### The five commits of the third review
 

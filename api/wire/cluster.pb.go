@@ -509,9 +509,12 @@ type ClusterMap struct {
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by group, so the shard count is one less than the length.
-	Groups        []*Placement `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups []*Placement `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// 1 if the cluster has one node and refuses others, and otherwise 3. It never changes once it is set.
+	// A map of data format 1 has 0 until its next metadata leader sets it.
+	ReplicationFactor uint32 `protobuf:"varint,5,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -570,6 +573,13 @@ func (x *ClusterMap) GetGroups() []*Placement {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetReplicationFactor() uint32 {
+	if x != nil {
+		return x.ReplicationFactor
+	}
+	return 0
 }
 
 type Node struct {
@@ -2936,14 +2946,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\"\x16\n" +
-	"\x14GetClusterMapRequest\"\xa0\x01\n" +
+	"\x14GetClusterMapRequest\"\xcf\x01\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x12.primakv.wire.NodeR\x05nodes\x12/\n" +
-	"\x06groups\x18\x04 \x03(\v2\x17.primakv.wire.PlacementR\x06groups\"s\n" +
+	"\x06groups\x18\x04 \x03(\v2\x17.primakv.wire.PlacementR\x06groups\x12-\n" +
+	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\"s\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -51,10 +51,6 @@ const (
 	RaftMessageType_RAFT_LOG_QUERY RaftMessageType = 18
 	// The sending node knows of no committed entry that this log lacks.
 	RaftMessageType_RAFT_LOG_PROOF RaftMessageType = 19
-	// The only voter of a group asks a node about its replica, whatever its incarnation.
-	RaftMessageType_RAFT_STATE_QUERY RaftMessageType = 20
-	// Repeats the challenge. index and log_term name the sender's last committed entry, if it has one.
-	RaftMessageType_RAFT_STATE_RESPONSE RaftMessageType = 21
 )
 
 // Enum value maps for RaftMessageType.
@@ -80,8 +76,6 @@ var (
 		17: "RAFT_VOTE_PROOF",
 		18: "RAFT_LOG_QUERY",
 		19: "RAFT_LOG_PROOF",
-		20: "RAFT_STATE_QUERY",
-		21: "RAFT_STATE_RESPONSE",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -104,8 +98,6 @@ var (
 		"RAFT_VOTE_PROOF":         17,
 		"RAFT_LOG_QUERY":          18,
 		"RAFT_LOG_PROOF":          19,
-		"RAFT_STATE_QUERY":        20,
-		"RAFT_STATE_RESPONSE":     21,
 	}
 )
 
@@ -273,12 +265,8 @@ type RaftMessage struct {
 	Challenge uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// With abstains: the sender lacks the RAFT_LOG_PROOF messages for the candidate's log.
 	IsProvisional bool `protobuf:"varint,20,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	// In a RAFT_LOG_QUERY or a RAFT_STATE_QUERY: the version of the sender's cluster map.
+	// In a RAFT_LOG_QUERY: the version of the sender's cluster map.
 	MapVersion uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// The map_version of the sender's applied ReplicaState.
-	AppliedMapVersion uint64 `protobuf:"varint,22,opt,name=applied_map_version,json=appliedMapVersion,proto3" json:"applied_map_version,omitempty"`
-	// The sender is a voter of its applied configuration, and its log does not hold its removal.
-	IsVoter bool `protobuf:"varint,23,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// In a vote response, RAFT_VOTE_PROOF or RAFT_LOG_PROOF: a random number that changes when the sender restarts.
 	RunId         uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -460,20 +448,6 @@ func (x *RaftMessage) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
-}
-
-func (x *RaftMessage) GetAppliedMapVersion() uint64 {
-	if x != nil {
-		return x.AppliedMapVersion
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetIsVoter() bool {
-	if x != nil {
-		return x.IsVoter
-	}
-	return false
 }
 
 func (x *RaftMessage) GetRunId() uint64 {
@@ -1147,7 +1121,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\x8c\x06\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xc1\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1172,9 +1146,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\x12%\n" +
 	"\x0eis_provisional\x18\x14 \x01(\bR\risProvisional\x12\x1f\n" +
 	"\vmap_version\x18\x15 \x01(\x04R\n" +
-	"mapVersion\x12.\n" +
-	"\x13applied_map_version\x18\x16 \x01(\x04R\x11appliedMapVersion\x12\x19\n" +
-	"\bis_voter\x18\x17 \x01(\bR\aisVoter\x12\x15\n" +
+	"mapVersion\x12\x15\n" +
 	"\x06run_id\x18\x18 \x01(\x06R\x05runId\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1244,7 +1216,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
-	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xfb\x03\n" +
+	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xcc\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1266,9 +1238,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x0fRAFT_VOTE_QUERY\x10\x10\x12\x13\n" +
 	"\x0fRAFT_VOTE_PROOF\x10\x11\x12\x12\n" +
 	"\x0eRAFT_LOG_QUERY\x10\x12\x12\x12\n" +
-	"\x0eRAFT_LOG_PROOF\x10\x13\x12\x14\n" +
-	"\x10RAFT_STATE_QUERY\x10\x14\x12\x17\n" +
-	"\x13RAFT_STATE_RESPONSE\x10\x15*Z\n" +
+	"\x0eRAFT_LOG_PROOF\x10\x13*Z\n" +
 	"\x0eSnapshotResult\x12\x1a\n" +
 	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
 	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +

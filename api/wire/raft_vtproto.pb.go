@@ -45,8 +45,6 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Challenge = m.Challenge
 	r.IsProvisional = m.IsProvisional
 	r.MapVersion = m.MapVersion
-	r.AppliedMapVersion = m.AppliedMapVersion
-	r.IsVoter = m.IsVoter
 	r.RunId = m.RunId
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
@@ -298,25 +296,6 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc1
-	}
-	if m.IsVoter {
-		i--
-		if m.IsVoter {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.AppliedMapVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedMapVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1131,12 +1110,6 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
-	if m.AppliedMapVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedMapVersion))
-	}
-	if m.IsVoter {
-		n += 3
-	}
 	if m.RunId != 0 {
 		n += 10
 	}
@@ -1876,45 +1849,6 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedMapVersion", wireType)
-			}
-			m.AppliedMapVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AppliedMapVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVoter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsVoter = bool(v != 0)
 		case 24:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
@@ -3997,45 +3931,6 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedMapVersion", wireType)
-			}
-			m.AppliedMapVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AppliedMapVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVoter", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsVoter = bool(v != 0)
 		case 24:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)

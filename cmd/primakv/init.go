@@ -17,6 +17,9 @@ func newInitCommand() *cobra.Command {
 		Long: `Create a cluster on running, empty nodes, once. It waits until N nodes are reachable through
 --endpoints and the nodes' --join lists, and returns when every shard serves.
 
+With --nodes 1, each shard has one replica and the cluster can never grow. Otherwise each shard has
+three replicas, or two until a third node joins.
+
 It refuses nodes that already belong to a cluster, and completes an interrupted init.`,
 		Example: "  primakv init --nodes 3 --shards 128 --endpoints 10.0.0.1:7400",
 		Args:    requireArguments(),

@@ -13,7 +13,8 @@ import (
 )
 
 // Init creates a cluster of shardCount shards on nodeCount uninitialized nodes. It finds them
-// through the endpoints, and waits until there are enough. Further nodes join afterward.
+// through the endpoints, and waits until there are enough. Further nodes join afterward, unless
+// nodeCount is 1.
 //
 // All nodes are prepared before any is activated, so that none mistakes itself for a member with
 // a wiped disk. The cluster exists once one node is activated: the others then activate themselves,
@@ -31,6 +32,9 @@ func (c *Client) Init(ctx context.Context, nodeCount, shardCount int) error {
 	}
 	if index := slices.IndexFunc(found, isMember); index >= 0 {
 		return c.resumeActivation(ctx, found[index], found)
+	}
+	if nodeCount == 1 && len(found) > 1 {
+		return fmt.Errorf("node count is 1, but %d nodes wait to join, and a cluster of one node cannot grow; raise the count or stop the others", len(found))
 	}
 	nodes := make([]*wire.Node, nodeCount)
 	for index := range nodes {

@@ -104,6 +104,11 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
 			"start those nodes on their disks; if these are lost, " + adviseRecovery(d.nameNodes(survivorIDs)),
 		}
+	case len(recoveringIDs) == 1 && len(findReplica(group, recoveringIDs[0]).VoterNodeIds) == 1:
+		return diagnosis{
+			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its cluster grew", d.nameNodes(recoveringIDs)),
+			"if its data directory is current, " + adviseRecovery(d.nameNodes(recoveringIDs)),
+		}
 	case len(recoveringIDs) > 1:
 		return diagnosis{
 			"no leader; " + d.describeRestarts(recoveringIDs),
@@ -133,8 +138,6 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 	}
 	const action = "wait; if it does not end, read the logs of the group's nodes"
 	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), func(nodeID uint32) bool { return !d.isLive[nodeID] }); {
-	case GetLeader(group).GetWaitReason() != "":
-		return diagnosis{"the replica on " + group.LeaderAddress + " " + GetLeader(group).WaitReason, "read the logs of both nodes"}
 	case len(nodeIDs) > 0:
 		slices.Sort(nodeIDs)
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}

@@ -112,10 +112,3 @@ func TestGroupThatAwaitsMoreReplicasIsNotReady(t *testing.T) {
 
 	require.True(t, Assemble(clusterMap, reports[:1]).Shards[7].Ready, "no live node can take another replica")
 }
-
-func TestLeaderThatCannotAddReplicasGivesItsReason(t *testing.T) {
-	clusterMap, reports := newHealthyCluster()
-	leader := GetLeader(Assemble(clusterMap, reports).Shards[7])
-	leader.VoterNodeIds, leader.WaitReason = []uint32{leader.LeaderNodeId}, "leads as the only voter, but node 2 has a voter too"
-	require.Contains(t, Assemble(clusterMap, reports).Problems[0].Description, leader.WaitReason)
-}

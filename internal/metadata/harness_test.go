@@ -27,7 +27,6 @@ type harness struct {
 	group     *Group
 
 	hasNoQuorum  bool
-	voters       []uint64
 	clusterMap   *wire.ClusterMap
 	silentNodes  map[uint32]bool
 	recordFloors map[keyspace.GroupID]keyspace.Timestamp // Overrides the safe point.
@@ -79,7 +78,7 @@ func (h *harness) RequestProposal() {
 	}
 }
 
-func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1, Voters: h.voters} }
+func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
 
 func (h *harness) ConfirmLeadership(done func()) {
 	if !h.hasNoQuorum {

@@ -6,6 +6,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/oracle"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -25,8 +26,6 @@ type leader struct {
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
-	// inheritedNodeCount is the number of nodes in the map at the start of the term.
-	inheritedNodeCount int
 }
 
 func (l *leader) start() {
@@ -37,7 +36,9 @@ func (l *leader) start() {
 		l.setLatestMap(l.config.FirstMap)
 		l.editProposal().ClusterMap = l.latestMap
 	}
-	l.inheritedNodeCount = len(l.latestMap.Nodes)
+	if l.latestMap.ReplicationFactor == 0 {
+		l.editMap(placement.SetReplicationFactor)
+	}
 	l.oracle = oracle.Start(l.config.Loop, l, l.state.OracleLimit)
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.tick()
@@ -64,9 +65,7 @@ func (l *leader) tick() {
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
 	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
 	l.probeSilentNodes()
-	if l.findAwaitedNode() == nil {
-		l.rebalance()
-	}
+	l.rebalance()
 }
 
 // editProposal returns the next entry, which the caller changes.

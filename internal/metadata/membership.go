@@ -68,9 +68,9 @@ func (l *leader) registerNode(request *wire.RegisterNodeRequest) *wire.Error {
 	if placement.FindAddress(l.latestMap, request.Address) != nil {
 		return nil
 	}
-	if awaited := l.findAwaitedNode(); awaited != nil {
-		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "register node %s: the only voter of the metadata group has restarted, and node %d has not "+
-			"reported since; start that node, or if it is lost, run `primakv node remove %s`", request.Address, awaited.Id, awaited.Address)
+	if l.latestMap.ReplicationFactor == 1 {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: cluster %s has a replication factor of 1 and cannot grow; "+
+			"create a cluster of 3 or more nodes, and move the data with `primakv backup` and `primakv restore`", request.Address, l.latestMap.ClusterId)
 	}
 	if len(l.latestMap.Nodes) >= placement.MaxNodeCount {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: all %d node IDs are used", request.Address, placement.MaxNodeCount)
@@ -108,7 +108,7 @@ func (l *leader) checkTransition(node *wire.Node, state wire.NodeState) error {
 		remaining := slices.DeleteFunc(slices.Clone(l.latestMap.Nodes), func(other *wire.Node) bool {
 			return other == node || other.State != wire.NodeState_ACTIVE
 		})
-		if replicaCount := placement.GetReplicaCount(1, len(remaining)+1); len(remaining) < replicaCount && !l.isAwaited(node) {
+		if replicaCount := placement.GetReplicaCount(1, len(remaining)+1); len(remaining) < replicaCount {
 			return fmt.Errorf("%d active nodes would remain for %d replicas of each shard; add a node first", len(remaining), replicaCount)
 		}
 		return nil

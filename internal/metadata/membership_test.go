@@ -86,3 +86,10 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		require.Equal(t, wire.ErrorCode_INVALID_REQUEST, r.response.Error.GetCode())
 	}
 }
+
+func TestReportUnderTheIDOfAnotherNodeIsRefused(t *testing.T) {
+	h := startHarness(t, 2, Settings{})
+	response := h.callAdmin(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: &wire.NodeReport{NodeId: 2, Address: "other:1"}}}).response
+	require.Contains(t, response.Error.GetMessage(), "other:1 reports under its ID")
+	require.False(t, h.getStatus().Nodes[1].Live)
+}

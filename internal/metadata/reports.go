@@ -22,8 +22,9 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, report.GetNodeId()))
 		return
 	}
-	if failure := l.checkReporter(node, report); failure != nil {
-		call.Fail(failure)
+	if report.Address != "" && report.Address != node.Address {
+		// `primakv recover` can lose a registration, whose node ID is then assigned again.
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "node %d is %s, but %s reports under its ID", node.Id, node.Address, report.Address))
 		return
 	}
 	if node.State != wire.NodeState_REMOVED {
@@ -31,7 +32,7 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
 		}
-		if node.Zone != report.Zone && l.findAwaitedNode() == nil {
+		if node.Zone != report.Zone {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
 	}

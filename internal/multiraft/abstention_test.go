@@ -76,7 +76,12 @@ func TestWipedNodeDoesNotAbstainForAnOldConfigurationOfTwo(t *testing.T) {
 
 // Node 2 has not applied its removal, after which node 1 has acknowledged values alone.
 func TestOnlyVoterOfTheNextConfigurationCannotAbstain(t *testing.T) {
-	c := shrinkToOneVoter(t)
+	c := startCluster(t, 1, Timing{}, 2, []uint32{1, 2})
+	leader := c.getReplica(1, 0)
+	index := leader.store.lastIndex() + 1
+	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
+	c.setPlacement(0, 1)
+	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 	c.write(0, 10)
 	c.wipe(1)
 	c.filter = nil

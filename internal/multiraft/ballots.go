@@ -59,8 +59,13 @@ func (t tally) isWon(isVouched bool) bool {
 		return true
 	}
 	// This many voters share two with every majority, so one of the two may have lost state.
-	required := min(t.voterCount, t.voterCount-majority+2)
-	return t.grantCount > 0 && t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
+	required := t.voterCount - majority + 2
+	return t.grantCount+min(t.abstentionCount-t.provisionalCount, 1) >= required
+}
+
+// hasUnappliedChange reports whether the log holds a configuration change that is not applied.
+func (r *replica) hasUnappliedChange() bool {
+	return r.store.lastChange.GetIndex() > r.applied.AppliedIndex
 }
 
 // listNextVoters returns the voters after the configuration change that the log holds and the

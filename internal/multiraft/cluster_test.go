@@ -48,9 +48,6 @@ type testNode struct {
 	process    *testProcess // nil while the node is down.
 	isIsolated bool
 	syncCount  int
-
-	expectsFailure bool // Otherwise a failure of the host fails the test.
-	failure        error
 }
 
 // testProcess is one run of a node, and its eventloop.Loop and rpc.Sender.
@@ -127,6 +124,9 @@ func startCluster(t *testing.T, seed uint64, timing Timing, nodeCount uint32, pl
 		histories: make([][]uint64, len(placements)), acknowledged: make([]uint64, len(placements)),
 		sentCounts: map[wire.RaftMessageType]int{}, trace: xxh3.New(),
 	}
+	if nodeCount == 1 {
+		c.clusterMap.ReplicationFactor = 1
+	}
 	for _, nodeIDs := range placements {
 		c.clusterMap.Groups = append(c.clusterMap.Groups, &wire.Placement{NodeIds: nodeIDs})
 	}
@@ -160,10 +160,6 @@ func (c *testCluster) start(ids ...uint32) {
 		var err error
 		p.host, err = Open(Config{
 			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Timing: c.timing,
-			OnFailure: func(err error) {
-				require.True(c.t, node.expectsFailure, "node %d failed: %v", id, err)
-				node.failure = err
-			},
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)
 			},

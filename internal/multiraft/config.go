@@ -24,9 +24,6 @@ type Config struct {
 	MemoryLimit int64
 	Logger      *slog.Logger
 	Timing      Timing
-	// OnFailure receives an error that matches ErrOldCopy, at most once, after the host has stopped
-	// leading and voting.
-	OnFailure func(error)
 }
 
 // Timing sets the intervals and sizes that drive background work. A zero field takes its default.

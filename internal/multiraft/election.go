@@ -57,11 +57,7 @@ func (r *replica) forgetLeader() {
 
 func (r *replica) campaign() {
 	r.resetElectionTimer()
-	switch {
-	case !r.isVoter(r.id) || r.worker.isShuttingDown || r.isInstallingSnapshot():
-	case r.isOnlyVoter() && r.hasUnappliedChange():
-		r.commitOwnChange()
-	default:
+	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
 		r.ballots = ballotBox{}
 		_ = r.raft.Campaign() // It has no failure case.
 		r.worker.markDirty(r)
@@ -69,7 +65,7 @@ func (r *replica) campaign() {
 }
 
 func (r *replica) campaignAtStartup() {
-	if r.worker.topology.getRole(r.group, keyspace.GetNodeID(r.id)) == desiredLeader || len(r.applied.Voters) == 1 {
+	if r.worker.topology.getRole(r.group, keyspace.GetNodeID(r.id)) == desiredLeader {
 		r.timer.isStarting = true
 		r.campaign()
 	}

@@ -32,7 +32,6 @@ type Host struct {
 	releaser      *logReleaser
 	replicaCount  atomic.Int64
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
-	isOldCopy     atomic.Bool   // The host sends and receives no Raft message.
 
 	outgoingSnapshots, incomingSnapshots snapshotSlots
 }

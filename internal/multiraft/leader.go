@@ -23,8 +23,7 @@ const (
 
 // leadership is the state of a replica during one term in which it leads.
 type leadership struct {
-	peers     []*peer // The other members of the applied configuration.
-	nodeCheck nodeCheck
+	peers []*peer // The other members of the applied configuration.
 
 	isServing      bool // StartLeading has been called.
 	hasProposal    bool // TakeProposal has not returned nil since RequestProposal.

@@ -75,8 +75,7 @@ func isWellFormed(message *wire.RaftMessage) bool {
 	switch message.Type {
 	case wire.RaftMessageType_RAFT_REMOVAL_QUERY, wire.RaftMessageType_RAFT_REMOVAL_PROOF,
 		wire.RaftMessageType_RAFT_VOTE_QUERY, wire.RaftMessageType_RAFT_VOTE_PROOF,
-		wire.RaftMessageType_RAFT_LOG_QUERY, wire.RaftMessageType_RAFT_LOG_PROOF,
-		wire.RaftMessageType_RAFT_STATE_QUERY, wire.RaftMessageType_RAFT_STATE_RESPONSE:
+		wire.RaftMessageType_RAFT_LOG_QUERY, wire.RaftMessageType_RAFT_LOG_PROOF:
 		return true
 	case wire.RaftMessageType_RAFT_REJOIN, wire.RaftMessageType_RAFT_REJOIN_RESPONSE:
 		return message.Term != 0 && message.Rejoin.GetNonce() != 0

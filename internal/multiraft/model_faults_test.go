@@ -43,9 +43,6 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})
-	if final := m.getFinalConfiguration(); len(m.configurations[final]) == 1 && r.isVoter(final) {
-		return // An old copy of the only voter is outside the fault model.
-	}
 	for term := range uint8(len(s.terms)) {
 		for index := uint8(1); index <= s.terms[term].lastIndex; index++ {
 			last := s.terms[term].getPosition(index)

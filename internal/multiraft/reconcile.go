@@ -15,9 +15,6 @@ func (r *replica) reconcile() {
 	if !isMapUsable || !l.isServing || l.isTransferring || r.awaitsOwnChange() || r.worker.isShuttingDown {
 		return
 	}
-	if r.queryUncheckedNodes() {
-		return
-	}
 	if kind, id := r.planChange(desired); id != 0 {
 		r.proposeChange(kind, id)
 		return

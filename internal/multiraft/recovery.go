@@ -26,6 +26,18 @@ func drawNonce(loop eventloop.Loop) uint64 { return loop.Rand().Uint64() | 1 }
 
 func newRecovery(loop eventloop.Loop) recovery { return recovery{nonce: drawNonce(loop)} }
 
+// decideInitialRecovery returns the state in which the replica of s starts with its process. Without
+// replication, no peer can have a later state.
+func (w *worker) decideInitialRecovery(s *store) recovery {
+	if !w.topology.isReplicated {
+		return recovery{}
+	}
+	if len(s.checkpoint.Voters) == 1 && s.lastChange == nil {
+		w.config.Logger.Warn(singleVoterAdvice, "group", s.group)
+	}
+	return newRecovery(w.loop)
+}
+
 func (c *recovery) isTrusted() bool { return c.nonce == 0 }
 
 func (c *recovery) mayFollow(term uint64) bool { return c.isTrusted() || term == c.admittedTerm }

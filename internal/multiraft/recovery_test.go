@@ -209,7 +209,7 @@ func TestQuorumRule(t *testing.T) {
 		tally    tally
 		expected bool
 	}{
-		{tally{voterCount: 1, grantCount: 1}, true},
+		{tally{voterCount: 1, grantCount: 1}, false},
 		{tally{voterCount: 1, abstentionCount: 1}, false},
 		{tally{voterCount: 2, grantCount: 2}, true},
 		{tally{voterCount: 2, grantCount: 1, trustedCount: 1}, false},

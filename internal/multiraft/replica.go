@@ -156,8 +156,6 @@ func (r *replica) receive(message *wire.RaftMessage) {
 		r.receiveRemovalProof(message)
 	case wire.RaftMessageType_RAFT_LOG_PROOF:
 		r.receiveLogProof(message)
-	case wire.RaftMessageType_RAFT_STATE_RESPONSE:
-		r.receiveStateResponse(message)
 	default:
 		r.receiveFromLeader(message)
 	}
@@ -213,10 +211,6 @@ func (r *replica) stepAsLeader(message *wire.RaftMessage) {
 }
 
 func (r *replica) send(message *wire.RaftMessage) {
-	if isFromLeader(message) && r.needsCheck(keyspace.GetNodeID(message.To)) {
-		return
-	}
-	message.AppliedMapVersion, message.IsVoter = r.applied.MapVersion, r.isVoter(r.id) && slices.Contains(r.listNextVoters(), r.id)
 	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
 	message.WasOverloaded = r.worker.overload.wasOverloaded()
 	if message.To == r.id {

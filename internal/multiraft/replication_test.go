@@ -102,7 +102,10 @@ func TestFalseDisconnectKeepsTheLeader(t *testing.T) {
 }
 
 func TestTransferLeaderships(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes, []uint32{1})
+	c := startCluster(t, 1, Timing{}, 4, threeNodes, threeNodes, []uint32{1, 4})
+	c.crash(4) // Group 2 has no successor.
+	c.Advance(500 * time.Millisecond)
+	require.EqualValues(t, 1, c.findLeader(2))
 	isDone := false
 	c.getNode(1).process.host.TransferLeaderships(func() { isDone = true })
 	c.waitUntil(50*time.Millisecond, func() bool { return isDone && c.findLeader(0) > 1 && c.findLeader(1) > 1 })

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,12 +33,6 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	p := l.getPeer(peerID)
 	switch {
 	case p == nil || p.snapshot != nil:
-	case !slices.Contains(r.store.checkpoint.Voters, r.id):
-		// In an earlier configuration the peer may be the only voter, and would elect itself.
-		if r.mayCheckpoint() {
-			r.startCheckpoint()
-		}
-		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	case !r.worker.host.outgoingSnapshots.tryAcquire():
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:

@@ -10,6 +10,10 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
+// singleVoterAdvice applies to a directory of data format 1, in which a cluster could grow from one node.
+const singleVoterAdvice = "the data directory has a single voter, and may be a copy from before its cluster grew; if it is the node's current " +
+	"directory, run `primakv recover --node ADDRESS --yes`, and otherwise start the node on an empty directory with --join"
+
 func (r *replica) getStatus() *wire.ReplicaStatus {
 	return &wire.ReplicaStatus{
 		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: keyspace.GetNodeID(r.leaderID),
@@ -36,9 +40,6 @@ func (r *replica) explainWait() string {
 	switch {
 	case r.incoming != nil:
 		return "receiving a snapshot"
-	case r.findConflictingNode() != 0:
-		return fmt.Sprintf("leads as the only voter, but node %d has a voter too; one of the two nodes runs on an old copy: start it on an empty directory",
-			r.findConflictingNode())
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate:
 		return r.explainElection()
 	case r.leaderID == 0 && r.store.isEmpty():
@@ -61,6 +62,9 @@ func (r *replica) explainElection() string {
 		return slices.ContainsFunc(ballots, func(ballot *wire.RaftMessage) bool { return ballot.From == id })
 	})
 	result := countBallots(ballots, r.applied.Voters)
+	if result.voterCount == 1 && !r.recovery.isTrusted() {
+		return "no leader: " + singleVoterAdvice
+	}
 	if len(ballots) <= result.voterCount/2 {
 		return fmt.Sprintf("no leader: nodes %v have not granted their vote; start them if they are down", listNodes(missing))
 	}

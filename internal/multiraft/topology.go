@@ -22,10 +22,13 @@ type topology struct {
 	version   uint64
 	groups    []*wire.Placement
 	addresses map[uint32]string
+	// isReplicated is false in a cluster that has one node and can never have another.
+	isReplicated bool
 }
 
 func newTopology(clusterMap *wire.ClusterMap) *topology {
 	t := &topology{version: clusterMap.GetVersion(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
+	t.isReplicated = clusterMap.GetReplicationFactor() != 1
 	for _, node := range clusterMap.GetNodes() {
 		t.addresses[node.Id] = node.Address
 	}

@@ -48,7 +48,7 @@ func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(grou
 func (w *worker) start(stores []*store) {
 	for _, s := range stores {
 		if w.owns(s.group) {
-			w.addReplica(s, newRecovery(w.loop)).campaignAtStartup()
+			w.addReplica(s, w.decideInitialRecovery(s)).campaignAtStartup()
 		}
 	}
 	w.scheduleTick(w.drawDuration(w.config.Timing.HeartbeatInterval))
@@ -142,15 +142,11 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
-	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) || w.host.isOldCopy.Load() {
+	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
 		return
 	}
 	r := w.replicasByGroup[message.Group]
 	switch {
-	case r != nil && r.provesOldCopy(message):
-		w.stopOnOldCopy(message)
-	case message.Type == wire.RaftMessageType_RAFT_STATE_QUERY:
-		w.receiveStateQuery(r, message)
 	case message.Type == wire.RaftMessageType_RAFT_LOG_QUERY:
 		w.receiveLogQuery(r, message)
 	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
@@ -169,7 +165,7 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 }
 
 func (w *worker) send(message *wire.RaftMessage) {
-	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok && !w.host.isOldCopy.Load() {
+	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok {
 		w.config.Sender.SendRaft(address, message)
 	}
 }

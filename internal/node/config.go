@@ -28,8 +28,7 @@ type Config struct {
 	VersionMemoryLimit int64
 	Logger             *slog.Logger
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
-	// cluster, Join names another cluster, or its storage is an old copy (multiraft.ErrOldCopy). If it
-	// is nil, the node panics.
+	// cluster, Join names another cluster, or the cluster refuses new nodes. If it is nil, the node panics.
 	OnFailure func(error)
 
 	Timing           multiraft.Timing

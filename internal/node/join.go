@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,20 +41,8 @@ func (n *Node) handleProbe(call rpc.Call, senderAddress string) {
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Probe{Probe: response}})
 	// Only a member announces itself.
-	switch {
-	case call.Request.Id != 0 || senderAddress == "":
-	case n.canJoin():
+	if call.Request.Id == 0 && senderAddress != "" && n.canJoin() {
 		n.probePeer(senderAddress)
-	default:
-		n.fetchMapIfUnknown(senderAddress)
-	}
-}
-
-// fetchMapIfUnknown takes the map of the node at address, unless this node's map has that address. A
-// node that leads the metadata group alone on an old copy has no other source for a newer map.
-func (n *Node) fetchMapIfUnknown(address string) {
-	if n.host.Load() != nil && placement.FindAddress(n.ClusterMap(), address) == nil {
-		n.router.CallNode(address, newMapRequest(), joinTimeout, func(response *wire.Response) { n.updateClusterMap(response.GetClusterMap()) })
 	}
 }
 
@@ -136,6 +125,8 @@ func (n *Node) finishJoin(address string, clusterMap *wire.ClusterMap, failure *
 	n.joiner.isJoining = false
 	switch {
 	case !n.canJoin():
+	case failure.GetCode() == wire.ErrorCode_INVALID_REQUEST:
+		n.config.OnFailure(fmt.Errorf("join the cluster of %s: %s", address, failure.Message))
 	case placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) == nil:
 		n.config.Logger.Warn("cannot join the cluster yet", "peer", address, "error", failure.GetMessage())
 	case clusterMap.ClusterId == n.identity.record.ClusterMap.GetClusterId():

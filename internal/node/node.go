@@ -24,8 +24,6 @@ import (
 	"github.com/primakv/primakv/internal/router"
 )
 
-const firstNodeID = 1
-
 // Node implements rpc.Handler and rpc.Receiver.
 type Node struct {
 	config   Config
@@ -104,11 +102,7 @@ func (n *Node) resume() {
 	switch n.identity.record.Phase {
 	case wire.InitPhase_PHASE_INITIALIZED:
 		n.reportSoon()
-		peers := n.listOtherPeers(n.config.Join)
-		n.checkJoinPeers(peers)
-		for _, address := range peers {
-			n.fetchMapIfUnknown(address)
-		}
+		n.checkJoinPeers(n.listOtherPeers(n.config.Join))
 	case wire.InitPhase_PHASE_BOOTSTRAPPING:
 		n.bootstrap()
 	default:
@@ -121,7 +115,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit,
-		Logger: n.config.Logger, Timing: n.config.Timing, OnFailure: n.config.OnFailure,
+		Logger: n.config.Logger, Timing: n.config.Timing,
 	}, record.ClusterMap)
 	if err != nil {
 		return fmt.Errorf("open the replicas of node %d: %w", record.NodeId, err)
@@ -184,14 +178,7 @@ func (n *Node) Shutdown(done func()) {
 // updateClusterMap installs and stores clusterMap if it is newer than the node's.
 func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 	host, record := n.host.Load(), n.identity.record
-	if host == nil || clusterMap.GetClusterId() != n.ClusterID() {
-		return
-	}
-	if err := placement.CheckCommonHistory(record.ClusterMap, clusterMap); err != nil {
-		n.handleDivergedMap(err)
-		return
-	}
-	if clusterMap.Version <= record.ClusterMap.Version {
+	if host == nil || clusterMap.GetClusterId() != n.ClusterID() || clusterMap.Version <= record.ClusterMap.Version {
 		return
 	}
 	if err := placement.CheckMap(clusterMap); err != nil {
@@ -204,17 +191,6 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 	n.saveIdentity(record.Phase, record.NodeId, clusterMap, nil)
 	n.publishClusterMap(clusterMap)
 	host.SetClusterMap(clusterMap)
-}
-
-// handleDivergedMap stops the first node, which is the only one that can register nodes alone on an old
-// copy. Both resulting clusters use its address, so it would otherwise serve the clients of the other.
-func (n *Node) handleDivergedMap(cause error) {
-	if n.identity.record.NodeId != firstNodeID {
-		n.config.Logger.Error("ignoring a diverged cluster map; stop the nodes that joined through an old copy of the first node", "error", cause)
-		return
-	}
-	n.config.OnFailure(fmt.Errorf("%w, or nodes that joined through such a copy still run: %w; stop those nodes, "+
-		"and then start this node on an empty directory", multiraft.ErrOldCopy, cause))
 }
 
 func (n *Node) publishClusterMap(clusterMap *wire.ClusterMap) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
-	"github.com/primakv/primakv/internal/multiraft"
 )
 
 func TestNodesNeverCreateClusterByThemselves(t *testing.T) {
@@ -202,56 +201,4 @@ func TestIdleFleetSendsOneRequestPerNodeAndSecond(t *testing.T) {
 	c.scheduler.Advance(5 * time.Second)
 	require.InDelta(t, 5*nodeCount, c.requestCount, nodeCount)
 	require.EqualValues(t, 1, c.getStatus().MapVersion)
-}
-
-// growFromOneNode returns a cluster of nodeCount nodes, and the storage of node 1 from when it was alone.
-func growFromOneNode(t *testing.T, nodeCount int, config Config) (c *cluster, oldCopy *process) {
-	c = startCluster(t, 1, 4, config)
-	oldCopy = &process{engine: c.getNode(1).engine.Clone(), log: c.getNode(1).log.Clone(nil)}
-	for number := 2; number <= nodeCount; number++ {
-		require.NoError(t, c.startNode(number, nil))
-	}
-	c.scheduler.Advance(time.Minute)
-	require.Len(t, c.waitUntilReady().Metadata.NodeIds, min(nodeCount, 3))
-	return c, oldCopy
-}
-
-// requireOldCopyStops starts node 1 on oldCopy, and checks that it fails without changing a replica of node 2.
-func (c *cluster) requireOldCopyStops(oldCopy *process) {
-	expectedIDs := c.listReplicaIDs(2)
-	c.stopNode(1)
-	require.NoError(c.t, c.startNode(1, oldCopy))
-	c.scheduler.Advance(5 * time.Second)
-	require.Equal(c.t, expectedIDs, c.listReplicaIDs(2))
-	for _, replica := range c.getNode(1).GetStatus().Report.Replicas {
-		require.False(c.t, replica.Status.Serving, replica.Status)
-	}
-	require.ErrorIs(c.t, c.stopNode(1).failure, multiraft.ErrOldCopy)
-}
-
-func TestFirstNodeStopsOnACopyFromBeforeTheClusterGrew(t *testing.T) {
-	c, oldCopy := growFromOneNode(t, 3, Config{})
-	before := c.getTimestamp()
-	c.requireOldCopyStops(oldCopy)
-	require.NoError(t, c.startNode(1, nil))
-	c.waitUntilReady()
-	require.Greater(t, c.getTimestamp(), before)
-}
-
-// No group sends Raft messages to node 1. The metadata leader probes it, unless it has been removed.
-func TestReplacedFirstNodeStopsOnACopyFromBeforeTheClusterGrew(t *testing.T) {
-	for _, isRemoved := range []bool{false, true} {
-		c, oldCopy := growFromOneNode(t, 4, Config{ReplaceAfter: 10 * time.Second})
-		c.stopNode(1)
-		c.scheduler.Advance(time.Minute)
-		require.Zero(t, c.waitUntilReady().Nodes[0].ReplicaCount)
-		if isRemoved {
-			for _, state := range []wire.NodeState{wire.NodeState_DRAINING, wire.NodeState_REMOVED} {
-				body := &wire.AdminRequest_SetNodeState{SetNodeState: &wire.SetNodeStateRequest{NodeId: 1, State: state}}
-				require.Nil(t, c.callLeader(newAdminRequest(&wire.AdminRequest{Body: body})).Error)
-			}
-			c.config.Join = []string{getAddress(2)}
-		}
-		c.requireOldCopyStops(oldCopy)
-	}
 }

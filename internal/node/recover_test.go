@@ -18,7 +18,7 @@ func TestRecoverReportsNoEmptyReplica(t *testing.T) {
 	c.scheduler.Advance(5 * time.Second)
 	require.NoError(t, c.startNode(2, nil))
 	c.scheduler.Advance(5 * time.Second)
-	require.Len(t, c.listReplicaIDs(2), 2)
+	require.Len(t, c.getNode(2).GetStatus().Report.Replicas, 2)
 
 	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}})
 	response := c.callNode(2, request)

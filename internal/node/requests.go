@@ -17,7 +17,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 		call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
 		return
 	}
-	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes}
+	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
 	}

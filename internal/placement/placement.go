@@ -46,6 +46,7 @@ func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.Clust
 	for group := range clusterMap.Groups {
 		clusterMap.Groups[group] = new(wire.Placement)
 	}
+	SetReplicationFactor(clusterMap)
 	l := newLayout(clusterMap, func(uint32) Health { return Live })
 	// The first round places all preferred leaders, so that they are even by themselves.
 	for range GetReplicaCount(1, len(nodes)) {
@@ -98,15 +99,14 @@ func FindAddress(clusterMap *wire.ClusterMap, address string) *wire.Node {
 	return nil
 }
 
-// CheckCommonHistory returns an error if two maps of one cluster give a node ID to different addresses.
-// An ID is never reused, so one of them then comes from a metadata group that has lost entries.
-func CheckCommonHistory(own, other *wire.ClusterMap) error {
-	for index, node := range own.GetNodes()[:min(len(own.GetNodes()), len(other.GetNodes()))] {
-		if address := other.Nodes[index].Address; address != node.Address {
-			return fmt.Errorf("node %d is %s in the local cluster map, but %s in that of a peer", node.Id, node.Address, address)
-		}
+// SetReplicationFactor fixes the replication factor of clusterMap by its nodes that are not removed.
+// A cluster of two nodes gets its third replicas when another node joins.
+func SetReplicationFactor(clusterMap *wire.ClusterMap) {
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *wire.Node) bool { return node.State == wire.NodeState_REMOVED })
+	clusterMap.ReplicationFactor = shardReplicaCount
+	if len(nodes) == 1 {
+		clusterMap.ReplicationFactor = 1
 	}
-	return nil
 }
 
 // CheckMap returns an error unless clusterMap is well formed, as the other functions assume.

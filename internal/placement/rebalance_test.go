@@ -76,8 +76,8 @@ func TestNewNodeTakesReplicasOnlyFromItsZone(t *testing.T) {
 }
 
 func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
-	clusterMap := topology{1, 1, 1, 10}.createMap()
-	for range 4 {
+	clusterMap := topology{2, 1, 1, 10}.createMap()
+	for range 3 {
 		addNode(clusterMap, "0")
 	}
 	clusterMap, _ = rebalanceFully(t, clusterMap, nil)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -55,12 +54,11 @@ func (r *Router) WaitForClusterMap(timeout time.Duration, done func(*wire.Cluste
 // DescribeMapFailure returns why the latest request for the first cluster map failed, or "".
 func (r *Router) DescribeMapFailure() string { return r.maps.lastCause }
 
-// SetClusterMap installs clusterMap, unless it is empty, older than the current map, from another
-// cluster or from another history of this one. The caller must not modify it afterward.
+// SetClusterMap installs clusterMap, unless it is empty, older than the current map or from another
+// cluster. The caller must not modify it afterward.
 func (r *Router) SetClusterMap(clusterMap *wire.ClusterMap) {
 	current := r.maps.current
-	if len(clusterMap.GetGroups()) == 0 || placement.CheckCommonHistory(current, clusterMap) != nil ||
-		current != nil && (clusterMap.ClusterId != current.ClusterId || clusterMap.Version < current.Version) {
+	if len(clusterMap.GetGroups()) == 0 || current != nil && (clusterMap.ClusterId != current.ClusterId || clusterMap.Version < current.Version) {
 		return
 	}
 	r.maps.current, r.maps.nodeAddresses = clusterMap, nil

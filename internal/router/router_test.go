@@ -126,13 +126,11 @@ func TestLeaderOutsideTheMapIsAskedForTheMap(t *testing.T) {
 	requireSuccess(t, read)
 }
 
-func TestOlderForeignDivergedAndEmptyMapsAreIgnored(t *testing.T) {
+func TestOlderForeignAndEmptyMapsAreIgnored(t *testing.T) {
 	c := newCluster()
 	current, foreign := newClusterMap(5, 1), newClusterMap(9, 2)
 	foreign.ClusterId = "other"
-	diverged := newClusterMap(9, 2)
-	diverged.Nodes[1].Address = "other"
-	for _, clusterMap := range []*wire.ClusterMap{current, newClusterMap(4, 2), foreign, diverged, {ClusterId: "test", Version: 6}, nil} {
+	for _, clusterMap := range []*wire.ClusterMap{current, newClusterMap(4, 2), foreign, {ClusterId: "test", Version: 6}, nil} {
 		c.router.SetClusterMap(clusterMap)
 	}
 	require.Same(t, current, c.router.ClusterMap())

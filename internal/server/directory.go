@@ -18,7 +18,7 @@ const (
 	lockFileName   = "LOCK"
 	formatFileName = "FORMAT"
 	formatTemplate = "primakv data format %d\n"
-	formatVersion  = 1
+	formatVersion  = 2
 )
 
 // dataDirectory is a locked directory of the current format:
@@ -52,7 +52,7 @@ func (d *dataDirectory) open(path string) error {
 	if d.path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
 	}
-	isNew, err := d.checkFormat()
+	version, err := d.readFormatVersion()
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,8 @@ func (d *dataDirectory) open(path string) error {
 	if err != nil {
 		return fmt.Errorf("in use by another server: %w", err)
 	}
-	if isNew {
+	if version < formatVersion {
+		// Version 2 reads all data of version 1, so the upgrade only keeps earlier builds out.
 		if err := durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion)); err != nil {
 			return errors.Join(err, d.lock.Close())
 		}
@@ -71,22 +72,23 @@ func (d *dataDirectory) open(path string) error {
 	return nil
 }
 
-func (d *dataDirectory) checkFormat() (isNew bool, err error) {
+// readFormatVersion returns 0 for a new directory.
+func (d *dataDirectory) readFormatVersion() (int, error) {
 	content, err := os.ReadFile(d.getPath(formatFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return true, d.checkEmpty()
+		return 0, d.checkEmpty()
 	}
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	var version int
 	if _, err := fmt.Sscanf(string(content), formatTemplate, &version); err != nil || version < 1 {
-		return false, fmt.Errorf("not a PrimaKV data directory: its %s file holds %.40q", formatFileName, content)
+		return 0, fmt.Errorf("not a PrimaKV data directory: its %s file holds %.40q", formatFileName, content)
 	}
 	if version > formatVersion {
-		return false, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv", version, formatVersion)
+		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv", version, formatVersion)
 	}
-	return false, nil
+	return version, nil
 }
 
 // checkEmpty allows what a mount point or an interrupted first start holds.

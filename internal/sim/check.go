@@ -42,18 +42,13 @@ func (s *simulation) checkRecovery() error {
 }
 
 // waitForRecovery intervenes only where that is documented as necessary, after a machine is gone for good:
-// a group with a restarted replica needs `primakv recover`, and a restarted only voter of the metadata
-// group needs `primakv node remove`. All other disks are current.
+// a group with a restarted replica needs `primakv recover`. All other disks are current.
 func (s *simulation) waitForRecovery() error {
 	if s.detectRepair() || !s.damaged.isLost {
 		return s.waitUntil(recoveryTimeout, s.checkReplicas)
 	}
 	s.addSpareMachines()
 	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
-		if first := s.machines[0]; first.startCount > 1 && len(first.findReplicaStatus(keyspace.MetadataGroup).GetVoterNodeIds()) == 1 {
-			s.coverage["operator removed a node that the only voter awaited"]++
-			s.removeNode(s.damaged)
-		}
 		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
 		for _, m := range s.machines {
 			if !m.isLost && slices.ContainsFunc(m.node.GetStatus().Report.Replicas, isUnconfirmed) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/primakv/primakv/api/wire"
@@ -53,7 +52,7 @@ func (o *observer) countResponse(sender string, request *wire.Request, response 
 	switch status := response.GetStatus(); {
 	case response.Error != nil:
 		o.coverage[wire.ErrorCode_name[int32(response.Error.Code)]]++
-	case isRead && !slices.Contains([]string{sender, ""}, o.groups[request.Group].getLeaderAddress()): // An only voter sends no append.
+	case isRead && o.groups[request.Group].getLeaderAddress() != sender:
 		o.coverage["read served by a deposed leader"]++
 	case isOnePhase && status.GetState() == wire.TxnState_COMMITTED:
 		o.coverage["one-phase prewrite: committed"]++

@@ -47,7 +47,7 @@ func (s *simulation) injectFaults() {
 	activeCount := 0
 	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {
 		for _, m := range s.machines {
-			if (m.oldCopy == nil || random.IntN(3) == 0) && !s.holdsOnlyCopy(m) {
+			if m.oldCopy == nil || random.IntN(3) == 0 {
 				m.oldCopy = new(m.captureDisk())
 			}
 		}

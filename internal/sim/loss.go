@@ -22,10 +22,9 @@ func (s *simulation) chooseDamaged(target *machine) *machine {
 	return s.damaged
 }
 
-// crashForLoss crashes m and makes it the damaged machine. It reports false if m is already down
-// or holds the only copy of a group.
+// crashForLoss crashes m and makes it the damaged machine. It reports false if m is already down.
 func (s *simulation) crashForLoss(m *machine) bool {
-	if s.holdsOnlyCopy(m) || s.crashNode(m) == nil {
+	if s.crashNode(m) == nil {
 		return false
 	}
 	if s.damaged != nil && s.damaged != m {
@@ -34,29 +33,8 @@ func (s *simulation) crashForLoss(m *machine) bool {
 	if s.damaged != nil && s.damaged.isLost {
 		s.coverage["loss of state after the removal of a lost machine"]++
 	}
-	if s.settings.startsWithOneNode && m == s.machines[0] {
-		s.coverage["loss of state on the first node of a grown cluster"]++
-	}
 	s.damaged, s.isRepaired = m, false
 	return true
-}
-
-// holdsOnlyCopy reports whether m is the first node of a growing cluster, and some group has no voter
-// elsewhere. No promise covers the loss of that disk, or a return to it.
-func (s *simulation) holdsOnlyCopy(m *machine) bool {
-	if !s.settings.startsWithOneNode || m != s.machines[0] {
-		return false
-	}
-	for group := range keyspace.GroupID(s.settings.shardCount + 1) {
-		isOtherVoter := func(other *machine) bool {
-			status := other.findReplicaStatus(group)
-			return other != m && slices.Contains(status.GetVoterNodeIds(), keyspace.GetNodeID(status.GetReplicaId()))
-		}
-		if len(m.findReplicaStatus(group).GetVoterNodeIds()) == 1 || !slices.ContainsFunc(s.machines, isOtherVoter) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *simulation) replaceDisk(target *machine) func() {
@@ -123,7 +101,7 @@ func (s *simulation) removeNode(m *machine) {
 }
 
 // isOneOfTwoVoters reports whether a group may have no majority without m, because the replica of an
-// earlier damaged machine has not been promoted, or because m may have become its second voter.
+// earlier damaged machine has not been promoted, or because the cluster started with two nodes.
 func (s *simulation) isOneOfTwoVoters(m *machine) bool {
 	nodeID := s.findNode(m).GetId()
 	return slices.ContainsFunc(s.machines, func(other *machine) bool {
@@ -131,7 +109,7 @@ func (s *simulation) isOneOfTwoVoters(m *machine) bool {
 		isUnknown := other.node.ClusterMap() != nil && report.NodeId == 0 // It has not reported since its start.
 		return !other.isLost && (isUnknown || slices.ContainsFunc(report.Replicas, func(replica *wire.ReplicaReport) bool {
 			voters := replica.Status.VoterNodeIds
-			return len(voters) == 2 && slices.Contains(voters, nodeID) || len(voters) == 1 && s.isMember(m, replica.Status.Group)
+			return len(voters) == 2 && slices.Contains(voters, nodeID)
 		}))
 	})
 }
@@ -146,7 +124,7 @@ func (s *simulation) assembleStaleMajority(*machine) func() {
 	random := s.scheduler.Rand()
 	shard := keyspace.GroupID(1 + random.IntN(s.settings.shardCount))
 	members := s.listMembers(shard)
-	if len(members) != 3 || slices.ContainsFunc(members, func(m *machine) bool { return m.endpoint.isDead || s.holdsOnlyCopy(m) }) {
+	if len(members) != 3 || slices.ContainsFunc(members, func(m *machine) bool { return m.endpoint.isDead }) {
 		return nil
 	}
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })

@@ -22,15 +22,14 @@ type disk struct {
 
 // machine runs one node at a time.
 type machine struct {
-	sim        *simulation
-	address    string
-	disk       disk
-	oldCopy    *disk      // An earlier crash-consistent state of disk, or nil.
-	endpoint   *endpoint  // The latest process.
-	loops      []*process // Those of endpoint.
-	node       *node.Node // Runs on loops.
-	isLost     bool       // The machine never starts again.
-	startCount int
+	sim      *simulation
+	address  string
+	disk     disk
+	oldCopy  *disk      // An earlier crash-consistent state of disk, or nil.
+	endpoint *endpoint  // The latest process.
+	loops    []*process // Those of endpoint.
+	node     *node.Node // Runs on loops.
+	isLost   bool       // The machine never starts again.
 }
 
 func (s *simulation) addMachine() *machine {
@@ -71,7 +70,6 @@ func (m *machine) start() {
 	s := m.sim
 	m.endpoint = s.network.attach(m.address)
 	m.loops = nil
-	m.startCount++
 	var loops []eventloop.Loop
 	for index := range s.settings.loopCount {
 		m.loops = append(m.loops, m.endpoint.newLoop())
@@ -115,10 +113,10 @@ func (s *simulation) createCluster() error {
 	for _, m := range s.machines {
 		m.start()
 	}
-	if s.settings.startsWithOneNode {
-		s.coverage["cluster started with one node"]++
-		nodes = nodes[:1]
-		for _, m := range s.machines[1:] {
+	if s.settings.startsWithTwoNodes {
+		s.coverage["cluster started with two nodes"]++
+		nodes = nodes[:2]
+		for _, m := range s.machines[2:] {
 			s.scheduler.After(drawDuration(s.scheduler.Rand(), s.settings.duration/2), s.isolateMachines(m))
 		}
 	}

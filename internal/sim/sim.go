@@ -29,7 +29,7 @@ type Result struct {
 // settings are the parameters that vary between seeds.
 type settings struct {
 	nodeCount, shardCount         int
-	startsWithOneNode             bool // The other nodes join during the faults.
+	startsWithTwoNodes            bool // The other nodes join during the faults.
 	clientCount, workersPerClient int
 	duration, thinkTime           time.Duration
 	faultInterval, syncLatency    time.Duration
@@ -67,7 +67,7 @@ func drawSettings(random *rand.Rand) settings {
 		},
 	}
 	if random.IntN(4) == 0 {
-		drawn.startsWithOneNode, drawn.nodeCount = true, 2+random.IntN(4)
+		drawn.startsWithTwoNodes, drawn.nodeCount = true, 2+random.IntN(4)
 		drawn.duration *= 2
 	}
 	return drawn
