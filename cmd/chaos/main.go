@@ -53,15 +53,17 @@ func main() {
 func parseFlags() *command {
 	c := &command{}
 	pflag.StringVar(&c.options.Scenario, "scenario", "all",
-		fmt.Sprintf("%s, all of these, or %s, which injects no fault", strings.Join(chaos.ListFaultScenarios(), ", "), chaos.WorkloadScenario))
+		fmt.Sprintf("%s, or all for all of these; %s, or interference for all of those; or %s, which injects no fault",
+			strings.Join(chaos.ListFaultScenarios(), ", "), strings.Join(chaos.ListInterferenceScenarios(), ", "), chaos.WorkloadScenario))
 	pflag.Uint64Var(&c.options.Seed, "seed", 1, "first seed")
 	pflag.Uint64Var(&c.seedCount, "count", 1, "number of consecutive seeds for each scenario")
 	pflag.IntVar(&c.concurrency, "parallel", 1, "number of concurrent runs")
 	pflag.BoolVar(&c.asJSON, "json", false, "print one line of JSON for each run, and one for all if there are several")
-	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; clock-skew and disk-loss always build their own)")
+	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; scenarios with clock or sync faults always build their own)")
 	pflag.IntVar(&c.options.NodeCount, "nodes", 0, "number of nodes (default: depends on the scenario)")
 	pflag.IntVar(&c.options.ShardCount, "shards", 0, "number of shards (default: depends on the scenario)")
-	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 1000)")
+	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 1000, or 10000 beside an interference)")
+	pflag.BoolVar(&c.options.TargetsOracle, "target-oracle", false, "apply an interference to the leader of the timestamp oracle instead of another node")
 	pflag.DurationVar(&c.options.Duration, "duration", 0, "length of the fault phase (default: depends on the scenario)")
 	pflag.StringSliceVar(&c.options.Endpoints, "endpoints", nil, "addresses of an existing cluster, for workload, resolver-storm and coordinator-crash")
 	pflag.BoolVar(&c.options.SkipChecksums, "skip-checksums", false, "do not compare the replicas, because other clients write to the existing cluster")
@@ -102,8 +104,11 @@ func (c *command) run() (err error) {
 
 func (c *command) runScenarios(ctx context.Context) (results []chaos.Result, err error) {
 	names := []string{c.options.Scenario}
-	if c.options.Scenario == "all" {
+	switch c.options.Scenario {
+	case "all":
 		names = chaos.ListFaultScenarios()
+	case "interference":
+		names = chaos.ListInterferenceScenarios()
 	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)

@@ -31,6 +31,7 @@ func measure(ctx context.Context, options *Options, workload string, start time.
 	start = now.Add(start.Sub(now))
 	measuredStart := start.Add(options.Warmup)
 	d := &driver{options: options, step: step, recorder: newRecorder(measuredStart, measuredStart.Add(options.Duration))}
+	d.recorder.onLatency = options.OnLatency
 	m := &measurement{options: options, recorder: d.recorder, report: report, intervalStart: start.Truncate(intervalDuration)}
 	m.result = Result{
 		Version: resultVersion, Workload: workload, RunID: options.RunID, StartUnix: convertToUnixSeconds(measuredStart),

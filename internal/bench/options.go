@@ -76,6 +76,8 @@ type Options struct {
 	Progress io.Writer // Receives progress lines. May be nil.
 	// OnStart, if not nil, is called when the measured time begins. It must not block.
 	OnStart func()
+	// OnLatency, if not nil, is called concurrently as each transaction with a latency sample ends.
+	OnLatency func(latency time.Duration, isFailed bool)
 }
 
 // Validate reports the first invalid field, by the name of its command-line flag.

@@ -56,6 +56,7 @@ type sample struct {
 // those that end later, so that a starved transaction is not omitted.
 type recorder struct {
 	start, end time.Time
+	onLatency  func(latency time.Duration, isFailed bool) // May be nil.
 	lanes      [laneCount]recorderLane
 }
 
@@ -91,6 +92,9 @@ func (r *recorder) record(laneIndex int, s sample, scheduled, ended time.Time) {
 		return
 	}
 	latency := ended.Sub(scheduled)
+	if r.onLatency != nil {
+		r.onLatency(latency, s.operation == operationFailed)
+	}
 	recordLatency(lane.interval.latencies, latency)
 	if s.operation == operationFailed {
 		lane.interval.failed++

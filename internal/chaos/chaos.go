@@ -29,6 +29,10 @@ type Options struct {
 	SkipChecksums bool
 	// KeepFiles keeps the run's directory even without a violation.
 	KeepFiles bool
+	// TargetsOracle makes the oracle's leader the victim of an interference scenario.
+	TargetsOracle bool
+	// IsQuick reduces the data and the waits of an interference scenario, for tests.
+	IsQuick bool
 
 	Rate     int           // Transactions per second of the background workload.
 	Duration time.Duration // The length of the fault phase, where a scenario has no fixed steps.
@@ -37,6 +41,7 @@ type Options struct {
 type scenario struct {
 	name                  string
 	nodeCount, shardCount int
+	rate                  int // defaultRate if 0.
 	duration              time.Duration
 	usesNodes             bool // It controls the node processes, so it cannot run on an existing cluster.
 	usesProxies           bool
@@ -67,7 +72,7 @@ var scenarios = []scenario{
 	{name: WorkloadScenario, nodeCount: 3, shardCount: 8, duration: 10 * time.Second, execute: runWorkloadOnly},
 }
 
-// ListFaultScenarios returns the names of all scenarios but WorkloadScenario.
+// ListFaultScenarios returns the names of the scenarios that check a recorded workload under faults.
 func ListFaultScenarios() (names []string) {
 	for _, s := range scenarios {
 		if s.name != WorkloadScenario {
@@ -111,16 +116,18 @@ func Run(ctx context.Context, options Options) (Result, error) {
 
 // complete fills in the defaults of the scenario that it returns.
 func (o *Options) complete() (scenario, error) {
-	index := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == o.Scenario })
+	all := slices.Concat(scenarios, buildInterferenceScenarios())
+	index := slices.IndexFunc(all, func(s scenario) bool { return s.name == o.Scenario })
 	if index < 0 {
-		return scenario{}, fmt.Errorf("unknown scenario %q, expected %q or one of %q", o.Scenario, WorkloadScenario, ListFaultScenarios())
+		return scenario{}, fmt.Errorf("unknown scenario %q, expected %q or one of %q", o.Scenario, WorkloadScenario,
+			slices.Concat(ListFaultScenarios(), ListInterferenceScenarios()))
 	}
-	selected := scenarios[index]
+	selected := all[index]
 	if selected.usesNodes && len(o.Endpoints) > 0 {
 		return scenario{}, fmt.Errorf("scenario %q controls the node processes, so it cannot run on existing endpoints", o.Scenario)
 	}
 	o.NodeCount, o.ShardCount = cmp.Or(o.NodeCount, selected.nodeCount), cmp.Or(o.ShardCount, selected.shardCount)
-	o.Rate, o.Duration = cmp.Or(o.Rate, defaultRate), cmp.Or(o.Duration, selected.duration)
+	o.Rate, o.Duration = cmp.Or(o.Rate, selected.rate, defaultRate), cmp.Or(o.Duration, selected.duration)
 	if o.NodeCount < 3 || o.ShardCount < 1 || o.Rate < 1 || o.Duration < 0 {
 		return scenario{}, fmt.Errorf("node count %d must be at least 3, and shard count %d, rate %d and duration %v must be positive",
 			o.NodeCount, o.ShardCount, o.Rate, o.Duration)

@@ -4,4 +4,8 @@ package syncfault
 
 import "errors"
 
-func installFilter() error { return errors.New("seccomp needs Linux") }
+var errUnsupported = errors.New("seccomp needs Linux")
+
+func failSyncs() error { return errUnsupported }
+
+func interceptSyncs(func()) error { return errUnsupported }

@@ -1,5 +1,5 @@
-// Package syncfault makes the kernel fail every fsync and fdatasync of a running node with EIO. It
-// needs Linux, but no privilege.
+// Package syncfault makes the kernel fail every fsync and fdatasync of a running node with EIO, or
+// delay it. It needs Linux, but no privilege.
 //
 // Only a process itself can install a seccomp filter, so the node must be built with BuildTag, which
 // makes it call Listen. Its storage code is the same as without the tag.
@@ -21,13 +21,14 @@ const (
 	triggerSignal = syscall.SIGUSR1
 )
 
-// Listen lets Inject reach the current process. The process panics if the kernel refuses the filter.
+// Listen lets Inject and SetDelay reach the current process. The process panics if the kernel refuses the filter.
 func Listen() {
+	listenForDelays()
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, triggerSignal)
 	go func() {
 		<-signals
-		if err := installFilter(); err != nil {
+		if err := failSyncs(); err != nil {
 			panic(fmt.Errorf("install the seccomp filter: %w", err))
 		}
 		fmt.Fprintln(os.Stderr, Confirmation)
