@@ -25,6 +25,8 @@ after a violation or a remaining lock.
 To share a run among several generators, give each the same options, its own --generator-index and
 an --output file, and pass these files to "primakv bench merge".`
 
+const maxBenchClients = 100_000
+
 // benchFunc runs one workload.
 type benchFunc func(context.Context, *primakv.Client, bench.Options) (bench.Result, error)
 
@@ -47,6 +49,7 @@ func newBenchCommand() *cobra.Command {
 func newWorkloadCommand(name, summary string, connection *connectionFlags, run benchFunc, addFlags func(*pflag.FlagSet, *bench.Options)) *cobra.Command {
 	var options bench.Options
 	var outputPath, profilePath string
+	clientCount := 1
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
@@ -58,11 +61,16 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 		if err := errors.Join(checkWritable("--output", outputPath), checkWritable("--cpu-profile", profilePath)); err != nil {
 			return err
 		}
-		client, err := connection.openClient(command.Context())
-		if err != nil {
-			return err
+		clients := make([]*primakv.Client, clientCount)
+		for index := range clients {
+			client, err := connection.openClient(command.Context())
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			clients[index] = client
 		}
-		defer client.Close()
+		options.ExtraClients = clients[1:]
 		if profilePath != "" {
 			profile, err := os.Create(profilePath)
 			if err != nil {
@@ -76,7 +84,7 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 		}
 		bench.RaiseHeapTarget()
 		options.Progress = command.ErrOrStderr()
-		result, err := run(command.Context(), client, options)
+		result, err := run(command.Context(), clients[0], options)
 		if err != nil {
 			return err
 		}
@@ -84,6 +92,9 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 	}
 	flags := command.Flags()
 	addFlags(flags, &options)
+	if name != "load" {
+		flags.Var(boundedCount{&clientCount, maxBenchClients}, "clients", "separate clients per generator, each with its own connections, that share its transactions")
+	}
 	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "index of this generator, from 0")
 	flags.IntVar(&options.GeneratorCount, "generator-count", 1, "number of generators that share the run")
 	flags.Func("start-at", "earliest start `time`, in Unix seconds or RFC 3339", func(text string) (err error) {

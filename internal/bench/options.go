@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/primakv/primakv"
 )
 
 // Distribution is the distribution of transactions over tenants.
@@ -54,6 +56,8 @@ type Options struct {
 	Tenants      int
 	Abandon      float64 // The fraction of commits that stop as if the coordinator had crashed.
 	Seed         uint64
+	// ExtraClients share the measured transactions evenly with the client of the run.
+	ExtraClients []*primakv.Client
 
 	// The fields of RunJobQueue.
 	Backlog        int   // The jobs that are ready at the start, over all generators.

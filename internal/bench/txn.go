@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,9 +36,19 @@ type txnResult struct {
 
 func (r txnResult) isAcknowledged() bool { return r.err == nil && !r.isAbandoned }
 
+// chooseClient returns runClient or one of Options.ExtraClients. It does not use w.random, so that
+// the number of clients does not change the workload.
+func (w *worker) chooseClient(runClient *primakv.Client) *primakv.Client {
+	if index := rand.IntN(len(w.options.ExtraClients) + 1); index > 0 {
+		return w.options.ExtraClients[index-1]
+	}
+	return runClient
+}
+
 // runTxn commits body, or abandons the commit with the probability Options.Abandon. It returns an
 // error only if it cannot learn the outcome.
 func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (txnResult, error) {
+	client = w.chooseClient(client)
 	var result txnResult
 	countedBody := func(txn *primakv.Txn) error {
 		result.attemptCount++
