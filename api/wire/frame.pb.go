@@ -44,6 +44,8 @@ const (
 	ErrorCode_INVALID_REQUEST     ErrorCode = 14
 	ErrorCode_INVARIANT_VIOLATION ErrorCode = 15
 	ErrorCode_PERMISSION_DENIED   ErrorCode = 16
+	// The leader still holds the request, and sends another response later. The sender keeps waiting.
+	ErrorCode_QUEUED ErrorCode = 24
 )
 
 // Enum value maps for ErrorCode.
@@ -66,6 +68,7 @@ var (
 		14: "INVALID_REQUEST",
 		15: "INVARIANT_VIOLATION",
 		16: "PERMISSION_DENIED",
+		24: "QUEUED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED": 0,
@@ -85,6 +88,7 @@ var (
 		"INVALID_REQUEST":        14,
 		"INVARIANT_VIOLATION":    15,
 		"PERMISSION_DENIED":      16,
+		"QUEUED":                 24,
 	}
 )
 
@@ -669,6 +673,9 @@ type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// How long the reads, scans and prewrites of this connection to this group have been waiting in the
+	// leader's queue, in microseconds. The sender limits its requests accordingly.
+	QueueDelayUs uint32 `protobuf:"varint,15,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Read
@@ -726,6 +733,13 @@ func (x *Response) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Response) GetQueueDelayUs() uint32 {
+	if x != nil {
+		return x.QueueDelayUs
+	}
+	return 0
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -970,10 +984,11 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\x87\x04\n" +
+	"\vPingRequest\"\xad\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
-	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x120\n" +
+	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
+	"\x0equeue_delay_us\x18\x0f \x01(\rR\fqueueDelayUs\x120\n" +
 	"\x04read\x18\x03 \x01(\v2\x1a.primakv.wire.ReadResponseH\x00R\x04read\x120\n" +
 	"\x04scan\x18\x04 \x01(\v2\x1a.primakv.wire.ScanResponseH\x00R\x04scan\x121\n" +
 	"\x06status\x18\x05 \x01(\v2\x17.primakv.wire.TxnStatusH\x00R\x06status\x12E\n" +
@@ -991,7 +1006,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xc4\x02\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xd0\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1012,7 +1027,9 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\tTOO_LARGE\x10\r\x12\x13\n" +
 	"\x0fINVALID_REQUEST\x10\x0e\x12\x17\n" +
 	"\x13INVARIANT_VIOLATION\x10\x0f\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x10B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x11PERMISSION_DENIED\x10\x10\x12\n" +
+	"\n" +
+	"\x06QUEUED\x10\x18B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_frame_proto_rawDescOnce sync.Once

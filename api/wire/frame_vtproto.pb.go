@@ -299,6 +299,7 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.Id = m.Id
 	r.Error = m.Error.CloneVT()
+	r.QueueDelayUs = m.QueueDelayUs
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isResponse_Body }).CloneVT()
 	}
@@ -1046,6 +1047,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.QueueDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1605,6 +1611,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.QueueDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3375,6 +3384,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Response_Term{Term: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
+			}
+			m.QueueDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5213,6 +5241,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Response_Term{Term: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
+			}
+			m.QueueDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

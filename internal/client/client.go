@@ -26,17 +26,14 @@ const drainTimeout = 2 * time.Second
 
 // Client is safe for concurrent use.
 type Client struct {
-	pool    *transport.Pool
-	lanes   []lane
-	load    *loadController
-	waiters sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
+	pool     *transport.Pool
+	workers  []worker
+	balancer *balancer
+	waiters  sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
 
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
 
-	// admissions limit the calls of Run. A call starts in the first, and moves to the one with the
-	// index of a shard that it finds congested, where it delays no other shard's transactions.
-	admissions []*admission
 	// lifetime ends once the loops have stopped, so no callback can follow.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -52,27 +49,23 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
-	c.startLanes(endpoints)
+	c.startWorkers(endpoints)
 	clusterMap, err := c.fetchClusterMap(ctx, endpoints)
 	if err != nil {
 		c.stop()
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
-	c.admissions = []*admission{newAdmission(clientPolicy)}
-	for range clusterMap.Groups[1:] {
-		c.admissions = append(c.admissions, newAdmission(shardPolicy))
-	}
-	for index := range c.lanes {
-		l := &c.lanes[index]
-		l.coordinator = coordinator.New(coordinator.Config{Loop: l.loop, Router: l.router, ShardCount: len(clusterMap.Groups) - 1})
+	for index := range c.workers {
+		w := &c.workers[index]
+		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: len(clusterMap.Groups) - 1})
 	}
 	return c, nil
 }
 
 func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire.ClusterMap, error) {
 	var result *wire.ClusterMap
-	w, first := c.newWaiter(), &c.lanes[0]
+	w, first := c.newWaiter(), &c.workers[0]
 	first.loop.Post(func() {
 		first.router.WaitForClusterMap(coordinator.RequestTimeout, func(clusterMap *wire.ClusterMap, failure *wire.Error) {
 			if failure != nil {
@@ -112,17 +105,17 @@ func (c *Client) getClusterID() string {
 }
 
 // ShardCount returns the number of shards of the cluster.
-func (c *Client) ShardCount() int { return c.lanes[0].coordinator.ShardCount() }
+func (c *Client) ShardCount() int { return c.workers[0].coordinator.ShardCount() }
 
 // Close drains the coordinators and closes the connections. It may be repeated.
 func (c *Client) Close() {
 	c.closeOnce.Do(func() {
 		defer c.stop()
-		drained, timeout := make(chan struct{}, len(c.lanes)), time.After(drainTimeout)
-		for _, l := range c.lanes {
-			l.coordinator.Drain(func() { drained <- struct{}{} })
+		drained, timeout := make(chan struct{}, len(c.workers)), time.After(drainTimeout)
+		for _, w := range c.workers {
+			w.coordinator.Drain(func() { drained <- struct{}{} })
 		}
-		for range c.lanes {
+		for range c.workers {
 			select {
 			case <-drained:
 			case <-timeout:
@@ -133,8 +126,8 @@ func (c *Client) Close() {
 }
 
 func (c *Client) stop() {
-	for _, l := range c.lanes {
-		l.loop.Stop()
+	for _, w := range c.workers {
+		w.loop.Stop()
 	}
 	c.endLifetime()
 	c.pool.Close()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"sync"
-	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -16,8 +15,6 @@ type Txn struct {
 	client *Client
 	mutex  sync.Mutex
 	txn    *coordinator.Txn // Guarded by mutex.
-	// longestWait is the longest time that one read has taken. Guarded by mutex.
-	longestWait time.Duration
 	// abandonPhase is nil unless the next Commit must stop at that phase. Guarded by mutex.
 	abandonPhase *coordinator.Phase
 }
@@ -27,6 +24,7 @@ func (c *Client) Begin(ctx context.Context, options coordinator.Options) (*Txn, 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	options.Timeout = getTimeout(ctx)
 	w := c.newWaiter()
 	txn := c.chooseCoordinator().Begin(options, w.done)
 	if _, err := c.waitForBegin(ctx, w, txn); err != nil {
@@ -44,6 +42,7 @@ func (c *Client) waitForBegin(ctx context.Context, w *waiter, txn *coordinator.T
 
 // Resume continues the transaction id. See coordinator.Coordinator.Resume.
 func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordinator.ReadSet, options coordinator.Options) (*Txn, error) {
+	options.Timeout = getTimeout(ctx)
 	w := c.newWaiter()
 	txn := c.chooseCoordinator().Resume(id, reads, options, w.done)
 	if _, err := c.wait(ctx, w); err != nil {
@@ -84,7 +83,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.fetch(ctx, read); err != nil {
+	if err := t.client.fetch(ctx, read); err != nil {
 		return nil, err
 	}
 	return read.TakeValues()
@@ -137,18 +136,10 @@ func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator
 		if progress != coordinator.NeedsFetch {
 			return entry, err
 		}
-		if err := t.fetch(ctx, scan); err != nil {
+		if err := t.client.fetch(ctx, scan); err != nil {
 			return coordinator.KeyValue{}, err
 		}
 	}
-}
-
-// fetch requires t.mutex.
-func (t *Txn) fetch(ctx context.Context, read fetcher) error {
-	startedAt := time.Now()
-	err := t.client.fetch(ctx, read)
-	t.longestWait = max(t.longestWait, time.Since(startedAt))
-	return err
 }
 
 // Put implements primakv.Txn.Put.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 )
@@ -74,6 +75,14 @@ func (c *Client) fetch(ctx context.Context, read fetcher) error {
 	read.Fetch(w.done)
 	_, err := c.wait(ctx, w)
 	return err
+}
+
+// getTimeout returns the time until the deadline of ctx, or 0 if it has none.
+func getTimeout(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return max(time.Until(deadline), time.Nanosecond)
+	}
+	return 0
 }
 
 // checkActive returns an error if ctx has ended or the client is closed.

@@ -37,8 +37,6 @@ func (*instantCluster) Send(*wire.Request)                  {}
 func (*instantCluster) Cancel(*wire.Request)                {}
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
-func (*instantCluster) CheckCongestion(keyspace.GroupID) *wire.Error { return nil }
-
 func (c *instantCluster) runUntilIdle() {
 	start := time.Now()
 	for len(c.posted)+len(c.calls)+len(c.timestamps) > 0 {

@@ -35,18 +35,12 @@ type commit struct {
 	nextHeartbeatAt time.Duration
 }
 
-// start fails if a participant is congested, and waits for an answer from each one that seems
-// unreachable, so that a problem of one shard does not leave locks on the others.
+// start waits for an answer from each participant that seems unreachable, so that a problem of one
+// shard does not leave locks on the others.
 func (m *commit) start() {
 	if m.isClosed {
 		m.cancel(ErrClosed)
 		return
-	}
-	for _, shard := range m.prepared.Participants {
-		if refusal := m.txn.checkCongestion(shard); refusal != nil {
-			m.fail(m.convertError(shard, refusal))
-			return
-		}
 	}
 	m.trackCommit(m)
 	for _, shard := range m.prepared.Participants {
@@ -73,7 +67,7 @@ func (m *commit) callInStep(request *wire.Request, nextStep func()) {
 // countResponse reports whether response completes the current step. An error fails the commit.
 func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) bool {
 	if response.Error != nil {
-		m.fail(m.convertError(shard, response.Error))
+		m.fail(convertError(shard, response.Error))
 		return false
 	}
 	m.pendingCount--

@@ -29,8 +29,6 @@ type Router interface {
 	Cancel(request *wire.Request)
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
-	// CheckCongestion returns an error if a new request to group would only lengthen a queue.
-	CheckCongestion(group keyspace.GroupID) *wire.Error
 }
 
 // Config holds the dependencies of a Coordinator.
@@ -116,7 +114,7 @@ func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
 func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 	c.router.GetTimestamp(0, RequestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
 		if failure != nil {
-			done(0, c.convertError(keyspace.MetadataGroup, failure))
+			done(0, convertError(keyspace.MetadataGroup, failure))
 			return
 		}
 		c.latestTS = max(c.latestTS, ts)

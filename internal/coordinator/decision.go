@@ -117,5 +117,5 @@ func (c *Coordinator) getRefusal(id TxnID, primaryResponse *wire.Response) error
 	if primaryResponse.Error == nil {
 		return fmt.Errorf("%w: the response for txn %v has neither a decision nor an error", errInternal, id)
 	}
-	return c.convertError(c.locateKey(id.Primary), primaryResponse.Error)
+	return convertError(c.locateKey(id.Primary), primaryResponse.Error)
 }

@@ -63,17 +63,8 @@ func (e *conflictError) Error() string {
 
 func (e *conflictError) Unwrap() error { return ErrConflict }
 
-// congestionError is an ErrOverloaded or an ErrUnavailable that carries its shard.
-type congestionError struct {
-	error
-	coordinator *Coordinator // It received the failure, so shard is a shard of its cluster.
-	shard       keyspace.GroupID
-}
-
-func (e *congestionError) Unwrap() error { return e.error }
-
 // convertError returns the error for a failure that group reported, or nil if failure is nil.
-func (c *Coordinator) convertError(group keyspace.GroupID, failure *wire.Error) error {
+func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	if failure == nil {
 		return nil
 	}
@@ -87,11 +78,7 @@ func (c *Coordinator) convertError(group keyspace.GroupID, failure *wire.Error) 
 	if group == keyspace.MetadataGroup {
 		return fmt.Errorf("timestamp oracle: %w: %s", sentinel, failure.Message)
 	}
-	err := fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
-	if failure.Code == wire.ErrorCode_OVERLOADED || failure.Code == wire.ErrorCode_UNAVAILABLE {
-		return &congestionError{error: err, coordinator: c, shard: group}
-	}
-	return err
+	return fmt.Errorf("shard %d: %w: %s", group, sentinel, failure.Message)
 }
 
 // IsRetryable reports whether a new attempt may succeed after one that ended with err.

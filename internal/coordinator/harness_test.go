@@ -47,7 +47,6 @@ type harness struct {
 	oracleTS    keyspace.Timestamp
 	oracleError *wire.Error
 	unreachable map[keyspace.GroupID]bool
-	congestion  map[keyspace.GroupID]*wire.Error
 }
 
 func newHarness(t *testing.T) *harness {
@@ -76,8 +75,6 @@ func (h *harness) Cancel(request *wire.Request) {
 }
 
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
-
-func (h *harness) CheckCongestion(group keyspace.GroupID) *wire.Error { return h.congestion[group] }
 
 func (h *harness) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
 	h.oracleTS += keyspace.TimestampStep

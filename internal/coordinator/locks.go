@@ -54,7 +54,7 @@ func (s *LockScan) Fetch(done func(error)) {
 			} else {
 				s.shard, s.minStartTS = shard+1, 0
 			}
-			done(s.coordinator.convertError(shard, response.Error))
+			done(convertError(shard, response.Error))
 		})
 	})
 }

@@ -140,7 +140,7 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 	if !m.options.SkipLocked { // Otherwise the response is needed to release the reservations.
 		m.txn.pendingReads.pushBack(node, request)
 	}
-	m.txn.callUnlessCongested(request, func(response *wire.Response) {
+	m.txn.coordinator.call(request, func(response *wire.Response) {
 		m.txn.pendingReads.remove(node)
 		page := response.GetScan().GetEntries()
 		cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, page...), response.GetScan().GetRemainder(), len(page)
@@ -148,6 +148,6 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 			m.txn.recordReservations(page)
 		}
 		m.insert(cursor)
-		pages.complete(m.txn.coordinator.convertError(cursor.shard, response.Error))
+		pages.complete(convertError(cursor.shard, response.Error))
 	})
 }

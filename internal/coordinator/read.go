@@ -102,7 +102,7 @@ func (r *Read) Fetch(done func(error)) {
 // fetchShard sends as many requests as the shard needs to return all values.
 func (r *Read) fetchShard(s *shardRead) {
 	r.txn.pendingReads.pushBack(&s.node, &s.request)
-	r.txn.callUnlessCongested(&s.request, func(response *wire.Response) {
+	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
 		r.txn.pendingReads.remove(&s.node)
 		if err := r.storeValues(s, response); err != nil || len(s.slots) == 0 {
 			r.join.complete(err)
@@ -117,7 +117,7 @@ func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 	values := response.GetRead().GetValues()
 	switch {
 	case response.Error != nil:
-		return r.txn.coordinator.convertError(s.request.Group, response.Error)
+		return convertError(s.request.Group, response.Error)
 	case len(values) == 0 || len(values) > len(s.read.Keys):
 		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
 	}

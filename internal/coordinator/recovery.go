@@ -138,7 +138,7 @@ func (r *recovery) getStatus(nextStep func(*wire.Response)) {
 	shard, body := r.locateKey(r.id.Primary), &wire.GetStatusRequest{StartTs: r.id.StartTS, Primary: r.id.Primary}
 	r.call(&wire.Request{Group: shard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
 		if response.Error != nil {
-			r.fail(r.convertError(shard, response.Error))
+			r.fail(convertError(shard, response.Error))
 			return
 		}
 		nextStep(response)
@@ -220,7 +220,7 @@ func (r *recovery) visitSecondaries(v visit) {
 				}
 				added := r.addShards(response.GetStatus().GetParticipants())
 				if isStopped = !v.observe(response.GetStatus()); !isStopped {
-					firstErr = cmp.Or(firstErr, r.convertError(shard, response.Error))
+					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
 					visitShards(added)
 				}
 			})

@@ -35,7 +35,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	}
 	next := &Txn{
 		coordinator: t.coordinator, options: t.options, ticket: t.ticket,
-		attempt: t.attempt + 1, previousSize: t.keys.writeSize, diversion: t.getNextDiversion(),
+		attempt: t.attempt + 1, previousSize: t.keys.writeSize,
 	}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {

@@ -17,6 +17,8 @@ type Options struct {
 	UsesRetry         bool          // The caller follows a failed attempt with Txn.Retry.
 	Primary           []byte        // Nil selects the first written key.
 	LockTTL           time.Duration // 0 selects an adaptive TTL.
+	// Timeout is the time that the caller allows, or 0. It bounds the wait for an overloaded shard.
+	Timeout time.Duration
 }
 
 func (o *Options) check() error {
@@ -46,7 +48,6 @@ type Txn struct {
 	isResumed    bool // Another coordinator may commit the same TxnID.
 	attempt      int  // The number of earlier attempts.
 	previousSize int  // The bytes that the previous attempt wrote.
-	diversion    diversion
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.

@@ -25,8 +25,6 @@ type route struct {
 	isAwaited          bool          // A leader's answer has been due since silentSince.
 	silentSince        time.Duration // Meaningful if isAwaited.
 	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
-	latestLatency      time.Duration // Of the answer to the request that was sent at latestAnsweredSend.
-	lowestLatency      time.Duration // 0 until a leader has answered.
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
 	lastCause          string        // The latest failure since a leader answered.
 
@@ -77,10 +75,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 		return
 	}
 	rt.isAwaited, rt.silentSince = rt.callCount > 0, now
-	if sentAt > rt.latestAnsweredSend {
-		rt.latestAnsweredSend = sentAt
-		rt.recordLatency(now - sentAt)
-	}
+	rt.latestAnsweredSend = max(rt.latestAnsweredSend, sentAt)
 	rt.peakLatency = max(rt.peakLatency, now-sentAt)
 	if rt.isSearching {
 		rt.isSearching, rt.redirect, rt.lastCause = false, "", ""

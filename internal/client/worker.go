@@ -1,0 +1,77 @@
+package client
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/transport"
+)
+
+// maxWorkerCount bounds the load on the oracle, to which each worker sends its own requests.
+const maxWorkerCount = 8
+
+// worker runs a share of the transactions, in parallel with the other workers. All workers use the same
+// connections, so their requests share frames. A worker's index is the IDPrefix of its router.
+type worker struct {
+	loop        *eventloop.Runner
+	router      *router.Router
+	coordinator *coordinator.Coordinator // Nil until the cluster map is known.
+}
+
+// startWorkers requires c.pool.
+func (c *Client) startWorkers(endpoints []string) {
+	c.workers = make([]worker, min((runtime.GOMAXPROCS(0)+1)/2, maxWorkerCount))
+	c.balancer = newBalancer(len(c.workers), c)
+	for index := range c.workers {
+		loop := eventloop.StartRunner(transport.ProcessFlusher)
+		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index)}
+		c.workers[index] = worker{loop: loop, router: router.New(config)}
+	}
+	// The balancer uses every worker.
+	firstLoop := c.workers[0].loop
+	firstLoop.Post(func() { firstLoop.SetBatchRecorder(c.balancer.recordBatch) })
+}
+
+func (c *Client) chooseCoordinator() *coordinator.Coordinator {
+	return c.workers[c.balancer.chooseWorker()].coordinator
+}
+
+// prepareWorker passes on the cluster map, because all nodes may have been replaced while the worker was idle.
+func (c *Client) prepareWorker(index uint32) {
+	w, clusterMap := &c.workers[index], c.workers[0].router.ClusterMap()
+	w.loop.Post(func() { w.router.SetClusterMap(clusterMap) })
+}
+
+// setYielding trades a goroutine switch per batch for larger batches, and so fewer system calls.
+func (c *Client) setYielding(isYielding bool) {
+	for index := range c.workers {
+		c.workers[index].loop.SetYielding(isYielding)
+	}
+}
+
+// receiver passes the pool's events to the routers.
+type receiver struct{ client *Client }
+
+func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
+	// Each worker's router ignores the responses of the others.
+	var hasResponses [maxWorkerCount]bool
+	for _, response := range responses {
+		hasResponses[router.IDPrefixOf(response)%maxWorkerCount] = true
+	}
+	for index := range r.client.workers {
+		if w := &r.client.workers[index]; hasResponses[index] {
+			w.loop.Dispatch(func() { w.router.HandleResponses(address, responses) })
+		}
+	}
+}
+
+func (r receiver) ReceiveDisconnect(address string, cause error) {
+	for index := range r.client.workers {
+		w := &r.client.workers[index]
+		w.loop.Post(func() { w.router.HandleDisconnect(address, cause) })
+	}
+}
