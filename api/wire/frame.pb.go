@@ -44,6 +44,7 @@ const (
 	ErrorCode_INVALID_REQUEST     ErrorCode = 14
 	ErrorCode_INVARIANT_VIOLATION ErrorCode = 15
 	ErrorCode_PERMISSION_DENIED   ErrorCode = 16
+	ErrorCode_CONDITION_FAILED    ErrorCode = 17
 	// The leader still holds the request, and sends another response later. The sender keeps waiting.
 	ErrorCode_QUEUED ErrorCode = 24
 )
@@ -68,6 +69,7 @@ var (
 		14: "INVALID_REQUEST",
 		15: "INVARIANT_VIOLATION",
 		16: "PERMISSION_DENIED",
+		17: "CONDITION_FAILED",
 		24: "QUEUED",
 	}
 	ErrorCode_value = map[string]int32{
@@ -88,6 +90,7 @@ var (
 		"INVALID_REQUEST":        14,
 		"INVARIANT_VIOLATION":    15,
 		"PERMISSION_DENIED":      16,
+		"CONDITION_FAILED":       17,
 		"QUEUED":                 24,
 	}
 )
@@ -877,7 +880,7 @@ type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=primakv.wire.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// The key that caused CONFLICT or NOT_INTEGER.
+	// The key that caused CONFLICT, NOT_INTEGER or CONDITION_FAILED.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// With NOT_LEADER, the address of the presumed leader. Empty if the node knows none.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
@@ -1006,7 +1009,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xd0\x02\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xe6\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1027,7 +1030,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\tTOO_LARGE\x10\r\x12\x13\n" +
 	"\x0fINVALID_REQUEST\x10\x0e\x12\x17\n" +
 	"\x13INVARIANT_VIOLATION\x10\x0f\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x10\x12\n" +
+	"\x11PERMISSION_DENIED\x10\x10\x12\x14\n" +
+	"\x10CONDITION_FAILED\x10\x11\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x18B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 

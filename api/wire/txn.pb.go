@@ -619,7 +619,9 @@ func (x *KeyValue) GetValue() []byte {
 type Mutation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=primakv.wire.Operation" json:"operation,omitempty"`
-	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The PUT or DELETE does not depend on the transaction's snapshot, so it conflicts with no version.
+	Blind bool   `protobuf:"varint,4,opt,name=blind,proto3" json:"blind,omitempty"`
+	Key   []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// PUT: the value. ADD: the delta as 8 little-endian bytes.
 	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -663,6 +665,13 @@ func (x *Mutation) GetOperation() Operation {
 	return Operation_PUT
 }
 
+func (x *Mutation) GetBlind() bool {
+	if x != nil {
+		return x.Blind
+	}
+	return false
+}
+
 func (x *Mutation) GetKey() []byte {
 	if x != nil {
 		return x.Key
@@ -671,6 +680,69 @@ func (x *Mutation) GetKey() []byte {
 }
 
 func (x *Mutation) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// Condition is what the latest committed value of a key must be for its PUT or DELETE to be locked.
+type Condition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of that mutation in PrewriteRequest.mutations.
+	MutationIndex uint32 `protobuf:"varint,1,opt,name=mutation_index,json=mutationIndex,proto3" json:"mutation_index,omitempty"`
+	// False requires that the key is absent.
+	Found         bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_wire_txn_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Condition) GetMutationIndex() uint32 {
+	if x != nil {
+		return x.MutationIndex
+	}
+	return 0
+}
+
+func (x *Condition) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *Condition) GetValue() []byte {
 	if x != nil {
 		return x.Value
 	}
@@ -686,7 +758,7 @@ type PrewriteRequest struct {
 	Mutations []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// All shards that get a prewrite, in ascending order, the primary's included.
 	Participants []uint32 `protobuf:"varint,4,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	// A hash of the mutations on all shards.
+	// A hash of the mutations and conditions on all shards.
 	Digest uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	TtlMs  uint32 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The ticket of the retry-queue turn that the transaction holds on any key, or 0.
@@ -694,14 +766,16 @@ type PrewriteRequest struct {
 	// Lets the only participant commit in the same command. It may also just prepare.
 	OnePhase bool `protobuf:"varint,8,opt,name=one_phase,json=onePhase,proto3" json:"one_phase,omitempty"`
 	// Asks for CONFLICT instead of a wait behind a lock whose commit would cause that conflict.
-	FailFast      bool `protobuf:"varint,9,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	FailFast bool `protobuf:"varint,9,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	// In strictly ascending order of mutation_index. The leader checks them, and omits them from the log.
+	Conditions    []*Condition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +787,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +800,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrewriteRequest) GetStartTs() uint64 {
@@ -792,6 +866,13 @@ func (x *PrewriteRequest) GetFailFast() bool {
 	return false
 }
 
+func (x *PrewriteRequest) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 type ValidateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -804,7 +885,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +897,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +910,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ValidateRequest) GetStartTs() uint64 {
@@ -871,7 +952,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +964,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +977,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -932,7 +1013,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1025,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1038,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortRequest) GetStartTs() uint64 {
@@ -991,7 +1072,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1084,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1097,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusRequest) GetStartTs() uint64 {
@@ -1047,7 +1128,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1140,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1153,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinalizeRequest) GetStartTs() uint64 {
@@ -1114,7 +1195,7 @@ type InspectLockRequest struct {
 
 func (x *InspectLockRequest) Reset() {
 	*x = InspectLockRequest{}
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1207,7 @@ func (x *InspectLockRequest) String() string {
 func (*InspectLockRequest) ProtoMessage() {}
 
 func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1220,7 @@ func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectLockRequest.ProtoReflect.Descriptor instead.
 func (*InspectLockRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InspectLockRequest) GetStartTs() uint64 {
@@ -1166,7 +1247,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1259,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1272,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatRequest) GetStartTs() []uint64 {
@@ -1215,7 +1296,7 @@ type AcquireTurnRequest struct {
 
 func (x *AcquireTurnRequest) Reset() {
 	*x = AcquireTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1308,7 @@ func (x *AcquireTurnRequest) String() string {
 func (*AcquireTurnRequest) ProtoMessage() {}
 
 func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1321,7 @@ func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTurnRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{17}
+	return file_wire_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireTurnRequest) GetKey() []byte {
@@ -1274,7 +1355,7 @@ type ReleaseTurnRequest struct {
 
 func (x *ReleaseTurnRequest) Reset() {
 	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1367,7 @@ func (x *ReleaseTurnRequest) String() string {
 func (*ReleaseTurnRequest) ProtoMessage() {}
 
 func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1380,7 @@ func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{18}
+	return file_wire_txn_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseTurnRequest) GetKey() []byte {
@@ -1326,7 +1407,7 @@ type ReleaseReservationsRequest struct {
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1419,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1432,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{19}
+	return file_wire_txn_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -1378,7 +1459,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1471,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1484,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{20}
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -1424,7 +1505,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1517,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1530,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -1478,7 +1559,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1571,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1584,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -1571,11 +1652,16 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"i\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +
 	"\bMutation\x125\n" +
-	"\toperation\x18\x01 \x01(\x0e2\x17.primakv.wire.OperationR\toperation\x12\x10\n" +
+	"\toperation\x18\x01 \x01(\x0e2\x17.primakv.wire.OperationR\toperation\x12\x14\n" +
+	"\x05blind\x18\x04 \x01(\bR\x05blind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xaa\x02\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"^\n" +
+	"\tCondition\x12%\n" +
+	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xe3\x02\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -1586,7 +1672,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\vturn_ticket\x18\a \x01(\x04R\n" +
 	"turnTicket\x12\x1b\n" +
 	"\tone_phase\x18\b \x01(\bR\bonePhase\x12\x1b\n" +
-	"\tfail_fast\x18\t \x01(\bR\bfailFast\"\x8d\x01\n" +
+	"\tfail_fast\x18\t \x01(\bR\bfailFast\x127\n" +
+	"\n" +
+	"conditions\x18\n" +
+	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
+	"conditions\"\x8d\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
@@ -1658,7 +1748,7 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
@@ -1671,20 +1761,21 @@ var file_wire_txn_proto_goTypes = []any{
 	(*ScanResponse)(nil),               // 8: primakv.wire.ScanResponse
 	(*KeyValue)(nil),                   // 9: primakv.wire.KeyValue
 	(*Mutation)(nil),                   // 10: primakv.wire.Mutation
-	(*PrewriteRequest)(nil),            // 11: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 12: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 13: primakv.wire.CommitRequest
-	(*AbortRequest)(nil),               // 14: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 15: primakv.wire.GetStatusRequest
-	(*FinalizeRequest)(nil),            // 16: primakv.wire.FinalizeRequest
-	(*InspectLockRequest)(nil),         // 17: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 18: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 19: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 20: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 21: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 22: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 23: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 24: primakv.wire.TxnLocks
+	(*Condition)(nil),                  // 11: primakv.wire.Condition
+	(*PrewriteRequest)(nil),            // 12: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 13: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 14: primakv.wire.CommitRequest
+	(*AbortRequest)(nil),               // 15: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 16: primakv.wire.GetStatusRequest
+	(*FinalizeRequest)(nil),            // 17: primakv.wire.FinalizeRequest
+	(*InspectLockRequest)(nil),         // 18: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 20: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 21: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 22: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 23: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 24: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 25: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
@@ -1694,14 +1785,15 @@ var file_wire_txn_proto_depIdxs = []int32{
 	6,  // 4: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
 	1,  // 5: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
 	10, // 6: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
-	6,  // 7: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
-	0,  // 8: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	24, // 9: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 7: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
+	6,  // 8: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
+	0,  // 9: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
+	25, // 10: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -1715,7 +1807,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
