@@ -3,9 +3,13 @@ package engine
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// compactionBackoff limits the retries of a compaction whose input is damaged.
+const compactionBackoff = 250 * time.Millisecond
 
 // compactionScheduler enforces the database's own concurrency limit, as Pebble's default scheduler
 // does, but on events alone: the default one also wakes an idle process every 100 ms.
@@ -14,6 +18,7 @@ import (
 type compactionScheduler struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64
+	hasFailed    atomic.Bool
 	wakeup       chan struct{}
 	stop         chan struct{}
 	granter      sync.WaitGroup
@@ -65,7 +70,7 @@ func (s *compactionScheduler) grantWaitingCompactions() {
 			return
 		}
 		if !s.db.Schedule(s) {
-			s.Done() // Wakes the granter again: TrySchedule may have failed during this grant.
+			s.release() // Wakes the granter again: TrySchedule may have failed during this grant.
 			return
 		}
 	}
@@ -78,7 +83,16 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
 	}
 }
 
+// Done releases the slot of a compaction, after compactionBackoff if one has just failed.
 func (s *compactionScheduler) Done() {
+	if s.hasFailed.Swap(false) {
+		time.AfterFunc(compactionBackoff, s.release)
+	} else {
+		s.release()
+	}
+}
+
+func (s *compactionScheduler) release() {
 	s.runningCount.Add(-1)
 	s.UpdateGetAllowedWithoutPermission()
 }

@@ -1,8 +1,10 @@
 // Package engine is the ordered key-value storage under all replicas of a node: Pebble with its
 // write-ahead log off, or a deterministic in-memory equivalent for tests.
 //
-// Operations return no errors. A node cannot continue after a failed or corrupt read or write, so
-// the engine reports one to the failure handler that it was opened with, which does not return.
+// Operations return no errors. A read of a damaged table panics with a DamageError, which concerns one
+// space. The keys of NodeSpace, and those that start with byte 0, are stored twice and are readable after
+// opening. A node cannot continue after any other failure, so the engine reports it to the failure
+// handler that it was opened with, which does not return.
 package engine
 
 // SpaceID identifies a Space within one engine.
@@ -21,8 +23,11 @@ type Engine interface {
 	Space(id SpaceID) Space
 	// ListSpaces returns the non-empty spaces in ascending order.
 	ListSpaces() []SpaceID
-	// DropSpace deletes all keys of the space id.
+	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.
 	DropSpace(id SpaceID)
+	// GetDamage returns the first *DamageError that a read, a compaction or the scrub has found in the
+	// space id since the engine was opened, or nil.
+	GetDamage(id SpaceID) error
 	// Flush blocks until all committed batches are durable.
 	Flush()
 }
@@ -55,7 +60,7 @@ type Iterator interface {
 // Batch is an atomic write to one Space. Its methods copy their arguments.
 type Batch interface {
 	// Reserve prepares an empty batch for about size bytes of keys and values. It may block until other
-	// reserved batches are committed, and Commit must follow it.
+	// reserved batches are committed, and Commit or Discard must follow it.
 	Reserve(size int)
 	Set(key, value []byte)
 	Delete(key []byte)
@@ -63,4 +68,6 @@ type Batch interface {
 	DeleteRange(start, end []byte)
 	// Commit makes the batch visible, but not yet durable, and releases it. It may block.
 	Commit()
+	// Discard releases the batch without writing it.
+	Discard()
 }

@@ -53,8 +53,8 @@ func (p *Pebble) writeFlushCountFile() error {
 	return durable.WriteFile(p.config.fileSystem, p.getFlushCountPath(), encodeFlushCount(p.flushCount))
 }
 
-// verifyFlushCount opens the database read-only, so that a damaged one keeps all of its files.
-func (p *Pebble) verifyFlushCount() error {
+// verifyManifest opens the database read-only, so that a damaged one keeps all of its files.
+func (p *Pebble) verifyManifest() error {
 	options := p.buildOptions()
 	options.ReadOnly = true
 	options.DisableTableStats = true
@@ -63,11 +63,30 @@ func (p *Pebble) verifyFlushCount() error {
 	if err != nil {
 		return err
 	}
+	_, err = db.SSTables() // It fails if a table is missing.
+	return errors.Join(err, p.verifyFlushCount(db), db.Close())
+}
+
+func (p *Pebble) verifyFlushCount(db *pebble.DB) error {
 	storedCount, err := getStoredFlushCount(db)
-	if err == nil && storedCount < p.flushCount {
-		err = fmt.Errorf("%w: the manifest ends at flush %d of %d", ErrCorrupt, storedCount, p.flushCount)
+	switch {
+	case pebble.IsCorruptionError(err):
+		return nil // A damaged table says nothing of the manifest.
+	case err == nil && storedCount < p.flushCount:
+		return fmt.Errorf("%w: the manifest ends at flush %d of %d", ErrCorrupt, storedCount, p.flushCount)
 	}
-	return errors.Join(err, db.Close())
+	return err
+}
+
+// resetFlushCount deletes the tables that hold the count, which then starts again from 0.
+func (p *Pebble) resetFlushCount() error {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	p.flushCount = 0
+	if err := p.writeFlushCountFile(); err != nil {
+		return err
+	}
+	return p.excise(flushCountRegion)
 }
 
 func getStoredFlushCount(db *pebble.DB) (uint64, error) {

@@ -12,10 +12,13 @@ import (
 
 // Memory is a deterministic Engine in memory that can simulate a crash.
 type Memory struct {
-	mutex     sync.Mutex
-	visible   memoryState
-	durable   memoryState
-	unflushed []memoryCommit // Invariant: applying these to durable gives visible.
+	damageSet
+
+	mutex       sync.Mutex
+	visible     memoryState
+	durable     memoryState
+	unflushed   []memoryCommit // Invariant: applying these to durable gives visible.
+	corruptions map[SpaceID]corruption
 }
 
 type memoryEntry struct{ key, value []byte }
@@ -55,7 +58,9 @@ func (s memoryState) apply(commits ...memoryCommit) {
 }
 
 // NewMemory returns an empty engine.
-func NewMemory() *Memory { return &Memory{visible: memoryState{}, durable: memoryState{}} }
+func NewMemory() *Memory {
+	return &Memory{visible: memoryState{}, durable: memoryState{}, corruptions: map[SpaceID]corruption{}}
+}
 
 // Crash returns an independent engine with the flushed commits and a random prefix of the others.
 func (m *Memory) Crash(random *rand.Rand) *Memory {
@@ -63,14 +68,14 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 	defer m.mutex.Unlock()
 	state := m.durable.clone()
 	state.apply(m.unflushed[:random.IntN(len(m.unflushed)+1)]...)
-	return &Memory{visible: state, durable: state.clone()}
+	return (&Memory{visible: state, durable: state.clone()}).withCorruptionsOf(m)
 }
 
 // Clone returns an independent engine in the same state, including which commits are unflushed.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Memory{visible: m.visible.clone(), durable: m.durable.clone(), unflushed: slices.Clone(m.unflushed)}
+	return (&Memory{visible: m.visible.clone(), durable: m.durable.clone(), unflushed: slices.Clone(m.unflushed)}).withCorruptionsOf(m)
 }
 
 // Space implements Engine.
@@ -88,6 +93,10 @@ func (m *Memory) DropSpace(id SpaceID) {
 	batch := m.Space(id).NewBatch()
 	batch.DeleteRange(nil, nil)
 	batch.Commit()
+	m.removeDamage(id)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.corruptions, id)
 }
 
 // Flush implements Engine.
@@ -106,13 +115,18 @@ func (s memorySpace) Get(key, buffer []byte) ([]byte, bool) {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	entry, found := s.engine.visible.getTree(s.id).Get(memoryEntry{key: key})
+	if found {
+		s.engine.corruptions[s.id].checkRead(key)
+	}
 	return append(buffer, entry.value...), found
 }
 
 func (s memorySpace) NewIterator(start, end []byte) Iterator {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	return &memoryIterator{tree: s.engine.visible.getTree(s.id).Copy(), start: bytes.Clone(start), end: bytes.Clone(end)}
+	return &memoryIterator{
+		tree: s.engine.visible.getTree(s.id).Copy(), start: bytes.Clone(start), end: bytes.Clone(end), corruption: s.engine.corruptions[s.id],
+	}
 }
 
 func (s memorySpace) NewBatch() Batch {
@@ -125,6 +139,8 @@ type memoryBatch struct {
 }
 
 func (*memoryBatch) Reserve(int) {}
+
+func (*memoryBatch) Discard() {}
 
 func (b *memoryBatch) Set(key, value []byte) {
 	entry := memoryEntry{key: bytes.Clone(key), value: bytes.Clone(value)}

@@ -11,6 +11,7 @@ import (
 type memoryIterator struct {
 	tree       *btree.BTreeG[memoryEntry]
 	start, end []byte
+	corruption corruption
 	entry      memoryEntry // A copy of the current entry, if isValid.
 	isValid    bool
 	canNext    bool // False once a forward move has passed the last entry.
@@ -91,6 +92,7 @@ func (i *memoryIterator) setEntry(entry memoryEntry, found bool) bool {
 	clear(i.entry.value)
 	i.entry, i.isValid = memoryEntry{}, found
 	if found {
+		i.corruption.checkRead(entry.key)
 		i.entry = memoryEntry{key: append([]byte{}, entry.key...), value: append([]byte{}, entry.value...)}
 	}
 	return found

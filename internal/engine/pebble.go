@@ -1,24 +1,35 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
+	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/primakv/primakv/internal/durable"
 )
 
-// ErrCorrupt matches the errors that report damaged or missing stored data.
+// ErrCorrupt matches the errors that report damage to the whole engine, such as a damaged manifest or a
+// missing file.
 var ErrCorrupt = errors.New("storage engine is corrupt")
 
-const maxSpareBatchCount = 2
+const (
+	maxPooledBatchCount = 2
+	maxSublevelCount    = 40
+	stallPollInterval   = 10 * time.Millisecond
+)
 
 var configureAllocatorOnce = sync.OnceFunc(configureAllocator)
 
@@ -43,10 +54,13 @@ type PebbleConfig struct {
 // batches in commit order and installs a prefix of that queue in one manifest edit, which gives
 // the crash contract of Engine.
 type Pebble struct {
-	config PebbleConfig
-	db     *pebble.DB
-	// spareBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
-	spareBatches chan *pebble.Batch
+	damageSet
+
+	config        PebbleConfig
+	db            *pebble.DB
+	readerOptions sstable.ReaderOptions
+	// pooledBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
+	pooledBatches chan *pebble.Batch
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
 	reservations *semaphore.Weighted
 
@@ -55,6 +69,12 @@ type Pebble struct {
 
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
+
+	mirrorMutex     sync.RWMutex // Excludes the writers of mirrored keys while a copy is rewritten.
+	rewriteRequests chan region
+
+	background     sync.WaitGroup
+	stopBackground context.CancelFunc
 }
 
 // OpenPebble opens or creates the engine in config.Directory.
@@ -66,40 +86,66 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	configureAllocatorOnce()
-	p := &Pebble{config: config, spareBatches: make(chan *pebble.Batch, maxSpareBatchCount), openIterators: map[*pebble.Iterator]struct{}{}}
+	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openIterators: map[*pebble.Iterator]struct{}{}}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
+	p.rewriteRequests = make(chan region, 1)
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.stopBackground = cancel
+	p.background.Go(func() { p.serveRewriteRequests(ctx) })
+	p.background.Go(func() { p.scrubPeriodically(ctx) })
 	return p, nil
 }
 
 func (p *Pebble) open() error {
-	var err error
+	err := p.checkFormatVersion()
+	if err != nil {
+		return err
+	}
 	p.flushCount, err = p.readFlushCountFile()
 	isNew := errors.Is(err, fs.ErrNotExist) && !p.config.MustExist
 	switch {
 	case isNew:
 		err = durable.MakeDirectory(p.config.fileSystem, p.config.Directory)
 	case err == nil:
-		err = p.verifyFlushCount()
+		err = p.verifyManifest()
 	}
 	if err != nil {
 		return classifyOpenError(err)
 	}
-	if p.db, err = pebble.Open(p.config.Directory, p.buildOptions()); err != nil {
+	options := p.buildOptions()
+	options.EnsureDefaults()
+	p.readerOptions = options.MakeReaderOptions()
+	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {
 		return classifyOpenError(err)
 	}
 	if isNew {
-		if err := p.writeFlushCountFile(); err != nil {
-			return errors.Join(err, p.db.Close())
-		}
+		err = p.writeFlushCountFile()
+	} else {
+		err = p.restoreRedundancy()
+	}
+	if err != nil {
+		return errors.Join(err, p.db.Close())
+	}
+	return nil
+}
+
+// checkFormatVersion refuses a store of a later release, which Pebble would report like a damaged one.
+func (p *Pebble) checkFormatVersion() error {
+	marker, err := atomicfs.ReadMarker(p.config.fileSystem, p.config.Directory, "format-version")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return classifyOpenError(err)
+	}
+	if version, err := strconv.ParseUint(marker, 10, 64); err == nil && version > uint64(pebbleFormatVersion) {
+		return fmt.Errorf("table format version %d is newer than version %d, which this build supports: upgrade primakv", version, uint64(pebbleFormatVersion))
 	}
 	return nil
 }
 
 // classifyOpenError marks err as corruption unless the operating system refused an operation.
-// Pebble does not mark a missing or truncated table, or an unparsable manifest or options file.
+// Pebble does not mark a missing table, or an unparsable manifest or options file.
 func classifyOpenError(err error) error {
 	var errno syscall.Errno
 	if errors.Is(err, ErrCorrupt) || errors.As(err, &errno) && errno != syscall.ENOENT {
@@ -111,6 +157,8 @@ func classifyOpenError(err error) error {
 // Close releases the engine without a flush, and its open iterators, on which Pebble would panic.
 // No other call may be in progress or follow.
 func (p *Pebble) Close() error {
+	p.stopBackground()
+	p.background.Wait()
 	var err error
 	for iterator := range p.openIterators {
 		err = errors.Join(err, iterator.Close())
@@ -122,25 +170,41 @@ func (p *Pebble) Close() error {
 }
 
 // Space implements Engine.
-func (p *Pebble) Space(id SpaceID) Space { return &pebbleSpace{engine: p, id: id} }
+func (p *Pebble) Space(id SpaceID) Space {
+	getOptions := pebble.IterOptions{LowerBound: encodeKey(id, nil), UpperBound: encodeEnd(id, nil), UseL6Filters: true}
+	return &pebbleSpace{engine: p, id: id, getOptions: getOptions}
+}
 
 // ListSpaces implements Engine.
 func (p *Pebble) ListSpaces() []SpaceID {
-	iterator, err := p.db.NewIter(nil)
+	p.check(p.db.Flush())
+	ids, err := p.listSpacesWithTables()
 	p.check(err)
-	var ids []SpaceID
-	for found := iterator.SeekGE(encodeKey(0, nil)); found; {
-		id := decodeSpaceID(iterator.Key())
-		ids = append(ids, id)
-		found = iterator.SeekGE(encodeEnd(id, nil))
-	}
-	p.check(iterator.Close())
-	return ids
+	return slices.DeleteFunc(ids, func(id SpaceID) (isEmpty bool) {
+		iterator := p.Space(id).NewIterator(nil, nil)
+		defer iterator.Close()
+		return CatchDamage(func() { isEmpty = !iterator.First() }) == nil && isEmpty
+	})
 }
 
-// DropSpace implements Engine.
+func (p *Pebble) listSpacesWithTables() (ids []SpaceID, err error) {
+	tables, err := p.listTables()
+	for _, table := range tables {
+		if key := table.Smallest.UserKey; !flushCountRegion.contains(key) {
+			ids = append(ids, decodeSpaceID(key))
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// DropSpace implements Engine. A range deletion would make compactions read the tables.
 func (p *Pebble) DropSpace(id SpaceID) {
-	p.check(p.db.DeleteRange(encodeKey(id, nil), encodeEnd(id, nil), pebble.NoSync))
+	p.check(p.db.Flush()) // An excision is durable at once, and must not overtake earlier batches.
+	p.mirrorMutex.RLock()
+	defer p.mirrorMutex.RUnlock()
+	p.check(p.excise(getSpaceRegion(id)))
+	p.removeDamage(id)
 }
 
 // Flush implements Engine.
@@ -151,6 +215,19 @@ func (p *Pebble) Flush() {
 	p.check(p.db.Set(flushCountKey, encodeFlushCount(p.flushCount), pebble.NoSync))
 	p.check(p.db.Flush())
 	p.check(p.writeFlushCountFile())
+}
+
+// waitForCompactions bounds the read amplification. Unlike Pebble's own write stall, it lets a repair
+// write while a damaged table makes every compaction of level 0 fail.
+func (p *Pebble) waitForCompactions() {
+	isBehind := func() bool { return p.db.Metrics().Levels[0].Sublevels >= maxSublevelCount && !p.hasDamage() }
+	if !isBehind() {
+		return
+	}
+	p.config.Logger.Warn("storage engine stalls writes", "reason", "level 0 awaits compactions")
+	for isBehind() {
+		time.Sleep(stallPollInterval)
+	}
 }
 
 // check returns only if err is nil.

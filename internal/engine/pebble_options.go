@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	pebbleFormatVersion = pebble.FormatTableFormatV6
+
 	mebibyte = 1 << 20
 
 	minMemoryLimit  = 16 * mebibyte
@@ -31,11 +33,14 @@ func (p *Pebble) getReservationLimit() int64 { return 2 * p.getMemTableSize() }
 
 func (p *Pebble) buildOptions() *pebble.Options {
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	scheduler := newCompactionScheduler()
 	options := &pebble.Options{
 		// An explicit FS also leaves out the disk health checks and their timers.
 		FS:                 checkedFS{FS: p.config.fileSystem, engine: p},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FormatMajorVersion: pebbleFormatVersion,
 		DisableWAL:         true,
+		// A truncated table damages only its space.
+		DisableConsistencyCheck: true,
 
 		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
 		MemTableSize:                uint64(p.getMemTableSize()),
@@ -47,17 +52,14 @@ func (p *Pebble) buildOptions() *pebble.Options {
 		// Pebble compacts at half as many sublevels as the threshold. A threshold of 6 writes a quarter
 		// less, but a bulk load then needs 30% more disk space. See journal/queue-backlog.md.
 		L0CompactionThreshold:      4,
-		L0StopWritesThreshold:      40,
+		L0StopWritesThreshold:      math.MaxInt, // See waitForCompactions.
 		LBaseMaxBytes:              512 * mebibyte,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 
 		Logger: pebbleLogger{p},
-		// By default, Pebble logs a failed flush or compaction and retries it without limit.
 		EventListener: &pebble.EventListener{
-			BackgroundError: p.check,
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				p.check(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
-			},
+			BackgroundError: func(err error) { p.handleBackgroundError(err, scheduler) },
+			DataCorruption:  p.handleCorruption,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				p.config.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},
@@ -71,7 +73,7 @@ func (p *Pebble) buildOptions() *pebble.Options {
 		options.Levels[level] = options.Levels[0]
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	options.Experimental.SpanPolicyFunc = findSpanEnd
 	// At the default of 0.1, the deleted index entries of each checkpoint of a queue cause a compaction.
 	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
@@ -80,16 +82,19 @@ func (p *Pebble) buildOptions() *pebble.Options {
 
 // findSpanEnd ends each table where the space or the first byte of the key changes. Keys that are
 // appended in order then overlap no older table, and a deleted range covers whole tables, so neither
-// makes a compaction rewrite other data.
+// makes a compaction rewrite other data. A damaged table also affects only one space.
 //
-// A table starts exactly at such a boundary when a range deletion crosses it. That table extends to
-// the end of the space, or DropSpace would write 256 tables.
+// A table starts exactly at such a boundary when a range deletion crosses it. Above the mirrored keys,
+// that table extends to the end of the space, or the deletion could write 256 tables.
 func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	if len(storedKey) <= prefixSize {
 		return policy, slices.Concat(storedKey, []byte{0}), nil
 	}
 	id, firstByte := decodeSpaceID(storedKey), storedKey[prefixSize]
-	if firstByte == math.MaxUint8 || len(storedKey) == prefixSize+1 {
+	switch {
+	case storedKey[prefixSize-1] == mirrorTag:
+		return policy, getSpaceRegion(id).end, nil
+	case firstByte == math.MaxUint8, firstByte > 0 && len(storedKey) == prefixSize+1:
 		return policy, encodeEnd(id, nil), nil
 	}
 	return policy, encodeKey(id, []byte{firstByte + 1}), nil

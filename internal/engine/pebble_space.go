@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,8 +12,16 @@ import (
 )
 
 // A stored key is the big-endian SpaceID, a zero byte and the key. The same ID followed by a one
-// is the upper bound of the space.
-const prefixSize = 5
+// is the upper bound of those keys. The second copy of a mirrored key has mirrorTag instead of the zero.
+const (
+	prefixSize = 5
+	mirrorTag  = 2
+)
+
+// getSpaceRegion returns the stored keys of the space id, second copies included.
+func getSpaceRegion(id SpaceID) region {
+	return region{encodeKey(id, nil), toOtherCopy(encodeEnd(id, nil))}
+}
 
 func appendKey(buffer []byte, id SpaceID, key []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint32(buffer, uint32(id)), 0), key...)
@@ -38,6 +47,8 @@ var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 type pebbleSpace struct {
 	engine *Pebble
 	id     SpaceID
+	// getOptions has the bounds of the space, so that Get opens no table of the next one, which may be damaged.
+	getOptions pebble.IterOptions
 }
 
 // Get seeks an iterator, because pebble.DB.Get ignores the Bloom filters of the last level and so
@@ -46,13 +57,13 @@ func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 	storedKey := keyBufferPool.Get().(*[]byte)
 	defer keyBufferPool.Put(storedKey)
 	*storedKey = appendKey((*storedKey)[:0], s.id, key)
-	iterator, err := s.engine.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := s.engine.db.NewIter(&s.getOptions)
 	s.engine.check(err)
 	found := iterator.SeekPrefixGE(*storedKey)
 	if found {
 		buffer = append(buffer, iterator.Value()...)
 	}
-	s.engine.check(iterator.Close())
+	s.checkRead(iterator.Close())
 	return buffer, found
 }
 
@@ -71,8 +82,8 @@ func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
 
 func (s *pebbleSpace) NewBatch() Batch {
 	select {
-	case spare := <-s.engine.spareBatches:
-		return &pebbleBatch{space: s, batch: spare}
+	case pooled := <-s.engine.pooledBatches:
+		return &pebbleBatch{space: s, batch: pooled}
 	default:
 		// Pebble takes over the buffer of a batch that exceeds half a memtable.
 		retainBuffer := pebble.WithMaxRetainedSizeBytes(int(s.engine.getMemTableSize() / 2))
@@ -97,7 +108,9 @@ func (i *pebbleIterator) Close() {
 	engine.iteratorMutex.Lock()
 	delete(engine.openIterators, i.iterator)
 	engine.iteratorMutex.Unlock()
-	engine.check(i.iterator.Close())
+	if err := i.iterator.Close(); !pebble.IsCorruptionError(err) { // A move has reported that.
+		engine.check(err)
+	}
 }
 
 func (i *pebbleIterator) SeekGE(key []byte) bool {
@@ -112,22 +125,23 @@ func (i *pebbleIterator) SeekLT(key []byte) bool {
 
 func (i *pebbleIterator) Value() []byte {
 	value, err := i.iterator.ValueAndErr()
-	i.space.engine.check(err)
+	i.space.checkRead(err)
 	return value
 }
 
 // checkMove keeps a failed read from looking like the end of the range.
 func (i *pebbleIterator) checkMove(found bool) bool {
 	if !found {
-		i.space.engine.check(i.iterator.Error())
+		i.space.checkRead(i.iterator.Error())
 	}
 	return found
 }
 
 type pebbleBatch struct {
-	space         *pebbleSpace
-	batch         *pebble.Batch
-	reservedBytes int64
+	space          *pebbleSpace
+	batch          *pebble.Batch
+	reservedBytes  int64
+	hasMirroredKey bool
 }
 
 // Reserve keeps Pebble from doubling the buffer. Such a copy cannot be preempted, so a garbage
@@ -145,26 +159,52 @@ func (b *pebbleBatch) Set(key, value []byte) {
 	appendKey(operation.Key[:0], b.space.id, key)
 	copy(operation.Value, value)
 	b.space.engine.check(operation.Finish())
+	if b.needsMirror(key) {
+		b.space.engine.check(b.batch.Set(toOtherCopy(encodeKey(b.space.id, key)), value, nil))
+	}
+}
+
+func (b *pebbleBatch) needsMirror(key []byte) bool {
+	result := isMirrored(b.space.id, key)
+	b.hasMirroredKey = b.hasMirroredKey || result
+	return result
 }
 
 func (b *pebbleBatch) Delete(key []byte) {
 	operation := b.batch.DeleteDeferred(prefixSize + len(key))
 	appendKey(operation.Key[:0], b.space.id, key)
 	b.space.engine.check(operation.Finish())
+	if b.needsMirror(key) {
+		b.space.engine.check(b.batch.Delete(toOtherCopy(encodeKey(b.space.id, key)), nil))
+	}
 }
 
 func (b *pebbleBatch) DeleteRange(start, end []byte) {
-	start, end = encodeKey(b.space.id, start), encodeEnd(b.space.id, end)
-	if bytes.Compare(start, end) < 0 {
-		b.space.engine.check(b.batch.DeleteRange(start, end, nil))
+	storedStart, storedEnd := encodeKey(b.space.id, start), encodeEnd(b.space.id, end)
+	if bytes.Compare(storedStart, storedEnd) >= 0 {
+		return
+	}
+	b.space.engine.check(b.batch.DeleteRange(storedStart, storedEnd, nil))
+	if b.needsMirror(start) {
+		mirrorEnd := slices.MinFunc([][]byte{storedEnd, getMirroredRegion(b.space.id).end}, bytes.Compare)
+		b.space.engine.check(b.batch.DeleteRange(toOtherCopy(storedStart), toOtherCopy(mirrorEnd), nil))
 	}
 }
 
 func (b *pebbleBatch) Commit() {
+	b.space.engine.waitForCompactions()
+	if b.hasMirroredKey {
+		b.space.engine.mirrorMutex.RLock()
+		defer b.space.engine.mirrorMutex.RUnlock()
+	}
 	b.space.engine.check(b.batch.Commit(pebble.NoSync))
+	b.Discard()
+}
+
+func (b *pebbleBatch) Discard() {
 	b.batch.Reset()
 	select {
-	case b.space.engine.spareBatches <- b.batch:
+	case b.space.engine.pooledBatches <- b.batch:
 	default:
 	}
 	b.batch = nil

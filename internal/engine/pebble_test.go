@@ -75,7 +75,7 @@ func TestPowerLossKeepsPrefixWithFlushedBatches(t *testing.T) {
 
 func TestCompactionsKeepUpWithFlushes(t *testing.T) {
 	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: vfs.NewMem()})
-	for range 60 { // Flush would stall at L0StopWritesThreshold.
+	for range 60 { // Commit would stall at maxSublevelCount.
 		setKey(engine.Space(1), "key")
 		engine.Flush()
 	}
@@ -92,7 +92,6 @@ func TestOpenReportsDamage(t *testing.T) {
 		damage  func(*testing.T, string)
 	}{
 		"missing table":           {"*.sst", remove},
-		"truncated table":         {"*.sst", truncate},
 		"missing manifest":        {"MANIFEST-*", remove},
 		"truncated manifest":      {"MANIFEST-*", truncate},
 		"damaged manifest record": {"MANIFEST-*", damageEnd},
@@ -146,42 +145,6 @@ func TestOpenDoesNotMistakeRefusalForDamage(t *testing.T) {
 	}
 }
 
-func TestDamagedBlockReachesFailureHandler(t *testing.T) {
-	for name, trigger := range map[string]func(*Pebble){
-		"get":      func(engine *Pebble) { engine.Space(1).Get([]byte("key0500"), nil) },
-		"iterator": func(engine *Pebble) { engine.Space(1).NewIterator(nil, nil).SeekGE([]byte("key0500")) },
-		"compaction": func(engine *Pebble) {
-			for range 10 {
-				setKey(engine.Space(1), "key9")
-				engine.Flush()
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			// The failed engine keeps running, so it gets no directory that the test must remove.
-			disk := vfs.NewMem()
-			config := PebbleConfig{Directory: "engine", fileSystem: disk}
-			failures := captureFailure(&config)
-			engine := openEngine(t, config)
-			setKey(engine.Space(1), "key0500")
-			engine.Flush()
-			names, err := disk.List("engine")
-			require.NoError(t, err)
-			for _, name := range names {
-				if strings.HasSuffix(name, ".sst") {
-					file, err := disk.OpenReadWrite(disk.PathJoin("engine", name), vfs.WriteCategoryUnspecified)
-					require.NoError(t, err)
-					_, err = file.WriteAt([]byte("damage"), 10)
-					require.NoError(t, err)
-					require.NoError(t, file.Close())
-				}
-			}
-			go trigger(engine)
-			require.ErrorIs(t, <-failures, ErrCorrupt)
-		})
-	}
-}
-
 func TestDiskFailureReachesFailureHandler(t *testing.T) {
 	for _, file := range []string{".sst", "MANIFEST", flushCountFileName} {
 		for cause, kinds := range map[error][2]errorfs.OpKind{
@@ -221,7 +184,7 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 		batch.Commit()
 	}
 	engine.Flush()
-	const expectedTableCount = 1 + 2*3 // The flush count, and three first bytes in each space.
+	const expectedTableCount = 2 + 2*3 // The flush count, the mirror of NodeSpace, and three first bytes in each space.
 	require.EqualValues(t, expectedTableCount, engine.db.Metrics().Total().TablesCount)
 
 	engine.DropSpace(1)

@@ -8,12 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const tableBufferSize = 256 << 10
+const (
+	tableExtension  = ".sst"
+	tableBufferSize = 256 << 10
+)
 
 // Create buffers the writes to a table, which Pebble issues block by block.
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
-	if err != nil || filepath.Ext(path) != ".sst" {
+	if err != nil || filepath.Ext(path) != tableExtension {
 		return file, err
 	}
 	return &tableFile{File: file, writer: bufio.NewWriterSize(file, tableBufferSize)}, nil

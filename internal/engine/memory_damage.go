@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+)
+
+var errSimulatedDamage = errors.New("simulated checksum mismatch")
+
+// Corrupt makes the entries of the space id from start onward unreadable, until the space is dropped.
+// As on disk, the damage is unknown until a read or Scrub finds it, and again after a crash.
+func (m *Memory) Corrupt(id SpaceID, start []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.corruptions[id] = corruption{engine: m, id: id, start: start}
+}
+
+// Scrub finds all damage.
+func (m *Memory) Scrub() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id := range m.corruptions {
+		m.addDamage(&DamageError{Space: id, Cause: errSimulatedDamage})
+	}
+}
+
+// corruption is the unreadable part of a space. The zero value is none.
+type corruption struct {
+	engine *Memory
+	id     SpaceID
+	start  []byte
+}
+
+// checkRead returns only if the entry with key is readable.
+func (c corruption) checkRead(key []byte) {
+	if c.engine != nil && bytes.Compare(key, c.start) >= 0 && !isMirrored(c.id, key) {
+		damage := &DamageError{Space: c.id, Cause: errSimulatedDamage}
+		c.engine.addDamage(damage)
+		panic(damage)
+	}
+}
+
+// withCorruptionsOf returns m, a new copy of original.
+func (m *Memory) withCorruptionsOf(original *Memory) *Memory {
+	m.corruptions = map[SpaceID]corruption{}
+	for id, copied := range original.corruptions {
+		m.Corrupt(id, copied.start)
+	}
+	return m
+}

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// checkRead returns only if err is nil.
+func (s *pebbleSpace) checkRead(err error) {
+	if err == nil {
+		return
+	}
+	if !pebble.IsCorruptionError(err) {
+		s.engine.check(err)
+	}
+	damage := &DamageError{Space: s.id, Cause: err}
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		damage.Cause = describeTableError(info.Path, info.Details) // handleCorruption has recorded it.
+	} else {
+		s.engine.addDamage(damage)
+	}
+	panic(damage)
+}
+
+func describeTableError(path string, cause error) error {
+	return fmt.Errorf("table %s: %w", filepath.Base(path), cause)
+}
+
+// handleCorruption receives the tables that a read or a compaction finds damaged.
+func (p *Pebble) handleCorruption(info pebble.DataCorruptionInfo) {
+	p.handleDamagedTable(info.Bounds.Start, describeTableError(info.Path, info.Details))
+}
+
+// handleDamagedTable does not block. No table holds keys of two spaces or regions: see findSpanEnd.
+func (p *Pebble) handleDamagedTable(firstStoredKey []byte, cause error) {
+	if damaged, isRedundant := findRedundantRegion(firstStoredKey); isRedundant {
+		p.requestRewrite(damaged, cause)
+	} else {
+		p.addDamage(&DamageError{Space: decodeSpaceID(firstStoredKey), Cause: cause})
+	}
+}
+
+// handleBackgroundError receives each failed flush or compaction, which Pebble retries without limit.
+func (p *Pebble) handleBackgroundError(err error, scheduler *compactionScheduler) {
+	if !pebble.IsCorruptionError(err) {
+		p.check(err)
+	}
+	scheduler.hasFailed.Store(true)
+}

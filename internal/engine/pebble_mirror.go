@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// No peer can replace a node's identity or a replica's ID, term and vote. So each batch writes the
+// keys that hold them twice, to different tables, and the engine rewrites a damaged copy from the other.
+
+// isMirrored reports whether key, or a range that starts at key, has a second copy.
+func isMirrored(id SpaceID, key []byte) bool { return id == NodeSpace || len(key) == 0 || key[0] == 0 }
+
+// toOtherCopy converts the stored key or bound of one copy to that of the other.
+func toOtherCopy(storedKey []byte) []byte {
+	converted := bytes.Clone(storedKey)
+	converted[prefixSize-1] ^= mirrorTag
+	return converted
+}
+
+// region is a range [start, end) of stored keys.
+type region struct{ start, end []byte }
+
+var flushCountRegion = region{flushCountKey, slices.Concat(flushCountKey, []byte{0})}
+
+func getMirroredRegion(id SpaceID) region {
+	if id == NodeSpace {
+		return region{encodeKey(id, nil), encodeEnd(id, nil)}
+	}
+	return region{encodeKey(id, nil), encodeKey(id, []byte{1})}
+}
+
+func (r region) getOtherCopy() region { return region{toOtherCopy(r.start), toOtherCopy(r.end)} }
+
+func (r region) contains(storedKey []byte) bool {
+	return bytes.Compare(r.start, storedKey) <= 0 && bytes.Compare(storedKey, r.end) < 0
+}
+
+// findRedundantRegion returns the region of storedKey if the engine can rewrite it.
+func findRedundantRegion(storedKey []byte) (result region, found bool) {
+	if flushCountRegion.contains(storedKey) {
+		return flushCountRegion, true
+	}
+	if result = getMirroredRegion(decodeSpaceID(storedKey)); !result.contains(storedKey) {
+		result = result.getOtherCopy()
+	}
+	return result, result.contains(storedKey)
+}
+
+// excise durably deletes the tables of target without reading them.
+func (p *Pebble) excise(target region) error {
+	return p.db.Excise(context.Background(), pebble.KeyRange{Start: target.start, End: target.end})
+}
+
+// requestRewrite does not block. A request that it drops is repeated by the next scrub.
+func (p *Pebble) requestRewrite(damaged region, cause error) {
+	select {
+	case p.rewriteRequests <- damaged:
+		p.config.Logger.Warn("rewriting damaged metadata from its second copy", "error", cause)
+	default:
+	}
+}
+
+func (p *Pebble) serveRewriteRequests(ctx context.Context) {
+	for {
+		select {
+		case damaged := <-p.rewriteRequests:
+			p.check(p.rewriteRegion(damaged))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// rewriteRegion replaces the tables of target. A crash may leave it empty, for restoreRedundancy.
+func (p *Pebble) rewriteRegion(target region) error {
+	if flushCountRegion.contains(target.start) {
+		return p.resetFlushCount()
+	}
+	p.mirrorMutex.Lock()
+	defer p.mirrorMutex.Unlock()
+	batch, err := p.copyToOther(target.getOtherCopy())
+	if err != nil {
+		return err
+	}
+	if err := p.excise(target); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// copyToOther returns a batch that writes the entries of source to its other copy.
+func (p *Pebble) copyToOther(source region) (*pebble.Batch, error) {
+	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: source.start, UpperBound: source.end})
+	if err != nil {
+		return nil, err
+	}
+	batch := p.db.NewBatch()
+	for ok := iterator.First(); ok && err == nil; ok = iterator.Next() {
+		err = batch.Set(toOtherCopy(iterator.Key()), iterator.Value(), nil)
+	}
+	return batch, cmp.Or(iterator.Close(), err)
+}
+
+// restoreRedundancy rewrites each copy that is damaged or missing. It precedes all other reads.
+func (p *Pebble) restoreRedundancy() error {
+	if _, err := getStoredFlushCount(p.db); pebble.IsCorruptionError(err) {
+		if err := p.resetFlushCount(); err != nil {
+			return err
+		}
+	}
+	ids, err := p.listSpacesWithTables()
+	for _, id := range ids {
+		err = errors.Join(err, p.restoreCopies(id))
+	}
+	select {
+	case <-p.rewriteRequests: // From the reads above. A second rewrite would hide the keys from the first readers.
+	default:
+	}
+	return err
+}
+
+func (p *Pebble) restoreCopies(id SpaceID) error {
+	first := getMirroredRegion(id)
+	var missing []region
+	var damage error
+	for _, copied := range []region{first, first.getOtherCopy()} {
+		batch, err := p.copyToOther(copied)
+		if err != nil && !pebble.IsCorruptionError(err) {
+			return err
+		}
+		if err != nil || batch.Empty() {
+			missing, damage = append(missing, copied), cmp.Or(damage, err)
+		}
+	}
+	if len(missing) == 1 {
+		return p.rewriteRegion(missing[0])
+	}
+	if damage != nil {
+		return fmt.Errorf("%w: space %d has no intact copy of its metadata: %w", ErrCorrupt, id, damage)
+	}
+	return nil
+}
