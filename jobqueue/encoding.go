@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -9,26 +10,35 @@ import (
 	"github.com/primakv/primakv"
 )
 
-// The keys, after Config.Prefix. Times are big-endian Unix nanoseconds, so they sort in order.
+// The keys, after Config.Prefix. docs/jobqueue.md specifies them and their values.
 //
-//	j ID                             job record
-//	l ID                             lease
-//	{r PARTITION : TENANT} TIME ID   Ready index; the value of every index entry is the tenant
-//	{x PARTITION} TIME ID            Running (lease-expiry) index
-//	{f PARTITION} TIME ID            Finished index
-//	{d PARTITION} TIME ID            Dead (dead-letter) index
-//	{c PARTITION : TENANT} STATE     counter
+//	j ID                                      job record
+//	l ID                                      lease
+//	{r PARTITION : TENANT} TIME SEQUENCE ID   Ready index; version 1 has no SEQUENCE
+//	{x PARTITION} TIME ID                     Running (lease-expiry) index
+//	{f PARTITION} TIME ID                     Finished index
+//	{d PARTITION} TIME ID                     Dead (dead-letter) index
+//	{c PARTITION : TENANT} STATE              counter
+//	{p} TENANT                                highest partition count so far
 //
 // A hash tag keeps each index partition on one shard, so a head scan is one request.
 const (
-	kindJob     = 'j'
-	kindLease   = 'l'
-	kindCounter = 'c'
+	kindJob           = 'j'
+	kindLease         = 'l'
+	kindCounter       = 'c'
+	partitionCountTag = "{p}"
 
-	formatVersion   = 1
-	entrySuffixSize = 8 + len(ID{})
-	jobHeaderSize   = 38
-	leaseHeaderSize = 13
+	jobVersion   = 1
+	leaseVersion = 2 // Version 1 has no token.
+	// entryHeader precedes the tenant in the value of an index entry of version 2. A value of version 1
+	// is the tenant alone, which contains no brace.
+	entryHeader = "{\x02"
+
+	integerSize        = 8 // Of a time, a sequence number, a token or a counter.
+	minEntrySuffixSize = integerSize + len(ID{})
+	maxEntrySuffixSize = minEntrySuffixSize + integerSize
+	jobHeaderSize      = 38
+	leaseHeaderSize    = 13 // Without the token.
 )
 
 var indexKinds = [...]byte{Ready: 'r', Running: 'x', Finished: 'f', Dead: 'd'}
@@ -40,7 +50,7 @@ func (q *Queue) encodeRecordKey(kind byte, idPrefix []byte) []byte {
 
 // encodeTag returns the key prefix that ends with a hash tag, with spare capacity for any suffix.
 func (q *Queue) encodeTag(kind byte, tenant string, partition int) []byte {
-	key := make([]byte, 0, len(q.config.Prefix)+len("{k0000:}")+len(tenant)+entrySuffixSize)
+	key := make([]byte, 0, len(q.config.Prefix)+len("{k0000:}")+len(tenant)+maxEntrySuffixSize)
 	key = strconv.AppendInt(append(append(key, q.config.Prefix...), '{', kind), int64(partition), 10)
 	if tenant != "" {
 		key = append(append(key, ':'), tenant...)
@@ -55,21 +65,44 @@ func (q *Queue) encodeIndexPrefix(state State, tenant string, partition int) []b
 	return q.encodeTag(indexKinds[state], tenant, partition)
 }
 
+// encodeEntryKey returns a new key for each call with a Ready entry, so only a scan finds that key again.
 func (q *Queue) encodeEntryKey(entry Entry) []byte {
 	key := q.encodeIndexPrefix(entry.State, entry.Tenant, q.LocateEntry(entry))
-	return append(binary.BigEndian.AppendUint64(key, encodeTime(entry.Time)), entry.JobID[:]...)
+	key = binary.BigEndian.AppendUint64(key, encodeTime(entry.Time))
+	if entry.State == Ready {
+		key = binary.BigEndian.AppendUint64(key, encodeTime(readIncreasingClock()))
+	}
+	return append(key, entry.JobID[:]...)
 }
+
+func encodeEntryValue(entry Entry) []byte { return []byte(entryHeader + entry.Tenant) }
 
 func (q *Queue) encodeCounterKey(state State, tenant string, partition int) []byte {
 	return append(q.encodeTag(kindCounter, tenant, partition), indexKinds[state])
 }
 
-func decodeEntry(state State, pair primakv.KeyValue, prefixSize int) (Entry, error) {
+func (q *Queue) encodePartitionCountKey(tenant string) []byte {
+	return []byte(q.config.Prefix + partitionCountTag + tenant)
+}
+
+// storedEntry is an index entry with its key.
+type storedEntry struct {
+	Entry
+	key []byte
+	// isVersion1 means that a duplicate Enqueue may have replaced the job record since.
+	isVersion1 bool
+}
+
+// decodeEntry returns false for a key that is not an index entry, such as one of a queue with a
+// shorter prefix.
+func decodeEntry(state State, pair primakv.KeyValue, prefixSize int) (storedEntry, bool) {
 	suffix := pair.Key[prefixSize:]
-	if len(suffix) != entrySuffixSize {
-		return Entry{}, fmt.Errorf("index key %q is malformed: %w", pair.Key, ErrCorrupt)
+	if len(suffix) != minEntrySuffixSize && (state != Ready || len(suffix) != maxEntrySuffixSize) {
+		return storedEntry{}, false
 	}
-	return Entry{state, decodeTime(suffix), ID(suffix[8:]), string(pair.Value)}, nil
+	tenant, hasHeader := bytes.CutPrefix(pair.Value, []byte(entryHeader))
+	entry := Entry{state, decodeTime(suffix), ID(suffix[len(suffix)-len(ID{}):]), string(tenant)}
+	return storedEntry{entry, pair.Key, !hasHeader}, true
 }
 
 // encodeTime maps the zero time to 0, and clamps any other to the range 1 to math.MaxInt64.
@@ -88,7 +121,7 @@ func decodeTime(data []byte) time.Time {
 }
 
 func encodeJob(job Job) []byte {
-	value := append(make([]byte, 0, jobHeaderSize+len(job.Tenant)+len(job.Payload)), formatVersion, byte(job.State))
+	value := append(make([]byte, 0, jobHeaderSize+len(job.Tenant)+len(job.Payload)), jobVersion, byte(job.State))
 	value = binary.BigEndian.AppendUint32(value, job.Attempt)
 	value = binary.BigEndian.AppendUint32(value, job.MaxAttempts)
 	value = binary.BigEndian.AppendUint64(value, encodeTime(job.ReadyAt))
@@ -99,8 +132,8 @@ func encodeJob(job Job) []byte {
 }
 
 func decodeJob(id ID, value []byte) (Job, error) {
-	if len(value) < jobHeaderSize || value[0] != formatVersion || State(value[1]) < Ready || State(value[1]) > Dead {
-		return Job{}, fmt.Errorf("job %v has no record of format version %d: %w", id, formatVersion, ErrCorrupt)
+	if len(value) < jobHeaderSize || value[0] != jobVersion || State(value[1]) < Ready || State(value[1]) > Dead {
+		return Job{}, fmt.Errorf("job %v has no record of format version %d: %w", id, jobVersion, ErrCorrupt)
 	}
 	tenantSize, body := binary.BigEndian.Uint32(value[34:]), value[jobHeaderSize:]
 	if tenantSize > uint32(len(body)) {
@@ -120,14 +153,22 @@ func decodeJob(id ID, value []byte) (Job, error) {
 }
 
 func encodeLease(lease Lease) []byte {
-	value := append(make([]byte, 0, leaseHeaderSize+len(lease.Tenant)), formatVersion)
+	value := append(make([]byte, 0, leaseHeaderSize+integerSize+len(lease.Tenant)), leaseVersion)
 	value = binary.BigEndian.AppendUint32(value, lease.Attempt)
-	return append(binary.BigEndian.AppendUint64(value, encodeTime(lease.Expiry)), lease.Tenant...)
+	value = binary.BigEndian.AppendUint64(value, encodeTime(lease.Expiry))
+	return append(binary.BigEndian.AppendUint64(value, lease.Token), lease.Tenant...)
 }
 
 func decodeLease(id ID, value []byte) (Lease, error) {
-	if len(value) < leaseHeaderSize || value[0] != formatVersion {
-		return Lease{}, fmt.Errorf("job %v has no lease of format version %d: %w", id, formatVersion, ErrCorrupt)
+	lease := Lease{JobID: id}
+	switch {
+	case len(value) >= leaseHeaderSize && value[0] == 1:
+		lease.Tenant = string(value[leaseHeaderSize:])
+	case len(value) >= leaseHeaderSize+integerSize && value[0] == leaseVersion:
+		lease.Token, lease.Tenant = binary.BigEndian.Uint64(value[leaseHeaderSize:]), string(value[leaseHeaderSize+integerSize:])
+	default:
+		return Lease{}, fmt.Errorf("job %v has no lease of format version 1 to %d: %w", id, leaseVersion, ErrCorrupt)
 	}
-	return Lease{id, string(value[leaseHeaderSize:]), binary.BigEndian.Uint32(value[1:]), decodeTime(value[5:])}, nil
+	lease.Attempt, lease.Expiry = binary.BigEndian.Uint32(value[1:]), decodeTime(value[5:])
+	return lease, nil
 }

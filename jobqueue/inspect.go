@@ -2,7 +2,6 @@ package jobqueue
 
 import (
 	"context"
-	"fmt"
 	"iter"
 
 	"github.com/primakv/primakv"
@@ -22,9 +21,16 @@ func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error
 
 // GetCounts reads the counters of tenant.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
+	if err := q.checkTenant(tenant); err != nil {
+		return Counts{}, err
+	}
+	storedCount, err := q.readPartitionCount(ctx, txn, tenant)
+	if err != nil {
+		return Counts{}, err
+	}
 	var keys [][]byte
 	var states []State
-	for partition := range q.PartitionCount(tenant) {
+	for partition := range max(q.PartitionCount(tenant), storedCount) {
 		for state := Ready; state <= Dead; state++ {
 			keys, states = append(keys, q.encodeCounterKey(state, tenant, partition)), append(states, state)
 		}
@@ -37,12 +43,13 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 	return counts, err
 }
 
-// ListJobs iterates over the jobs whose ID starts with idPrefix, which may be empty.
+// ListJobs iterates over the jobs whose ID starts with idPrefix, which may be empty. It yields
+// ErrCorrupt for an unreadable record, and then continues. Any other error ends the sequence.
 func (q *Queue) ListJobs(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Job, error] {
 	return listRecords(ctx, txn, q.encodeRecordKey(kindJob, idPrefix), len(idPrefix), decodeJob)
 }
 
-// ListLeases iterates over the leases whose job ID starts with idPrefix, which may be empty.
+// ListLeases is like ListJobs for the leases.
 func (q *Queue) ListLeases(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Lease, error] {
 	return listRecords(ctx, txn, q.encodeRecordKey(kindLease, idPrefix), len(idPrefix), decodeLease)
 }
@@ -54,32 +61,35 @@ func (q *Queue) ListIndex(ctx context.Context, txn *primakv.Txn, state State, te
 		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
 	}
 	prefix := q.encodeIndexPrefix(state, tenant, partition)
-	return scanPrefix(ctx, txn, prefix, func(pair primakv.KeyValue) (Entry, error) {
-		return decodeEntry(state, pair, len(prefix))
-	})
-}
-
-func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, prefix []byte, idPrefixSize int, decode func(ID, []byte) (T, error)) iter.Seq2[T, error] {
-	return scanPrefix(ctx, txn, prefix, func(pair primakv.KeyValue) (record T, err error) {
-		id := pair.Key[len(prefix)-idPrefixSize:]
-		if len(id) != len(ID{}) {
-			return record, fmt.Errorf("key %q is malformed: %w", pair.Key, ErrCorrupt)
-		}
-		return decode(ID(id), pair.Value)
-	})
-}
-
-// scanPrefix iterates over the decoded pairs under prefix, and stops after the first error.
-func scanPrefix[T Job | Lease | Entry](ctx context.Context, txn *primakv.Txn, prefix []byte, decode func(primakv.KeyValue) (T, error)) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for pair, err := range txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{}) {
-			var item T
-			if err == nil {
-				item, err = decode(pair)
-			}
-			if !yield(item, err) || err != nil {
+	return func(yield func(Entry, error) bool) {
+		for pair, err := range scanPrefix(ctx, txn, prefix) {
+			if err != nil {
+				yield(Entry{}, err)
+			} else if entry, ok := decodeEntry(state, pair, len(prefix)); ok && !yield(entry.Entry, nil) {
 				return
 			}
 		}
 	}
+}
+
+// listRecords skips the keys of a queue whose prefix overlaps. Those have another length than a
+// record's key, or else are counters, which are shorter than any record.
+func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, prefix []byte, idPrefixSize int, decode func(ID, []byte) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for pair, err := range scanPrefix(ctx, txn, prefix) {
+			if err != nil {
+				var zero T
+				yield(zero, err)
+				return
+			}
+			id := pair.Key[len(prefix)-idPrefixSize:]
+			if len(id) == len(ID{}) && len(pair.Value) != integerSize && !yield(decode(ID(id), pair.Value)) {
+				return
+			}
+		}
+	}
+}
+
+func scanPrefix(ctx context.Context, txn *primakv.Txn, prefix []byte) iter.Seq2[primakv.KeyValue, error] {
+	return txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{})
 }

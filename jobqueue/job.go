@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
-// ID identifies a job.
+// ID identifies a job. Any value but zero is valid. The last 4 bytes select the partitions of the job.
 type ID [16]byte
 
 // NewID returns a random ID.
@@ -44,9 +45,9 @@ func (s State) String() string {
 // Job is the record of one job. A non-zero time is stored as the nearest one between 1970 and April 2262.
 type Job struct {
 	ID          ID
-	Tenant      string // Not empty, and without braces.
+	Tenant      string // Not empty, without braces, and short enough for its keys to fit primakv.MaxKeySize.
 	Payload     []byte
-	ReadyAt     time.Time // The earliest time of the next claim.
+	ReadyAt     time.Time // The earliest time of the next claim. Enqueue replaces zero with the current time.
 	Deadline    time.Time // The latest time of a claim, or zero for no limit.
 	MaxAttempts uint32    // The most claims, or 0 for no limit.
 
@@ -63,6 +64,9 @@ type Lease struct {
 	Tenant  string
 	Attempt uint32 // The fencing token: no two leases of a job have the same.
 	Expiry  time.Time
+	// Token is random, and distinguishes the lease from those of a deleted job with the same ID. A
+	// Token of 0 is not compared.
+	Token uint64
 }
 
 // Entry is a job's position in the index of its state. Invariant: each job has exactly one.
@@ -83,6 +87,24 @@ func (j Job) Entry() Entry {
 
 // Entry returns the entry of the leased job in the lease-expiry index.
 func (l Lease) Entry() Entry { return Entry{Running, l.Expiry, l.JobID, l.Tenant} }
+
+func (l Lease) isSameAttempt(stored Lease) bool {
+	return l.Attempt == stored.Attempt && (l.Token == 0 || l.Token == stored.Token)
+}
+
+// latestClockReading is the latest result of readIncreasingClock, in Unix nanoseconds.
+var latestClockReading atomic.Int64
+
+// readIncreasingClock returns the current time, raised above every earlier result in this process,
+// so that the order of jobs survives a coarse clock or one that is set back.
+func readIncreasingClock() time.Time {
+	for {
+		previous := latestClockReading.Load()
+		if next := max(previous+1, time.Now().UnixNano()); latestClockReading.CompareAndSwap(previous, next) {
+			return time.Unix(0, next)
+		}
+	}
+}
 
 // canRunAt reports whether a claim at claimTime is within the deadline and the attempt limit.
 func (j Job) canRunAt(claimTime time.Time) bool {

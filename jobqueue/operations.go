@@ -1,50 +1,120 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/primakv/primakv"
 )
 
-// Enqueue stores job as Ready and returns it. job.ID must come from NewID and be enqueued only
-// once: Enqueue saves a round trip by reading nothing.
+// MaxBatchSize is the highest limit of ClaimBatch and DeleteOldestBatch.
+const MaxBatchSize = 1000
+
+// maxBatchPayloadSize ends a batch of claims, which rewrite their records, within primakv.MaxTxnSize.
+const maxBatchPayloadSize = 4 << 20
+
+// ClaimedJob is a result of a claim. If the job was past its deadline, it is Dead and Lease is zero.
+type ClaimedJob struct {
+	Job   Job
+	Lease Lease
+}
+
+// Enqueue stores job as Ready and returns it, or ErrDuplicateID. Jobs are claimed in the order of
+// ReadyAt, and of their Enqueue calls where that is equal.
 func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, error) {
 	if job.ID == (ID{}) {
-		return Job{}, errors.New("job ID is zero, expected a result of NewID")
+		return job, errors.New("job ID is zero, expected a result of NewID")
 	}
-	if err := checkTenant(job.Tenant); err != nil {
-		return Job{}, err
+	if err := q.checkTenant(job.Tenant); err != nil {
+		return job, err
+	}
+	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindJob, job.ID[:])})
+	if err != nil {
+		return job, err
+	}
+	if values[0] != nil {
+		return job, fmt.Errorf("enqueue job %v: %w", job.ID, ErrDuplicateID)
 	}
 	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
-	return job, q.putJob(ctx, txn, job, Entry{}, job.Entry())
+	if job.ReadyAt.IsZero() {
+		job.ReadyAt = readIncreasingClock()
+	}
+	return job, q.putJob(ctx, txn, job, storedEntry{}, job.Entry())
 }
 
 // Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. Concurrent claims
 // get different jobs. If that job is past its deadline, Claim expires it instead: the returned job
 // is Dead and the lease is zero.
 func (q *Queue) Claim(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time) (Job, Lease, error) {
-	entry, err := q.scanHead(ctx, txn, Ready, tenant, partition, now)
+	claimed, err := q.ClaimBatch(ctx, txn, tenant, partition, now, 1)
 	if err != nil {
 		return Job{}, Lease{}, err
 	}
-	job, err := q.readIndexedJob(ctx, txn, entry)
-	if err != nil {
-		return Job{}, Lease{}, err
+	return claimed[0].Job, claimed[0].Lease, nil
+}
+
+// ClaimBatch is like Claim for 1 to limit jobs, in the same number of round trips. A batch also ends
+// once its payloads exceed 4 MiB.
+func (q *Queue) ClaimBatch(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+	if err := cmp.Or(q.checkPartition(Ready, tenant, partition), checkBatchSize(limit)); err != nil {
+		return nil, err
 	}
+	storedCount, err := q.getCachedPartitionCount(ctx, txn, tenant)
+	if err != nil {
+		return nil, err
+	}
+	for served := range iterateServedPartitions(partition, q.PartitionCount(tenant), storedCount) {
+		if claimed, err := q.claimPartition(ctx, txn, tenant, served, now, limit); !errors.Is(err, ErrEmpty) {
+			return claimed, err
+		}
+	}
+	return nil, ErrEmpty
+}
+
+func checkBatchSize(limit int) error {
+	if limit < 1 || limit > MaxBatchSize {
+		return fmt.Errorf("batch limit is %d, expected 1 to %d", limit, MaxBatchSize)
+	}
+	return nil
+}
+
+func (q *Queue) claimPartition(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, now, limit)
+	if err != nil {
+		return nil, err
+	}
+	claimed, payloadSize := make([]ClaimedJob, 0, len(due)), 0
+	for _, indexed := range due {
+		next, err := q.startAttempt(ctx, txn, indexed, now)
+		if err != nil {
+			return nil, err
+		}
+		claimed = append(claimed, next)
+		if payloadSize += len(next.Job.Payload); payloadSize > maxBatchPayloadSize {
+			break
+		}
+	}
+	return claimed, nil
+}
+
+// startAttempt leases or expires a Ready job.
+func (q *Queue) startAttempt(ctx context.Context, txn *primakv.Txn, indexed indexedJob, now time.Time) (ClaimedJob, error) {
+	job := indexed.job
 	if !job.canRunAt(now) {
 		job.State, job.EndedAt = Dead, now
-		return job, Lease{}, q.putJob(ctx, txn, job, entry, job.Entry())
+		return ClaimedJob{Job: job}, q.putJob(ctx, txn, job, indexed.entry, job.Entry())
 	}
 	job.State = Running
 	job.Attempt++
-	lease := Lease{job.ID, job.Tenant, job.Attempt, now.Add(q.config.LeaseDuration)}
-	if err := q.putJob(ctx, txn, job, entry, lease.Entry()); err != nil {
-		return Job{}, Lease{}, err
+	lease := Lease{job.ID, job.Tenant, job.Attempt, now.Add(q.config.LeaseDuration), rand.Uint64()}
+	if err := q.putJob(ctx, txn, job, indexed.entry, lease.Entry()); err != nil {
+		return ClaimedJob{}, err
 	}
-	return job, lease, txn.Put(q.encodeRecordKey(kindLease, job.ID[:]), encodeLease(lease))
+	return ClaimedJob{job, lease}, checkWrites(ctx, txn, txn.Put(q.encodeRecordKey(kindLease, job.ID[:]), encodeLease(lease)))
 }
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
@@ -60,10 +130,10 @@ func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, no
 	}
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
-	return renewed, errors.Join(
+	return renewed, checkWrites(ctx, txn,
 		txn.Put(key, encodeLease(renewed)),
 		txn.Delete(q.encodeEntryKey(stored.Entry())),
-		txn.Put(q.encodeEntryKey(renewed.Entry()), []byte(renewed.Tenant)))
+		txn.Put(q.encodeEntryKey(renewed.Entry()), encodeEntryValue(renewed.Entry())))
 }
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
@@ -73,7 +143,7 @@ func (q *Queue) Complete(ctx context.Context, txn *primakv.Txn, lease Lease, now
 		return Job{}, err
 	}
 	job.State, job.EndedAt = Finished, now
-	return job, q.endAttempt(ctx, txn, job, stored.Entry())
+	return job, q.endAttempt(ctx, txn, job, q.locateLease(stored))
 }
 
 // Retry makes the leased job Ready after delay, or returns ErrLeaseLost. A job that could not run
@@ -84,37 +154,56 @@ func (q *Queue) Retry(ctx context.Context, txn *primakv.Txn, lease Lease, now ti
 		return Job{}, err
 	}
 	job = requeueOrExpire(job, now, delay)
-	return job, q.endAttempt(ctx, txn, job, stored.Entry())
+	return job, q.endAttempt(ctx, txn, job, q.locateLease(stored))
 }
 
 // RequeueStalled revokes the oldest expired lease in one shared partition, or returns ErrEmpty. The
 // job becomes Ready, or expires if it cannot run again.
 func (q *Queue) RequeueStalled(ctx context.Context, txn *primakv.Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
-	entry, err := q.scanHead(ctx, txn, Running, "", partition, now)
+	if err := q.checkPartition(Running, "", partition); err != nil {
+		return Job{}, Lease{}, err
+	}
+	stalled, err := q.takeHead(ctx, txn, Running, "", partition, now, 1)
 	if err != nil {
 		return Job{}, Lease{}, err
 	}
-	if job, err = q.readIndexedJob(ctx, txn, entry); err != nil {
-		return Job{}, Lease{}, err
-	}
-	job = requeueOrExpire(job, now, 0)
-	return job, Lease{job.ID, job.Tenant, job.Attempt, entry.Time}, q.endAttempt(ctx, txn, job, entry)
+	job = requeueOrExpire(stalled[0].job, now, 0)
+	return job, stalled[0].lease, q.endAttempt(ctx, txn, job, stalled[0].entry)
 }
 
 // DeleteOldest deletes the oldest job in one shared partition that reached state, Finished or Dead,
 // at or before endedBy. It returns the job's former entry, or ErrEmpty.
 func (q *Queue) DeleteOldest(ctx context.Context, txn *primakv.Txn, state State, partition int, endedBy time.Time) (Entry, error) {
-	if state != Finished && state != Dead {
-		return Entry{}, fmt.Errorf("state is %v, expected %v or %v", state, Finished, Dead)
-	}
-	entry, err := q.scanHead(ctx, txn, state, "", partition, endedBy)
+	deleted, err := q.DeleteOldestBatch(ctx, txn, state, partition, endedBy, 1)
 	if err != nil {
 		return Entry{}, err
 	}
-	if err := txn.Delete(q.encodeRecordKey(kindJob, entry.JobID[:])); err != nil {
-		return Entry{}, err
+	return deleted[0], nil
+}
+
+// DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
+func (q *Queue) DeleteOldestBatch(ctx context.Context, txn *primakv.Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
+	if state != Finished && state != Dead {
+		return nil, fmt.Errorf("state is %v, expected %v or %v", state, Finished, Dead)
 	}
-	return entry, q.moveEntry(ctx, txn, entry, Entry{})
+	if err := cmp.Or(q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
+		return nil, err
+	}
+	ended, err := q.takeHead(ctx, txn, state, "", partition, endedBy, limit)
+	if err != nil {
+		return nil, err
+	}
+	deleted := make([]Entry, len(ended))
+	for index, indexed := range ended {
+		deleted[index] = indexed.entry.Entry
+		if err := checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindJob, indexed.entry.JobID[:]))); err != nil {
+			return nil, err
+		}
+		if err := q.moveEntry(ctx, txn, indexed.entry, Entry{}); err != nil {
+			return nil, err
+		}
+	}
+	return deleted, nil
 }
 
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
@@ -124,15 +213,6 @@ func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
 		job.State, job.EndedAt = Dead, now
 	}
 	return job
-}
-
-// readIndexedJob returns the job that entry refers to.
-func (q *Queue) readIndexedJob(ctx context.Context, txn *primakv.Txn, entry Entry) (Job, error) {
-	job, err := q.GetJob(ctx, txn, entry.JobID)
-	if errors.Is(err, primakv.ErrNotFound) || err == nil && job.State != entry.State {
-		return Job{}, fmt.Errorf("job %v is in the %v index but has no record in that state: %w", entry.JobID, entry.State, ErrCorrupt)
-	}
-	return job, err
 }
 
 // readLeasedJob returns the job and the stored form of lease, in one round trip.
@@ -151,7 +231,7 @@ func (q *Queue) readLeasedJob(ctx context.Context, txn *primakv.Txn, lease Lease
 // checkLease decodes storedValue if it belongs to the same attempt as held.
 func checkLease(held Lease, storedValue []byte) (Lease, error) {
 	if storedValue != nil {
-		if stored, err := decodeLease(held.JobID, storedValue); err != nil || stored.Attempt == held.Attempt {
+		if stored, err := decodeLease(held.JobID, storedValue); err != nil || held.isSameAttempt(stored) {
 			return stored, err
 		}
 	}
@@ -159,16 +239,27 @@ func checkLease(held Lease, storedValue []byte) (Lease, error) {
 }
 
 // endAttempt stores job, which is no longer Running, and deletes its lease.
-func (q *Queue) endAttempt(ctx context.Context, txn *primakv.Txn, job Job, leaseEntry Entry) error {
+func (q *Queue) endAttempt(ctx context.Context, txn *primakv.Txn, job Job, leaseEntry storedEntry) error {
 	if err := q.putJob(ctx, txn, job, leaseEntry, job.Entry()); err != nil {
 		return err
 	}
-	return txn.Delete(q.encodeRecordKey(kindLease, job.ID[:]))
+	return checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindLease, job.ID[:])))
 }
 
-func (q *Queue) putJob(ctx context.Context, txn *primakv.Txn, job Job, from, to Entry) error {
-	if err := txn.Put(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job)); err != nil {
+func (q *Queue) putJob(ctx context.Context, txn *primakv.Txn, job Job, from storedEntry, to Entry) error {
+	if err := checkWrites(ctx, txn, txn.Put(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job))); err != nil {
 		return err
 	}
 	return q.moveEntry(ctx, txn, from, to)
+}
+
+// checkWrites returns the first error among the results of an operation that has begun to write. It
+// then rolls txn back, so that a caller that ignores the error cannot commit a part of the operation.
+// It leaves the rollback to Update after the errors for which Update reruns a transaction.
+func checkWrites(ctx context.Context, txn *primakv.Txn, results ...error) error {
+	err := cmp.Or(results...)
+	if err == nil || errors.Is(err, primakv.ErrUnavailable) || errors.Is(err, primakv.ErrOverloaded) {
+		return err
+	}
+	return errors.Join(err, txn.Rollback(ctx))
 }

@@ -1,6 +1,7 @@
 package jobqueue_test
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"sync"
@@ -20,13 +21,23 @@ const (
 	leaseDuration = 5 * time.Second
 )
 
-var epoch = time.Unix(1_800_000_000, 0)
+// epoch is in the future, so a job without ReadyAt is due then.
+var epoch = time.Unix(time.Now().Unix(), 0).Add(24 * time.Hour)
 
 // fixture runs each operation of one queue in a transaction of its own.
 type fixture struct {
 	*testing.T
 	client *primakv.Client
 	queue  *jobqueue.Queue
+	prefix string
+}
+
+// openQueue returns a fixture for another Queue on the same cluster.
+func (f fixture) openQueue(config jobqueue.Config) fixture {
+	config.LeaseDuration = leaseDuration
+	queue, err := jobqueue.New(config)
+	require.NoError(f, err)
+	return fixture{f.T, f.client, queue, config.Prefix}
 }
 
 func (f fixture) update(body func(*primakv.Txn) error) error {
@@ -34,12 +45,18 @@ func (f fixture) update(body func(*primakv.Txn) error) error {
 }
 
 func (f fixture) enqueue(job jobqueue.Job) jobqueue.Job {
-	job.ID, job.Tenant = jobqueue.NewID(), tenant
-	require.NoError(f, f.update(func(txn *primakv.Txn) (err error) {
-		job, err = f.queue.Enqueue(f.Context(), txn, job)
-		return err
-	}))
+	job, err := f.tryEnqueue(job)
+	require.NoError(f, err)
 	return job
+}
+
+func (f fixture) tryEnqueue(job jobqueue.Job) (enqueued jobqueue.Job, err error) {
+	job.ID, job.Tenant = cmp.Or(job.ID, jobqueue.NewID()), cmp.Or(job.Tenant, tenant)
+	err = f.update(func(txn *primakv.Txn) (err error) {
+		enqueued, err = f.queue.Enqueue(f.Context(), txn, job)
+		return err
+	})
+	return enqueued, err
 }
 
 func (f fixture) claim(partition int, now time.Time) (job jobqueue.Job, lease jobqueue.Lease, err error) {
@@ -149,12 +166,22 @@ func TestQueue(t *testing.T) {
 		{"concurrent claims", jobqueue.Config{Partitions: map[string]int{tenant: 3}}, testConcurrentClaims},
 		{"plain concurrent claims", jobqueue.Config{Plain: true}, testConcurrentClaims},
 		{"invalid input", jobqueue.Config{}, testInvalidInput},
+		{"enqueue order", jobqueue.Config{}, testEnqueueOrder},
+		{"retry order", jobqueue.Config{}, testRetryPrecedesLaterJobs},
+		{"duplicate ID", jobqueue.Config{}, testDuplicateID},
+		{"concurrent duplicates", jobqueue.Config{}, testConcurrentDuplicates},
+		{"nested prefixes", jobqueue.Config{}, testNestedPrefixes},
+		{"different partition counts", jobqueue.Config{}, testDifferentPartitionCounts},
+		{"ignored error", jobqueue.Config{}, testIgnoredError},
+		{"invalid ready entries", jobqueue.Config{}, testInvalidReadyEntries},
+		{"unreadable lease", jobqueue.Config{}, testUnreadableLease},
+		{"version 1", jobqueue.Config{}, testVersion1},
+		{"batches", jobqueue.Config{}, testBatches},
+		{"large batch", jobqueue.Config{}, testBatchOfLargeJobs},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			test.config.Prefix, test.config.LeaseDuration = test.name+"/", leaseDuration
-			queue, err := jobqueue.New(test.config)
-			require.NoError(t, err)
-			test.run(fixture{t, client, queue})
+			test.config.Prefix = test.name + "/"
+			test.run(fixture{T: t, client: client}.openQueue(test.config))
 		})
 	}
 }
@@ -167,7 +194,7 @@ func testLifeCycle(f fixture) {
 	expected := enqueued
 	expected.State, expected.Attempt = jobqueue.Running, 1
 	require.Equal(f, expected, job)
-	require.Equal(f, jobqueue.Lease{JobID: job.ID, Tenant: tenant, Attempt: 1, Expiry: epoch.Add(leaseDuration)}, lease)
+	require.Equal(f, jobqueue.Lease{JobID: job.ID, Tenant: tenant, Attempt: 1, Expiry: epoch.Add(leaseDuration), Token: lease.Token}, lease)
 	require.Equal(f, jobqueue.Counts{jobqueue.Running: 1}, f.readCounts())
 
 	renewed, err := f.heartbeat(lease, epoch.Add(time.Second))

@@ -24,3 +24,34 @@ These choices are reasoned, not measured:
   txn/s, one set of counters for the busiest tenant would send about 58,000 prewrites a second to one shard.
 - `Config.Plain` is off by default because it makes a tenant's workers conflict. It stands for applications
   that use neither `SkipLocked` nor `Add`, and is meant for `bench jobqueue --plain`.
+
+## Unchecked preconditions
+
+Three failures were reproduced on the first release: ten jobs without `ReadyAt` were claimed in the order of their random
+IDs, a second enqueue of an ID made every later claim of its partition fail with `ErrCorrupt`, and `ListJobs` of `mail/`
+failed on the keys of `mail/junk/`. The first choice above was therefore wrong: applications derive IDs from their own
+keys, and repeat an enqueue after an unknown outcome. A review of each documented precondition found more:
+
+| precondition | effect of breaking it | now |
+| --- | --- | --- |
+| an ID is enqueued once | a blocked partition; `DeleteOldest` also deleted the live record through the old Finished entry | refused |
+| an ID comes from `NewID` | after deletion and reuse, attempt 1 of the old job completed the new one | leases have a random token |
+| all users agree on `Partitions`, which changes only without jobs | stranded jobs, wrong counts, and a claim that deleted a computed key and so left its entry | the highest count is stored, and claims delete the scanned key |
+| no commit after an error | a record without an entry, if the transaction reached its size limit midway | the operation rolls back |
+| `Config.Partitions` is not modified after `New` (undocumented) | a data race | copied |
+
+Options that were considered:
+
+- **Order.** A sequence number alone would keep a zero `ReadyAt` due under any clock. But such jobs would precede every
+  retried or stalled job, which then starves behind a standing backlog. `ReadyAt` therefore defaults to the current time, and the
+  sequence number only breaks ties. The start timestamp would be a sequence without a clock, but it puts the
+  oracle on the path of a transaction that reads nothing.
+- **Nested prefixes.** A separator in the keys would need a migration. Listings instead skip keys of another length. That alone
+  is not enough: with a tenant of 6 bytes, `mail/junk/{c0:tenant}r` is exactly as long as a job key of `mail/`. Only counters can collide so, and
+  their 8 bytes are shorter than any record. A key of the wrong length in an index is skipped and never deleted, since it can be a
+  record of an outer queue whose ID begins with the index's tag.
+- **Checking a Finished entry.** Reading the record would add a round trip to a fifth of the main job's transactions. Only entries
+  from before the duplicate check can be stale, so entries now have a format version, and only those of version 1 are checked.
+- **Partition counts.** A read in every claim would add a request and a validation. Each `Queue` scans the few stored counts every 10 s.
+
+Not repaired: a duplicate that the first release stored with an equal `ReadyAt` left one entry but counted two.

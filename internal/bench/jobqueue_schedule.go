@@ -22,7 +22,7 @@ func (r *jobQueueRun) scheduleSuccessors(w *worker, lane *jobQueueLane, current 
 		lane.postpone(current, taskStallCheck, now) // The partition may hold more expired leases.
 	}
 	to := change.to
-	next := task{time: to.Time.UnixNano(), jobID: to.JobID, attempt: change.attempt, tenant: tenant, partition: int32(r.queue.LocateEntry(to))}
+	next := task{time: to.Time.UnixNano(), jobID: to.JobID, attempt: change.attempt, token: change.token, tenant: tenant, partition: int32(r.queue.LocateEntry(to))}
 	switch {
 	case to.State == jobqueue.Ready && current.kind == taskRetry:
 		lane.postpone(next, taskClaim, to.Time)

@@ -22,7 +22,8 @@ type transition struct {
 	// from is the state that the worker believes it ends. For a lease it comes from the worker and not
 	// from the store, so the ledger exposes a store that accepts a revoked lease.
 	from, to    jobqueue.Entry // Zero before an enqueue and after a deletion.
-	attempt     uint32         // Set if to is Running.
+	token       uint64         // Set if to is Running, as is attempt.
+	attempt     uint32
 	maxAttempts uint32
 	resident    residentVersion // Zero if no resident key was rewritten.
 }
@@ -73,7 +74,7 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 
 func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Time) (transition, error) {
 	tenant, partition := r.tenantNames[t.tenant], int(t.partition)
-	held := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.attempt, Expiry: time.Unix(0, t.time)}
+	held := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.attempt, Expiry: time.Unix(0, t.time), Token: t.token}
 	switch t.kind {
 	case taskEnqueue:
 		job, err := r.queue.Enqueue(w.ctx, txn, generateJob(w.random, tenant, now))
@@ -89,7 +90,7 @@ func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Ti
 		return transition{}, jobqueue.ErrEmpty
 	case taskHeartbeat:
 		renewed, err := r.queue.Heartbeat(w.ctx, txn, held, now)
-		return transition{from: held.Entry(), to: renewed.Entry(), attempt: held.Attempt}, err
+		return transition{from: held.Entry(), to: renewed.Entry(), attempt: held.Attempt, token: held.Token}, err
 	case taskComplete, taskLateComplete:
 		job, err := r.queue.Complete(w.ctx, txn, held, now)
 		return transition{from: held.Entry(), to: job.Entry()}, err
@@ -119,7 +120,7 @@ func (r *jobQueueRun) claimJob(ctx context.Context, txn *primakv.Txn, tenant str
 	}
 	change := transition{
 		from: jobqueue.Entry{State: jobqueue.Ready, Time: job.ReadyAt, JobID: job.ID, Tenant: job.Tenant},
-		to:   lease.Entry(), attempt: job.Attempt, maxAttempts: job.MaxAttempts,
+		to:   lease.Entry(), attempt: job.Attempt, token: lease.Token, maxAttempts: job.MaxAttempts,
 	}
 	if job.State == jobqueue.Dead {
 		change.to = job.Entry()

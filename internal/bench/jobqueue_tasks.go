@@ -30,6 +30,7 @@ type task struct {
 	dueAt     int64 // Unix nanoseconds, like time.
 	time      int64 // The lease's expiry, or for taskPoll the latest ready time.
 	jobID     jobqueue.ID
+	token     uint64
 	attempt   uint32
 	tenant    int32
 	partition int32

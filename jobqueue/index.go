@@ -1,0 +1,191 @@
+package jobqueue
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv"
+)
+
+// indexedJob is an index entry with the records that it refers to.
+type indexedJob struct {
+	entry storedEntry
+	job   Job   // Zero if entry is Finished or Dead and needed no check.
+	lease Lease // Set if entry is Running.
+}
+
+// takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
+// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job.
+func (q *Queue) takeHead(ctx context.Context, txn *primakv.Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
+	prefix := q.encodeIndexPrefix(state, tenant, partition)
+	start, end := prefix, binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
+	for {
+		var entries []storedEntry
+		var lastKey []byte
+		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit, SkipLocked: !q.config.Plain}) {
+			if err != nil {
+				return nil, err
+			}
+			if entry, ok := decodeEntry(state, pair, len(prefix)); ok {
+				entry.Tenant = cmp.Or(tenant, entry.Tenant) // In the Ready index, the key decides.
+				entries = append(entries, entry)
+			}
+			lastKey = pair.Key
+		}
+		if lastKey == nil {
+			return nil, ErrEmpty
+		}
+		if jobs, err := q.readIndexedJobs(ctx, txn, entries, latest); err != nil || len(jobs) > 0 {
+			return jobs, err
+		}
+		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.
+	}
+}
+
+// listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or
+// Dead job never changes, so deleting it needs no read.
+func (q *Queue) listRecordKeys(keys [][]byte, entry storedEntry) [][]byte {
+	switch {
+	case entry.State == Running:
+		return append(keys, q.encodeRecordKey(kindJob, entry.JobID[:]), q.encodeRecordKey(kindLease, entry.JobID[:]))
+	case entry.State == Ready || entry.isVersion1:
+		return append(keys, q.encodeRecordKey(kindJob, entry.JobID[:]))
+	}
+	return keys
+}
+
+// readIndexedJobs returns the jobs of the valid entries, in one round trip, and repairs the others.
+func (q *Queue) readIndexedJobs(ctx context.Context, txn *primakv.Txn, entries []storedEntry, now time.Time) ([]indexedJob, error) {
+	var keys [][]byte
+	offsets := make([]int, len(entries)+1)
+	for index, entry := range entries {
+		keys = q.listRecordKeys(keys, entry)
+		offsets[index+1] = len(keys)
+	}
+	values, err := txn.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	jobs := make([]indexedJob, 0, len(entries))
+	for index, entry := range entries {
+		indexed, defect := checkEntry(entry, values[offsets[index]:offsets[index+1]])
+		if defect == noDefect {
+			jobs = append(jobs, indexed)
+		} else if err := q.repairEntry(ctx, txn, indexed, defect, now); err != nil {
+			return nil, err
+		}
+	}
+	return jobs, nil
+}
+
+// entryDefect is the reason why an index entry is invalid.
+type entryDefect int
+
+const (
+	noDefect         entryDefect = iota
+	staleEntry                   // The job is absent, or its records imply another entry.
+	unreadableRecord             // The job record is malformed or of an unknown version.
+)
+
+// checkEntry compares entry with the values of the keys of listRecordKeys.
+func checkEntry(entry storedEntry, values [][]byte) (indexedJob, entryDefect) {
+	if len(values) == 0 {
+		return indexedJob{entry: entry}, noDefect
+	}
+	job, err := decodeJob(entry.JobID, values[0])
+	indexed, implied := indexedJob{entry: entry, job: job}, job.Entry()
+	if entry.State == Running {
+		lease, err := decodeLease(entry.JobID, values[1])
+		if err == nil && !lease.Expiry.Equal(entry.Time) {
+			return indexed, staleEntry
+		}
+		// No worker can end a job whose lease is absent or unreadable, so that job has stalled too.
+		indexed.lease, implied.Time = Lease{entry.JobID, job.Tenant, job.Attempt, entry.Time, lease.Token}, entry.Time
+	}
+	switch {
+	case values[0] == nil:
+		return indexed, staleEntry
+	case err != nil:
+		return indexed, unreadableRecord
+	case implied.State != entry.State || !implied.Time.Equal(entry.Time) || entry.State == Ready && implied.Tenant != entry.Tenant:
+		return indexed, staleEntry
+	}
+	indexed.entry.Tenant = job.Tenant
+	return indexed, noDefect
+}
+
+// repairEntry removes an invalid entry, with its lease if it has one. An unreadable record stays as
+// it is and enters the Dead index, where an operator can find it.
+func (q *Queue) repairEntry(ctx context.Context, txn *primakv.Txn, indexed indexedJob, defect entryDefect, now time.Time) error {
+	from, to := indexed.entry, Entry{}
+	if defect == unreadableRecord {
+		to = Entry{Dead, now, from.JobID, from.Tenant}
+	}
+	if err := q.moveEntry(ctx, txn, from, to); err != nil || indexed.lease == (Lease{}) {
+		return err
+	}
+	return checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindLease, from.JobID[:])))
+}
+
+func (q *Queue) locateLease(lease Lease) storedEntry {
+	return storedEntry{Entry: lease.Entry(), key: q.encodeEntryKey(lease.Entry())}
+}
+
+// moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
+// new job, and to is zero for a deleted one.
+func (q *Queue) moveEntry(ctx context.Context, txn *primakv.Txn, from storedEntry, to Entry) error {
+	err := q.recordPartitionCount(ctx, txn, max(from.Tenant, to.Tenant)) // They are equal, or one is empty.
+	var counters [][]byte
+	var deltas []int64
+	if from.State != 0 && err == nil {
+		err = txn.Delete(from.key)
+		counters, deltas = append(counters, q.locateCounter(from.Entry)), append(deltas, -1)
+	}
+	if to.State != 0 && err == nil {
+		err = txn.Put(q.encodeEntryKey(to), encodeEntryValue(to))
+		counters, deltas = append(counters, q.locateCounter(to)), append(deltas, 1)
+	}
+	if err == nil {
+		err = q.addToCounters(ctx, txn, counters, deltas)
+	}
+	return checkWrites(ctx, txn, err)
+}
+
+func (q *Queue) locateCounter(entry Entry) []byte {
+	return q.encodeCounterKey(entry.State, entry.Tenant, entry.JobID.selectPartition(q.PartitionCount(entry.Tenant)))
+}
+
+func (q *Queue) addToCounters(ctx context.Context, txn *primakv.Txn, keys [][]byte, deltas []int64) error {
+	if !q.config.Plain {
+		for index, key := range keys {
+			if err := txn.Add(key, deltas[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	counts, err := readCounters(ctx, txn, keys)
+	for index := 0; index < len(counts) && err == nil; index++ {
+		err = txn.Put(keys[index], binary.LittleEndian.AppendUint64(nil, uint64(counts[index]+deltas[index])))
+	}
+	return err
+}
+
+func readCounters(ctx context.Context, txn *primakv.Txn, keys [][]byte) ([]int64, error) {
+	values, err := txn.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	counts := make([]int64, len(keys))
+	for index, value := range values {
+		if len(value) == 8 {
+			counts[index] = int64(binary.LittleEndian.Uint64(value))
+		} else if value != nil {
+			return nil, fmt.Errorf("counter %q has %d bytes, expected 8: %w", keys[index], len(value), ErrCorrupt)
+		}
+	}
+	return counts, nil
+}
