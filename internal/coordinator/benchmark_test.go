@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
 // instantCluster is a Loop and a Router whose requests all succeed, without allocating. Its timers
@@ -36,6 +37,10 @@ func (c *instantCluster) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, don
 func (*instantCluster) Send(*wire.Request)                  {}
 func (*instantCluster) Cancel(*wire.Request)                {}
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
+
+var openWindow = loadcontrol.NewWindow(nil)
+
+func (*instantCluster) GetWindow(keyspace.GroupID) *loadcontrol.Window { return openWindow }
 
 func (c *instantCluster) runUntilIdle() {
 	start := time.Now()

@@ -42,6 +42,14 @@ func (m *commit) start() {
 		m.cancel(ErrClosed)
 		return
 	}
+	var b bottleneck
+	for _, shard := range m.prepared.Participants {
+		m.txn.updateBottleneck(&b, shard)
+	}
+	if b.window != nil {
+		m.txn.waitForCapacity(b, m.start, m.cancel)
+		return
+	}
 	m.trackCommit(m)
 	for _, shard := range m.prepared.Participants {
 		if m.router.IsUnreachable(shard) {

@@ -15,6 +15,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -29,6 +30,8 @@ type Router interface {
 	Cancel(request *wire.Request)
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
+	// GetWindow returns the window that counts the calls to group.
+	GetWindow(group keyspace.GroupID) *loadcontrol.Window
 }
 
 // Config holds the dependencies of a Coordinator.
@@ -85,6 +88,7 @@ func (c *Coordinator) ShardCount() int { return c.shardCount }
 func (c *Coordinator) Drain(done func()) {
 	c.loop.Post(func() {
 		c.isClosed = true
+		c.failWaitingTxns()
 		for running := range c.commits.iterate {
 			if !running.isCommitSent {
 				running.cancel(ErrClosed)

@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -47,10 +48,14 @@ type harness struct {
 	oracleTS    keyspace.Timestamp
 	oracleError *wire.Error
 	unreachable map[keyspace.GroupID]bool
+	windows     [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
 }
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, loop: eventloop.NewScheduler(1), unreachable: map[keyspace.GroupID]bool{}}
+	for group := range h.windows {
+		h.windows[group] = loadcontrol.NewWindow(h.loop)
+	}
 	h.coordinator = New(Config{Loop: h.loop, Router: h, ShardCount: testShardCount})
 	return h
 }
@@ -73,6 +78,8 @@ func (h *harness) Cancel(request *wire.Request) {
 		}
 	}
 }
+
+func (h *harness) GetWindow(group keyspace.GroupID) *loadcontrol.Window { return h.windows[group] }
 
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 

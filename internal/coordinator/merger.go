@@ -120,11 +120,21 @@ func (m *shardMerger) fetch(limit int, done func(error)) {
 		return isLow
 	})
 	pages := &join{pendingCount: len(cursors), done: done}
-	m.txn.coordinator.loop.Post(func() {
-		for _, cursor := range cursors {
-			m.fetchPage(cursor, limit, pages)
-		}
-	})
+	m.txn.coordinator.loop.Post(func() { m.fetchPages(cursors, limit, pages) })
+}
+
+func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, pages *join) {
+	var b bottleneck
+	for _, cursor := range cursors {
+		m.txn.updateBottleneck(&b, cursor.shard)
+	}
+	if b.window != nil {
+		m.txn.waitForCapacity(b, func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
+		return
+	}
+	for _, cursor := range cursors {
+		m.fetchPage(cursor, limit, pages)
+	}
 }
 
 func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {

@@ -92,11 +92,21 @@ func (r *Read) Fetch(done func(error)) {
 		return
 	}
 	r.join = join{pendingCount: len(r.shards), done: done}
-	r.txn.coordinator.loop.Post(func() {
-		for index := range r.shards {
-			r.fetchShard(&r.shards[index])
-		}
-	})
+	r.txn.coordinator.loop.Post(r.fetchShards)
+}
+
+func (r *Read) fetchShards() {
+	var b bottleneck
+	for index := range r.shards {
+		r.txn.updateBottleneck(&b, r.shards[index].request.Group)
+	}
+	if b.window != nil {
+		r.txn.waitForCapacity(b, r.fetchShards, r.join.complete)
+		return
+	}
+	for index := range r.shards {
+		r.fetchShard(&r.shards[index])
+	}
 }
 
 // fetchShard sends as many requests as the shard needs to return all values.

@@ -25,7 +25,10 @@ type turn struct {
 }
 
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
-func (t *Txn) IsRetryable() bool { return t.state == stateAborted && IsRetryable(t.failure) }
+func (t *Txn) IsRetryable() bool {
+	_, isRefused := errors.AsType[refusalError](t.failure)
+	return t.state == stateAborted && !isRefused && IsRetryable(t.failure)
+}
 
 // Retry starts the next attempt, as Begin does. It panics unless IsRetryable, since the body
 // could otherwise commit twice.
@@ -45,7 +48,10 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	use := t.keys.get(conflict.key)
 	isShared := use.mutation != nil && !use.isOverwritten() && !use.isRead
 	acquire := &wire.AcquireTurnRequest{Key: conflict.key, Ticket: t.ticket, Shared: isShared}
-	t.coordinator.loop.Post(func() { next.startInTurn(acquire, done) })
+	t.coordinator.loop.Post(func() {
+		next.hasWaited = t.hasWaited
+		next.startInTurn(acquire, done)
+	})
 	return next
 }
 

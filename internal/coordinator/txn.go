@@ -67,6 +67,7 @@ type Txn struct {
 	turn         turn
 	reservedKeys [][]byte
 	pendingReads list[wire.Request]
+	hasWaited    bool // See waitForCapacity.
 	isReleased   bool
 }
 

@@ -22,8 +22,9 @@ const (
 	requestTag  = 1<<3 | bytesType
 	responseTag = 2<<3 | bytesType
 
-	idTag    = 1<<3 | varintType
-	groupTag = 2<<3 | varintType
+	idTag         = 1<<3 | varintType
+	groupTag      = 2<<3 | varintType
+	queueDelayTag = 15<<3 | varintType
 )
 
 // Frame decodes data into frame, which is empty.
@@ -39,21 +40,20 @@ func Frame(frame *wire.Frame, data []byte) error {
 
 // envelope is a request or a response that consists of these fields, in any order.
 type envelope struct {
-	id, group uint64
-	hasGroup  bool
-	bodyTag   byte // 0 if the message has any other form.
-	body      []byte
+	id      uint64
+	scalar  uint64 // The group of a request, or the queue delay of a response.
+	bodyTag byte   // 0 if the message has any other form.
+	body    []byte
 }
 
-func splitEnvelope(data []byte) (e envelope) {
+func splitEnvelope(data []byte, scalarTag byte) (e envelope) {
 	for len(data) > 0 {
 		var size int
 		switch tag := data[0]; {
 		case tag == idTag:
 			e.id, size = protowire.ConsumeVarint(data[1:])
-		case tag == groupTag:
-			e.group, size = protowire.ConsumeVarint(data[1:])
-			e.hasGroup = true
+		case tag == scalarTag:
+			e.scalar, size = protowire.ConsumeVarint(data[1:])
 		case tag&0x87 == bytesType && e.bodyTag == 0:
 			e.body, size = protowire.ConsumeBytes(data[1:])
 			e.bodyTag = tag

@@ -30,7 +30,7 @@ var (
 	}
 	sampleResponses = []*wire.Response{
 		{Id: 1 << 60, Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: 7}}},
-		{Id: 2, Body: &wire.Response_Read{Read: &wire.ReadResponse{Values: []*wire.Value{{Found: true, Value: []byte("value")}, {}}}}},
+		{Id: 2, QueueDelayUs: 300, Body: &wire.Response_Read{Read: &wire.ReadResponse{Values: []*wire.Value{{Found: true, Value: []byte("value")}, {}}}}},
 		{Id: 3, Body: &wire.Response_Read{Read: &wire.ReadResponse{}}},
 	}
 	sampleCommands = []*wire.ShardCommand{{Prewrite: samplePrewrite, OnePhaseCommitTs: 301}, {Commit: sampleCommit}, {Finalize: sampleFinalize}}

@@ -49,7 +49,7 @@ func decodeRequests(frame *wire.Frame, data []byte) (err error) {
 	var countsByTag [128]int32
 	for encoded, rest, ok := cutField(data, requestTag); ok; encoded, rest, ok = cutField(rest, requestTag) {
 		requestCount++
-		countsByTag[splitEnvelope(encoded).bodyTag]++
+		countsByTag[splitEnvelope(encoded, groupTag).bodyTag]++
 	}
 	storage := requestStorage{
 		make([]readRequest, countsByTag[readRequestTag]), make([]prewriteRequest, countsByTag[prewriteRequestTag]),
@@ -67,7 +67,7 @@ func decodeRequests(frame *wire.Frame, data []byte) (err error) {
 }
 
 func (s *requestStorage) decodeRequest(encoded []byte) (request *wire.Request, err error) {
-	e := splitEnvelope(encoded)
+	e := splitEnvelope(encoded, groupTag)
 	switch e.bodyTag {
 	case readRequestTag:
 		r := takeFirst(&s.reads)
@@ -89,6 +89,6 @@ func (s *requestStorage) decodeRequest(encoded []byte) (request *wire.Request, e
 		request = &wire.Request{}
 		return request, request.UnmarshalVTUnsafe(encoded)
 	}
-	request.Id, request.Group = e.id, uint32(e.group)
+	request.Id, request.Group = e.id, uint32(e.scalar)
 	return request, err
 }

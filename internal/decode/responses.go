@@ -35,7 +35,7 @@ func decodeResponses(frame *wire.Frame, data []byte) (err error) {
 	var responseCount, statusCount, readCount, valueCount int
 	for encoded, rest, ok := cutField(data, responseTag); ok; encoded, rest, ok = cutField(rest, responseTag) {
 		responseCount++
-		switch e := splitEnvelope(encoded); e.bodyTag {
+		switch e := splitEnvelope(encoded, queueDelayTag); e.bodyTag {
 		case statusResponseTag:
 			statusCount++
 		case readResponseTag:
@@ -58,14 +58,14 @@ func decodeResponses(frame *wire.Frame, data []byte) (err error) {
 }
 
 func (s *responseStorage) decodeResponse(encoded []byte) (*wire.Response, error) {
-	switch e := splitEnvelope(encoded); {
-	case e.bodyTag == statusResponseTag && !e.hasGroup:
+	switch e := splitEnvelope(encoded, queueDelayTag); e.bodyTag {
+	case statusResponseTag:
 		r := takeFirst(&s.statuses)
-		r.response.Id, r.response.Body, r.body.Status = e.id, &r.body, &r.status
+		r.response.Id, r.response.QueueDelayUs, r.response.Body, r.body.Status = e.id, uint32(e.scalar), &r.body, &r.status
 		return &r.response, r.status.UnmarshalVTUnsafe(e.body)
-	case e.bodyTag == readResponseTag && !e.hasGroup:
+	case readResponseTag:
 		r := takeFirst(&s.reads)
-		r.response.Id, r.response.Body, r.body.Read = e.id, &r.body, &r.read
+		r.response.Id, r.response.QueueDelayUs, r.response.Body, r.body.Read = e.id, uint32(e.scalar), &r.body, &r.read
 		return &r.response, s.decodeRead(&r.read, e.body)
 	default:
 		response := &wire.Response{}

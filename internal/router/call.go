@@ -25,10 +25,11 @@ type call struct {
 	address string // The destination of the latest copy. Empty while the call waits for a leader.
 
 	timeout     time.Duration
-	startedAt   time.Duration // Restarted by BLOCKED.
+	startedAt   time.Duration // Restarted by BLOCKED and QUEUED.
 	sentAt      time.Duration
 	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
 	resendCount int
+	isInWindow  bool // route.window counts the call.
 }
 
 // addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.
@@ -51,6 +52,7 @@ func (r *Router) removeCall(call *call) func(*wire.Response) {
 	done := call.done
 	if call.route != nil {
 		call.route.callCount--
+		call.leaveWindow()
 	}
 	r.calls.remove(call)
 	return done
@@ -59,6 +61,7 @@ func (r *Router) removeCall(call *call) func(*wire.Response) {
 // dispatch sends call to the leader of its group, or leaves it waiting until one is found.
 func (r *Router) dispatch(call *call) {
 	route := call.route
+	call.enterWindow()
 	if route.leader == "" {
 		call.address = ""
 		r.startSearch(route)
@@ -76,7 +79,7 @@ func (r *Router) transmit(call *call, address string) {
 func (r *Router) handleGroupResponse(call *call, address string, response *wire.Response) {
 	route, now := call.route, r.loop.Now()
 	isCurrentCopy := address == call.address
-	switch {
+	switch code := response.Error.GetCode(); {
 	case !isFromLeader(response):
 		if isCurrentCopy {
 			if route.leader == address {
@@ -85,13 +88,19 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			}
 			r.dispatch(call)
 		}
-	case response.Error.GetCode() == wire.ErrorCode_BLOCKED:
+	case code == wire.ErrorCode_BLOCKED, code == wire.ErrorCode_QUEUED:
 		if isCurrentCopy {
+			call.recordDequeue(response)
 			route.recordAnswer(address, call.sentAt, now)
-			call.startedAt, call.resendCount = now, 0
-			r.dispatch(call)
+			call.startedAt, call.sentAt, call.resendAt, call.resendCount = now, now, 0, 0
+			if code == wire.ErrorCode_BLOCKED {
+				r.dispatch(call)
+			}
 		}
 	default:
+		if isCurrentCopy {
+			call.recordDequeue(response)
+		}
 		sentAt := call.sentAt
 		done := r.removeCall(call)
 		if isCurrentCopy {
@@ -113,8 +122,13 @@ func (r *Router) checkCalls(now time.Duration) {
 		switch {
 		case now-call.startedAt >= call.timeout:
 			failure := r.describeTimeout(call)
+			if call.isInWindow {
+				window := call.route.window
+				r.loop.Defer(func() { window.FailWaiters(failure) })
+			}
 			r.failLater(r.removeCall(call), failure)
 		case call.route != nil && call.address != "":
+			call.leaveWindowIfOvertaken()
 			r.resendIfLost(call, now)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -21,10 +22,12 @@ type route struct {
 	mapLeader string   // The leader according to the map.
 	leader    string   // Where requests go. While it is empty, they wait.
 	callCount int
+	window    *loadcontrol.Window // Suspended during a search.
 
 	isAwaited          bool          // A leader's answer has been due since silentSince.
 	silentSince        time.Duration // Meaningful if isAwaited.
 	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
+	latestDequeuedSend time.Duration // The same among those that a leader serves in order.
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
 	lastCause          string        // The latest failure since a leader answered.
 
@@ -58,7 +61,7 @@ func (r *Router) findRoute(group keyspace.GroupID) *route {
 
 func (r *Router) growRoutes(groupCount int) {
 	for len(r.routes) < groupCount {
-		r.routes = append(r.routes, &route{group: keyspace.GroupID(len(r.routes)), addresses: r.seeds})
+		r.routes = append(r.routes, &route{group: keyspace.GroupID(len(r.routes)), addresses: r.seeds, window: loadcontrol.NewWindow(r.loop)})
 	}
 }
 
@@ -79,6 +82,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 	rt.peakLatency = max(rt.peakLatency, now-sentAt)
 	if rt.isSearching {
 		rt.isSearching, rt.redirect, rt.lastCause = false, "", ""
+		rt.window.Resume()
 	}
 }
 

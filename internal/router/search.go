@@ -49,6 +49,7 @@ func (r *Router) startSearch(route *route) {
 	}
 	route.isSearching, route.pingCount = true, 0
 	route.expectAnswer(r.loop.Now())
+	route.window.Suspend()
 	r.startTicking()
 	r.runSearchRound(route)
 }
@@ -115,6 +116,7 @@ func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Durat
 	if !hasChanged {
 		return
 	}
+	route.window.Reset()
 	if r.maps.current != nil && !slices.Contains(r.maps.nodeAddresses, address) {
 		r.maps.unlistedLeader = address // The search has armed the timer.
 	}

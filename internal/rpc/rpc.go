@@ -35,7 +35,7 @@ type Receiver interface {
 	ReceiveDisconnect(address string, cause error)
 }
 
-// Responder returns responses to the sender of a frame.
+// Responder returns responses to the sender of a frame. The frames of one connection have equal Responders.
 type Responder interface {
 	Respond(response *wire.Response)
 }

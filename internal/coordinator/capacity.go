@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
+)
+
+// A read, a scan or a commit that needs a shard with a full loadcontrol.Window waits there before it
+// sends anything, so it holds no lock meanwhile. A transaction waits at most once: its snapshot would
+// otherwise age at each step, until it could only conflict.
+
+// bottleneck is the fullest of the windows that one step of a transaction needs.
+type bottleneck struct {
+	shard  keyspace.GroupID
+	window *loadcontrol.Window // Nil if all of them are open.
+}
+
+// updateBottleneck includes the window of shard in b.
+func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
+	window := t.coordinator.router.GetWindow(shard)
+	if !t.hasWaited && !window.IsOpen() && (b.window == nil || window.GetUsage() > b.window.GetUsage()) {
+		*b = bottleneck{shard, window}
+	}
+}
+
+// waitForCapacity calls send once b.window, which is not nil, has room. It calls fail instead if the
+// transaction is refused or has ended.
+func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
+	b.window.Wait(t.options.Timeout, func(failure *wire.Error) {
+		switch {
+		case t.isReleased || t.coordinator.isClosed:
+			fail(ErrClosed)
+		case failure == loadcontrol.Refusal:
+			fail(refusalError(b.shard))
+		case failure != nil:
+			fail(convertError(b.shard, failure))
+		default:
+			t.hasWaited = true
+			send()
+		}
+	})
+}
+
+// failWaitingTxns ends the waits of a closed coordinator.
+func (c *Coordinator) failWaitingTxns() {
+	for index := range keyspace.GroupID(c.shardCount) {
+		c.router.GetWindow(index + 1).FailWaiters(loadcontrol.Refusal)
+	}
+}
+
+// refusalError is the ErrOverloaded of a transaction that had no time left to wait for this shard.
+type refusalError keyspace.GroupID
+
+func (e refusalError) Error() string {
+	return convertError(keyspace.GroupID(e), loadcontrol.Refusal).Error()
+}
+
+func (refusalError) Unwrap() error { return ErrOverloaded }

@@ -1,0 +1,46 @@
+package router
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
+)
+
+// GetWindow returns the window that counts the calls to group, which must exist. The router itself
+// holds no call back.
+func (r *Router) GetWindow(group keyspace.GroupID) *loadcontrol.Window {
+	return r.findRoute(group).window
+}
+
+func (c *call) enterWindow() {
+	if !c.isInWindow && loadcontrol.IsNewWork(c.request) {
+		c.isInWindow = true
+		c.route.window.AddRequest()
+	}
+}
+
+func (c *call) leaveWindow() {
+	if c.isInWindow {
+		c.isInWindow = false
+		c.route.window.RemoveRequest()
+	}
+}
+
+// recordDequeue records that the leader has taken c from its queue and sent response.
+func (c *call) recordDequeue(response *wire.Response) {
+	if c.isInWindow {
+		c.route.window.RecordResponse(c.sentAt, response)
+	} else if loadcontrol.IsUrgent(c.request) {
+		return
+	}
+	c.route.latestDequeuedSend = max(c.route.latestDequeuedSend, c.sentAt)
+	c.leaveWindow()
+}
+
+// leaveWindowIfOvertaken stops counting a call that has left the leader's queue without a response.
+// Calls that wait for a lock would otherwise fill the window.
+func (c *call) leaveWindowIfOvertaken() {
+	if c.route.latestDequeuedSend > c.sentAt {
+		c.leaveWindow()
+	}
+}
