@@ -9,6 +9,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,12 +20,14 @@ type OperationKind int
 
 // The kinds of operations.
 const (
-	Read   OperationKind = iota // Key had Value, or was absent unless Found.
-	Scan                        // [Key, End) held exactly Entries, in ascending order.
-	Put                         // Key is set to Value.
-	Append                      // A Put of a Value from AppendElement. Key is written in no other way.
-	Delete                      // Key is removed.
-	Add                         // Delta is added to Key.
+	Read     OperationKind = iota // Key had Value, or was absent unless Found.
+	Scan                          // [Key, End) held exactly Entries, in ascending order.
+	Put                           // Key is set to Value.
+	Append                        // A Put of a Value from AppendElement. Key is written in no other way.
+	Delete                        // Key is removed.
+	Add                           // Delta is added to Key.
+	Expect                        // The condition of the following write: like a Read at the commit, if there is one.
+	Mismatch                      // The opposite of a Read. It is a Txn by itself, with HasNoSnapshot.
 )
 
 // Operation is one step of a transaction, with its result.
@@ -40,7 +43,7 @@ type Operation struct {
 // Entry is a key and value that a scan returned.
 type Entry struct{ Key, Value string }
 
-func (o Operation) isWrite() bool { return o.Kind != Read && o.Kind != Scan }
+func (o Operation) isWrite() bool { return Put <= o.Kind && o.Kind <= Add }
 
 // AppendElement returns list, which the transaction has read, followed by a unique element.
 func AppendElement(list string, element uint64) string { return fmt.Sprintf("%s%d,", list, element) }
@@ -68,6 +71,8 @@ type Txn struct {
 	Invoked    time.Duration // Before the transaction began.
 	IsSnapshot bool          // It ran under snapshot isolation.
 	Operations []Operation   // Those that succeeded, in order.
+	// HasNoSnapshot means that the transaction read nothing, and that StartTS may precede Invoked.
+	HasNoSnapshot bool
 	// Completed is after the last operation. A Report tells when a writer's outcome became known.
 	Completed time.Duration
 }
@@ -79,6 +84,14 @@ func (t *Txn) hasWrites() bool {
 		}
 	}
 	return false
+}
+
+func (t *Txn) isMismatch() bool { return len(t.Operations) == 1 && t.Operations[0].Kind == Mismatch }
+
+// mayOverwriteUnseen reports whether the transaction may replace a version of key above its StartTS.
+func (t *Txn) mayOverwriteUnseen(key string) bool {
+	index := slices.IndexFunc(t.Operations, func(operation Operation) bool { return operation.Kind != Scan && operation.Key == key })
+	return t.HasNoSnapshot || t.Operations[index].Kind == Expect
 }
 
 // Report is the answer to one commit, rollback, abort, resolve or status request. A writer with no

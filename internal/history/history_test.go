@@ -9,11 +9,12 @@ import (
 
 // attempt describes a transaction whose timestamps are also its times, unless invoked is set.
 type attempt struct {
-	start, end uint64
-	invoked    time.Duration
-	state      State
-	isSnapshot bool
-	operations []Operation
+	start, end    uint64
+	invoked       time.Duration
+	state         State
+	isSnapshot    bool
+	hasNoSnapshot bool
+	operations    []Operation
 }
 
 func buildHistory(attempts ...attempt) *History {
@@ -21,7 +22,7 @@ func buildHistory(attempts ...attempt) *History {
 	for _, a := range attempts {
 		invoked := max(a.invoked, time.Duration(a.start))
 		completed := max(invoked, time.Duration(a.end))
-		h.RecordTxn(Txn{StartTS: a.start, Invoked: invoked, Completed: completed, IsSnapshot: a.isSnapshot, Operations: a.operations})
+		h.RecordTxn(Txn{StartTS: a.start, Invoked: invoked, Completed: completed, IsSnapshot: a.isSnapshot, HasNoSnapshot: a.hasNoSnapshot, Operations: a.operations})
 		report := Report{StartTS: a.start, Invoked: completed, Returned: completed, State: a.state}
 		if a.state == Committed {
 			report.CommitTS = a.end
@@ -47,6 +48,19 @@ func newReader(start uint64, operations ...Operation) attempt {
 	return attempt{start: start, end: start, operations: operations}
 }
 
+// newConditionalAppend returns a transaction without a snapshot that appends to x if that is list.
+func newConditionalAppend(start, end uint64, state State, list string) attempt {
+	operations := appendTo("x", list, start)
+	operations[0].Kind = Expect
+	return attempt{start: start, end: end, state: state, hasNoSnapshot: true, operations: operations}
+}
+
+// newMismatch returns the report that x was not list.
+func newMismatch(start, end uint64, list string) attempt {
+	operations := []Operation{{Kind: Mismatch, Key: "x", Value: list, Found: list != ""}}
+	return attempt{start: start, end: end, state: Aborted, hasNoSnapshot: true, operations: operations}
+}
+
 var (
 	appendToBoth = append(appendTo("x", "", 1), appendTo("y", "", 1)...)
 	addOne       = Operation{Kind: Add, Key: "c", Delta: 1}
@@ -69,6 +83,8 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 		"write skew":         writeSkew,
 		"phantom":            {newWriter(1, 3, Committed, append([]Operation{emptyScan}, appendTo("x", "", 1)...)...), newWriter(2, 4, Committed, append([]Operation{emptyScan}, appendTo("y", "", 2)...)...)},
 		"own write not seen": {newWriter(1, 2, Committed, append(appendTo("x", "", 1), readKey("x", ""))...)},
+		"ignored condition":  {newConditionalAppend(1, 3, Committed, ""), newConditionalAppend(2, 4, Committed, "")},
+		"aborted condition":  {newConditionalAppend(1, 2, Aborted, ""), newConditionalAppend(3, 4, Committed, "1,")},
 		"lost add":           {newWriter(1, 2, Committed, addOne), newReader(3, readKey("c", ""))},
 		"repeated add":       {newWriter(1, 2, Committed, addOne), newReader(3, readKey("c", "\x02\x00\x00\x00\x00\x00\x00\x00"))},
 	} {
@@ -82,6 +98,23 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 	}
 }
 
+func TestStaleResultsWithoutSnapshotAreDetected(t *testing.T) {
+	lateWriter := newConditionalAppend(1, 2, Committed, "")
+	lateWriter.invoked = 6
+	for name, attempts := range map[string][]attempt{
+		"mismatch with an older value": {newConditionalAppend(1, 2, Committed, ""), newMismatch(3, 4, "1,")},
+		"mismatch with a later value":  {newMismatch(1, 2, ""), newConditionalAppend(3, 4, Committed, "")},
+		"commit below a completed one": {
+			newWriter(4, 5, Committed, appendTo("y", "", 4)...), lateWriter,
+			{start: 3, end: 7, operations: []Operation{readKey("x", "1,"), readKey("y", "")}},
+		},
+	} {
+		h := buildHistory(attempts...)
+		require.Error(t, h.CheckReplay(), name)
+		require.Error(t, h.CheckLinearizable(time.Minute), name)
+	}
+}
+
 func TestValidHistoriesPass(t *testing.T) {
 	snapshotSkew := []attempt{writeSkew[0], writeSkew[1]}
 	snapshotSkew[0].isSnapshot, snapshotSkew[1].isSnapshot = true, true
@@ -89,6 +122,8 @@ func TestValidHistoriesPass(t *testing.T) {
 		{newWriter(1, 3, Committed, appendToBoth...), newReader(2, emptyScan), newReader(4, readKey("x", "1,"), readKey("y", "1,"))},
 		{newWriter(1, 3, Committed, addOne), newWriter(2, 3, Aborted, addOne), newReader(4, readKey("c", "\x01\x00\x00\x00\x00\x00\x00\x00"))},
 		snapshotSkew,
+		{newConditionalAppend(2, 3, Committed, ""), newConditionalAppend(1, 4, Committed, "2,"), newConditionalAppend(5, 6, Aborted, "")},
+		{newConditionalAppend(3, 4, Committed, ""), newMismatch(1, 5, ""), newMismatch(2, 6, "3,")},
 	} {
 		h := buildHistory(attempts...)
 		require.NoError(t, h.Check())

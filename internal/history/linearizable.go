@@ -19,7 +19,7 @@ func (h *History) CheckLinearizable(timeout time.Duration) error {
 	}
 	var operations []porcupine.Operation
 	for index := range h.Txns {
-		if txn := &h.Txns[index]; outcomes[txn.StartTS].state != Aborted {
+		if txn := &h.Txns[index]; outcomes[txn.StartTS].state != Aborted || !txn.hasWrites() {
 			operations = append(operations, porcupine.Operation{Input: txn, Call: int64(txn.Invoked), Return: int64(outcomes.getCompletion(txn))})
 		}
 	}
@@ -29,8 +29,11 @@ func (h *History) CheckLinearizable(timeout time.Duration) error {
 		Equal: func(a, b any) bool { return a.(model).isEqual(b.(model)) },
 		Step: func(state, input, _ any) (bool, any) {
 			txn := input.(*Txn)
-			after, err := state.(model).execute(txn)
-			if err == nil || txn.IsSnapshot && txn.hasWrites() {
+			var ignoredKinds []OperationKind
+			if txn.IsSnapshot && txn.hasWrites() {
+				ignoredKinds = snapshotKinds
+			}
+			if after, err := state.(model).execute(txn, ignoredKinds); err == nil {
 				return true, after
 			}
 			// An unknown outcome never completes, so ordering it last models an abort.

@@ -38,6 +38,9 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 			return err
 		}
 	}
+	if err := a.collectConditions(); err != nil {
+		return err
+	}
 	successors, err := a.orderVersions()
 	if err != nil {
 		return err
@@ -85,6 +88,31 @@ func (a *listAnalysis) collectReads(txn *Txn) error {
 		}
 	}
 	a.reads = append(a.reads, reads)
+	return nil
+}
+
+// collectConditions treats the conditions of committed transactions as reads. Each may show that
+// another transaction has committed.
+func (a *listAnalysis) collectConditions() error {
+	isCollected := make([]bool, len(a.txns))
+	for !slices.Equal(isCollected, a.isCommitted) {
+		for index, txn := range a.txns {
+			if isCollected[index] == a.isCommitted[index] {
+				continue
+			}
+			isCollected[index] = true
+			for _, operation := range txn.Operations {
+				if _, isAppended := slices.BinarySearch(a.keys, operation.Key); operation.Kind != Expect || !isAppended {
+					continue
+				}
+				version := listVersion{operation.Key, operation.Value}
+				if err := a.markRead(version); err != nil {
+					return fmt.Errorf("txn %d committed on the condition that %q is %q: %w", txn.StartTS, version.key, version.list, err)
+				}
+				a.reads[index] = append(a.reads[index], version)
+			}
+		}
+	}
 	return nil
 }
 

@@ -13,12 +13,16 @@ type model struct{ entries *btree.Map[string, string] }
 
 func newModel() model { return model{new(btree.Map[string, string])} }
 
-// execute returns the state after txn, and an error if one of its reads differs from the model.
-func (m model) execute(txn *Txn) (model, error) {
+// snapshotKinds are the operations that need not hold at the commit under snapshot isolation.
+var snapshotKinds = []OperationKind{Read, Scan}
+
+// execute returns the state after txn, and an error if one of its operations, other than those of
+// ignoredKinds, differs from the model.
+func (m model) execute(txn *Txn, ignoredKinds []OperationKind) (model, error) {
 	after := model{m.entries.Copy()}
 	var firstErr error
 	for _, operation := range txn.Operations {
-		if err := after.executeOperation(operation); err != nil && firstErr == nil {
+		if err := after.executeOperation(operation); err != nil && firstErr == nil && !slices.Contains(ignoredKinds, operation.Kind) {
 			firstErr = fmt.Errorf("txn %d %w", txn.StartTS, err)
 		}
 	}
@@ -28,7 +32,11 @@ func (m model) execute(txn *Txn) (model, error) {
 func (m model) executeOperation(operation Operation) error {
 	value, found := m.entries.Get(operation.Key)
 	switch operation.Kind {
-	case Read:
+	case Mismatch:
+		if value == operation.Value && found == operation.Found {
+			return fmt.Errorf("failed the condition that %q is %q (found %t), which holds", operation.Key, value, found)
+		}
+	case Read, Expect:
 		if value != operation.Value || found != operation.Found {
 			return fmt.Errorf("read %q as %q (found %t), expected %q (found %t)", operation.Key, operation.Value, operation.Found, value, found)
 		}

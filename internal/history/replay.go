@@ -19,7 +19,7 @@ type replayEvent struct {
 
 // CheckReplay takes the timestamps as the claimed serial order and verifies the claim: on an
 // initially empty store, every read matches at its start timestamp, a serializable writer's reads
-// match again at its commit timestamp, and the order agrees with real time.
+// match again at its commit timestamp, as do all conditions, and the order agrees with real time.
 func (h *History) CheckReplay() error {
 	outcomes, err := h.mergeReports()
 	if err != nil {
@@ -28,7 +28,9 @@ func (h *History) CheckReplay() error {
 	var events []replayEvent
 	for index := range h.Txns {
 		txn := &h.Txns[index]
-		events = append(events, replayEvent{txn.StartTS, false, txn})
+		if !txn.HasNoSnapshot {
+			events = append(events, replayEvent{txn.StartTS, false, txn})
+		}
 		switch known := outcomes[txn.StartTS]; {
 		case !txn.hasWrites() || known.state == Aborted:
 		case known.commitTS == 0:
@@ -38,15 +40,19 @@ func (h *History) CheckReplay() error {
 		}
 	}
 	slices.SortStableFunc(events, func(a, b replayEvent) int { return cmp.Compare(a.ts, b.ts) })
-	return errors.Join(checkRealTimeOrder(events, outcomes), replayEvents(events))
+	states, err := replayEvents(events)
+	if err := errors.Join(checkRealTimeOrder(events, outcomes), err); err != nil {
+		return err
+	}
+	return checkMismatches(h.Txns, events, states, outcomes)
 }
 
-// checkRealTimeOrder requires that no snapshot is below a transaction that completed before it.
+// checkRealTimeOrder requires that no event is below a transaction that completed before its own began.
 func checkRealTimeOrder(events []replayEvent, outcomes outcomeTable) error {
 	var earliest replayEvent // The first to complete among the later events.
 	earliestCompletion := never
 	for _, event := range slices.Backward(events) {
-		if !event.isCommit && earliestCompletion < event.txn.Invoked {
+		if earliestCompletion < event.txn.Invoked {
 			return fmt.Errorf("txn %d began after txn %d completed with timestamp %d", event.txn.StartTS, earliest.txn.StartTS, earliest.ts)
 		}
 		if completion := outcomes.getCompletion(event.txn); completion < earliestCompletion {
@@ -56,19 +62,33 @@ func checkRealTimeOrder(events []replayEvent, outcomes outcomeTable) error {
 	return nil
 }
 
-func replayEvents(events []replayEvent) error {
+// getIgnoredKinds returns the operations that need not hold at the event.
+func (e replayEvent) getIgnoredKinds() []OperationKind {
+	switch {
+	case !e.isCommit:
+		return []OperationKind{Expect}
+	case e.txn.IsSnapshot:
+		return snapshotKinds
+	}
+	return nil
+}
+
+// replayEvents returns the state before each event, and the last state.
+func replayEvents(events []replayEvent) (states []model, _ error) {
 	state, lastCommitTS := newModel(), map[string]uint64{}
 	for _, event := range events {
-		after, err := state.execute(event.txn)
-		if err != nil && (!event.isCommit || !event.txn.IsSnapshot) {
-			return fmt.Errorf("at timestamp %d: %w", event.ts, err)
+		states = append(states, state)
+		after, err := state.execute(event.txn, event.getIgnoredKinds())
+		if err != nil {
+			return nil, fmt.Errorf("at timestamp %d: %w", event.ts, err)
 		}
 		if !event.isCommit {
 			continue
 		}
 		for _, operation := range event.txn.Operations {
-			if other := lastCommitTS[operation.Key]; operation.isWrite() && operation.Kind != Add && other > event.txn.StartTS {
-				return fmt.Errorf("txn %d overwrote the version of %q at %d, which it did not see", event.txn.StartTS, operation.Key, other)
+			other, isOverwrite := lastCommitTS[operation.Key], operation.isWrite() && operation.Kind != Add
+			if isOverwrite && (other == event.ts || other > event.txn.StartTS && !event.txn.mayOverwriteUnseen(operation.Key)) {
+				return nil, fmt.Errorf("txn %d overwrote the version of %q at %d, which it did not see", event.txn.StartTS, operation.Key, other)
 			}
 		}
 		for _, operation := range event.txn.Operations {
@@ -78,5 +98,5 @@ func replayEvents(events []replayEvent) error {
 		}
 		state = after
 	}
-	return nil
+	return append(states, state), nil
 }
