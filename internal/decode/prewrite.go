@@ -24,7 +24,7 @@ type Prewrite struct {
 }
 
 // CopyFrom sets p, which is empty, to source, whose inline storage may then be reused. The two share
-// keys, values and longer lists.
+// keys, values and longer lists. It omits the conditions, which are not replicated.
 func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	p.PrewriteRequest = wire.PrewriteRequest{
 		StartTs: source.StartTs, Primary: source.Primary, Mutations: source.Mutations, Participants: source.Participants,
@@ -33,7 +33,7 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	if len(source.Mutations) == 1 {
 		only := source.Mutations[0]
 		p.allocateMutations(1)
-		p.mutation = wire.Mutation{Operation: only.Operation, Key: only.Key, Value: only.Value}
+		p.mutation = wire.Mutation{Operation: only.Operation, Blind: only.Blind, Key: only.Key, Value: only.Value}
 	}
 	if len(source.Participants) <= len(p.participants) {
 		p.Participants = append(p.participants[:0], source.Participants...)

@@ -104,7 +104,10 @@ func (s *Shard) checkPrewrite(prewrite *wire.PrewriteRequest) *wire.Error {
 	case len(prewrite.Mutations) > keyspace.MaxTxnKeys:
 		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "prewrite has %d keys, the limit is %d", len(prewrite.Mutations), keyspace.MaxTxnKeys)
 	}
-	size := 0
+	size, err := checkConditions(prewrite)
+	if err != nil {
+		return err
+	}
 	var previousKey []byte
 	for _, mutation := range prewrite.Mutations {
 		if err := cmp.Or(s.checkKeys(mutation.Key), checkMutation(mutation)); err != nil {

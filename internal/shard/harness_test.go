@@ -231,7 +231,7 @@ func (a scriptArguments) getMutations() (mutations []*wire.Mutation) {
 	for operation, name := range []string{"put", "delete", "add"} {
 		for _, text := range a.getKeys(name) {
 			key, value, _ := strings.Cut(string(text), ":")
-			mutation := &wire.Mutation{Operation: wire.Operation(operation), Key: []byte(key), Value: []byte(value)}
+			mutation := &wire.Mutation{Operation: wire.Operation(operation), Key: []byte(key), Value: []byte(value), Blind: a.data.HasArg("blind")}
 			if delta, err := strconv.ParseUint(value, 10, 64); err == nil && name == "add" {
 				mutation.Value = binary.LittleEndian.AppendUint64(nil, delta)
 			}
@@ -239,6 +239,19 @@ func (a scriptArguments) getMutations() (mutations []*wire.Mutation) {
 		}
 	}
 	return mutations
+}
+
+// getConditions parses if=(value, absent), which apply to the first mutations.
+func (a scriptArguments) getConditions() (conditions []*wire.Condition) {
+	argument, _ := a.data.Arg("if")
+	for index, value := range argument.Vals {
+		condition := &wire.Condition{MutationIndex: uint32(index)}
+		if value != "absent" {
+			condition.Found, condition.Value = true, []byte(value)
+		}
+		conditions = append(conditions, condition)
+	}
+	return conditions
 }
 
 func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
@@ -263,7 +276,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		a.data.MaybeScanArgs(a.t, "ttl", &ttl)
 		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
 			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
-			FailFast: a.data.HasArg("fail-fast"),
+			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(),
 		}}
 		if prewrite := request.GetPrewrite(); a.data.HasArg("one-phase") {
 			prewrite.OnePhase, prewrite.Participants = true, []uint32{group}

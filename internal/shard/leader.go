@@ -15,6 +15,8 @@ type request struct {
 	rpc.Call
 	deadline    time.Duration // When a waiting request is answered with BLOCKED.
 	isPreloaded bool
+	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
+	precedesOracleTS bool
 }
 
 // leader is the unreplicated state of one term of leadership.

@@ -31,11 +31,11 @@ func (l *leader) planOnePhase(command *wire.ShardCommand) {
 }
 
 // applyOnePhase commits the transaction that result created. It leaves it prepared if one of its
-// adds would precede a version that was applied after the leader chose commitTS.
+// adds or blind writes would precede a version that was applied after the leader chose commitTS.
 func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp) prewriteResult {
 	prewrite := &result.created.prewrite
 	for _, mutation := range prewrite.Mutations {
-		if mutation.Operation == wire.Operation_ADD && s.store.ChangedSince(mutation.Key, commitTS-1) {
+		if (mutation.Blind || mutation.Operation == wire.Operation_ADD) && s.store.ChangedSince(mutation.Key, commitTS-1) {
 			return result
 		}
 	}

@@ -23,8 +23,9 @@ const (
 // oracleSync is the state of the leader's requests to the oracle, of which one is in flight at most.
 type oracleSync struct {
 	isInFlight, isScheduled bool
-	// Both hold requests with a timestamp above lease.limit. Those in checking arrived before the
-	// request in flight was sent, so its reply exceeds every valid timestamp among them.
+	latestTS                keyspace.Timestamp // The oracle's last reply.
+	// Both hold requests with a timestamp above lease.limit, or with a failed condition. Those in checking
+	// arrived before the request in flight was sent, so its reply exceeds every valid timestamp among them.
 	arrived, checking []request
 }
 
@@ -51,8 +52,12 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 func (l *leader) admitRequest(r request) {
 	if getRequestTimestamp(r.Request) <= l.lease.limit {
 		l.dispatch(r)
-		return
+	} else {
+		l.waitForOracle(r)
 	}
+}
+
+func (l *leader) waitForOracle(r request) {
 	if r.Request.GetCommit() == nil && r.Request.GetFinalize() == nil {
 		l.park(&l.oracle.arrived, len(l.oracle.arrived), r)
 	} else {
@@ -106,8 +111,11 @@ func (l *leader) requestTimestamp(above keyspace.Timestamp) {
 
 func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	checked, arrived := l.oracle.checking, l.oracle.arrived
-	l.oracle.checking, l.oracle.arrived = nil, nil
+	l.oracle.checking, l.oracle.arrived, l.oracle.latestTS = nil, nil, oracleTS
 	l.waiterCount -= len(checked) + len(arrived)
+	for index := range checked {
+		checked[index].precedesOracleTS = true
+	}
 	if oracleTS+leaseSpan/2 > l.lease.limit {
 		l.lease.limit = oracleTS + leaseSpan
 		l.extendLease()

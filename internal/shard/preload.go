@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 )
 
@@ -10,11 +10,11 @@ const maxPreloadCount = 64
 
 // startPreload reports whether r must wait while its keys are read from the disk outside the loop,
 // which meanwhile serves other requests. See journal/fleet.md.
-func (l *leader) startPreload(r request, read *wire.ReadRequest) bool {
+func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) bool {
 	if r.isPreloaded || l.preloadCount == maxPreloadCount {
 		return false
 	}
-	preload := l.store.PlanPreload(read.Keys, read.Ts)
+	preload := l.store.PlanPreload(keys, ts)
 	if preload != nil {
 		l.runPreload(r, preload)
 	}

@@ -56,16 +56,22 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 			}
 		}
 	}
+	conditions := prewrite.Conditions
+	if len(conditions) > 0 && !l.evaluateConditions(r, prewrite) {
+		return
+	}
 	command := &wire.ShardCommand{Prewrite: prewrite}
 	l.planOnePhase(command)
+	prewrite.Conditions = nil
 	l.propose(command, r)
+	prewrite.Conditions = conditions // The command is encoded, and r may start over.
 	l.expediteTurn(prewrite)
 }
 
 // isConflictLikely reports whether mutation, of the transaction that started at startTS, will conflict
 // unless holder aborts, and nothing suggests that it will. See journal/latency-tail.md.
 func (l *leader) isConflictLikely(startTS keyspace.Timestamp, mutation *wire.Mutation, holder *preparedTxn) bool {
-	return mutation.Operation != wire.Operation_ADD && !holder.mayCommitBy(startTS) &&
+	return mutation.Operation != wire.Operation_ADD && !mutation.Blind && !holder.mayCommitBy(startTS) &&
 		holder.release.GetState() != wire.TxnState_ABORTED && !l.isExpired(holder)
 }
 
@@ -105,7 +111,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 // checkVersions returns an error if the committed versions of its key rule out mutation.
 func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mutation) *wire.Error {
 	if mutation.Operation != wire.Operation_ADD {
-		if s.store.ChangedSince(mutation.Key, prewrite.StartTs) {
+		if !mutation.Blind && s.store.ChangedSince(mutation.Key, prewrite.StartTs) {
 			return newConflictError(prewrite.StartTs, mutation.Key, "was written after the transaction started")
 		}
 		return nil

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// Only the leader evaluates conditions, so the log holds no expected value and a follower reads
+// nothing. A value cannot change between that evaluation and the Apply of the prewrite: an earlier
+// command can write a key only through an applied lock or an intent, which the evaluation covers, and
+// one that locks the key makes the prewrite start over. See journal/conditional-writes.md.
+
+// evaluateConditions reports whether all conditions of prewrite hold. Otherwise r has been refused or
+// parked. Every lock on their keys must be released.
+func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) bool {
+	keys := make([][]byte, 0, 4)
+	for _, condition := range prewrite.Conditions {
+		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
+	}
+	if l.startPreload(r, keys, math.MaxUint64) {
+		return false
+	}
+	if l.intents.coversKeys(math.MaxUint64, keys...) {
+		l.waitForIntents(r)
+		return false
+	}
+	for index, condition := range prewrite.Conditions {
+		if !l.hasLatestValue(keys[index], condition) {
+			l.failCondition(r, prewrite.StartTs, keys[index])
+			return false
+		}
+	}
+	return true
+}
+
+func (l *leader) hasLatestValue(key []byte, expected *wire.Condition) bool {
+	defer l.responses.clearValues()
+	latest := l.responses.addValue()
+	l.readKey(key, math.MaxUint64, latest)
+	return latest.Found == expected.Found && bytes.Equal(latest.Value, expected.Value)
+}
+
+// failCondition reports a mismatch, which passes through no log. It is therefore served like a read
+// at a timestamp that was issued after r arrived, which a deposed leader cannot answer wrongly.
+func (l *leader) failCondition(r request, startTS keyspace.Timestamp, key []byte) {
+	if !r.precedesOracleTS {
+		l.waitForOracle(r)
+	} else if l.admitRead(r, startTS, max(l.oracle.latestTS, l.lease.maxTS)) {
+		failure := rpc.Errorf(wire.ErrorCode_CONDITION_FAILED, "txn %d: key %q does not have the expected value", startTS, key)
+		failure.Key = key
+		r.Fail(failure)
+	}
+}
+
+// checkConditions returns the total size of the expected values of prewrite, if they are well-formed.
+func checkConditions(prewrite *wire.PrewriteRequest) (size int, err *wire.Error) {
+	previousIndex := -1
+	for _, condition := range prewrite.Conditions {
+		index := int(condition.MutationIndex)
+		switch {
+		case index <= previousIndex || index >= len(prewrite.Mutations):
+			return 0, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST,
+				"mutation_index is %d, expected %d to %d", index, previousIndex+1, len(prewrite.Mutations)-1)
+		case prewrite.Mutations[index].Operation == wire.Operation_ADD:
+			return 0, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "mutation %d is an ADD, which cannot have a condition", index)
+		case !condition.Found && len(condition.Value) > 0:
+			return 0, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the condition of mutation %d has a value, but found is false", index)
+		}
+		previousIndex, size = index, size+len(condition.Value)
+	}
+	return size, nil
+}
