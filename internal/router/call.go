@@ -92,7 +92,7 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 		if isCurrentCopy {
 			call.recordDequeue(response)
 			route.recordAnswer(address, call.sentAt, now)
-			call.startedAt, call.sentAt, call.resendAt, call.resendCount = now, now, 0, 0
+			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
 			if code == wire.ErrorCode_BLOCKED {
 				r.dispatch(call)
 			}

@@ -36,6 +36,7 @@ type route struct {
 	pingCount   int    // The rounds of the current search.
 	nextAddress int    // An index in addresses, modulo its length.
 	nextPingAt  time.Duration
+	repingTimes map[string]time.Duration // By the address of a node with an unanswered ping.
 }
 
 // IsUnreachable reports whether no leader of group has answered for a second despite attempts.
@@ -61,7 +62,10 @@ func (r *Router) findRoute(group keyspace.GroupID) *route {
 
 func (r *Router) growRoutes(groupCount int) {
 	for len(r.routes) < groupCount {
-		r.routes = append(r.routes, &route{group: keyspace.GroupID(len(r.routes)), addresses: r.seeds, window: loadcontrol.NewWindow(r.loop)})
+		r.routes = append(r.routes, &route{
+			group: keyspace.GroupID(len(r.routes)), addresses: r.seeds,
+			window: loadcontrol.NewWindow(r.loop), repingTimes: map[string]time.Duration{},
+		})
 	}
 }
 

@@ -16,10 +16,9 @@ const (
 	minPingDelay  = 2 * time.Millisecond
 	maxPingDelay  = 20 * time.Millisecond
 	idlePingDelay = 100 * time.Millisecond
-	// suspectPingDelay applies instead during the first suspectDuration of a leader's silence, in which
-	// no successor is elected. The leader may be overloaded, and every router of the cluster pings it.
-	suspectDuration  = 600 * time.Millisecond
-	suspectPingDelay = 75 * time.Millisecond
+	// repingDelay is how long a node that has not answered a ping gets no other. It may be overloaded,
+	// and every router of the cluster pings it.
+	repingDelay = 600 * time.Millisecond
 	// pingTimeout is long because a round does not wait for earlier pings, and a slow leader must
 	// still be found.
 	pingTimeout = 5 * time.Second
@@ -65,11 +64,7 @@ func (r *Router) runSearchRound(route *route) {
 	if route.callCount == 0 {
 		limit = idlePingDelay
 	}
-	delay := min(minPingDelay*time.Duration(route.pingCount+1), limit)
-	if route.leader != "" && now-route.silentSince < suspectDuration {
-		delay = suspectPingDelay
-	}
-	route.nextPingAt = now + r.addJitter(delay)
+	route.nextPingAt = now + r.addJitter(min(minPingDelay*time.Duration(route.pingCount+1), limit))
 	route.pingCount++
 	if r.maps.current == nil || route.pingCount > len(route.addresses) {
 		r.refreshMap()
@@ -93,8 +88,13 @@ func (r *Router) pingRedirect(route *route, mayFollow bool) {
 // A second one waits for the next round, so two stale redirects cannot form a busy loop.
 func (r *Router) ping(route *route, address string, mayFollow bool) {
 	sentAt := r.loop.Now()
+	if sentAt < route.repingTimes[address] {
+		return
+	}
+	route.repingTimes[address] = sentAt + repingDelay
 	request := &wire.Request{Group: route.group, Body: &wire.Request_Ping{Ping: &wire.PingRequest{}}}
 	r.CallNode(address, request, pingTimeout, func(response *wire.Response) {
+		delete(route.repingTimes, address)
 		switch {
 		case !route.isSearching:
 		case isFromLeader(response):

@@ -19,6 +19,9 @@ import (
 // answers BLOCKED. A longer silence therefore suggests a failed leader.
 const MaxWait = 500 * time.Millisecond
 
+// MaxQueueTime is the longest that a leader holds a request after it has answered QUEUED.
+const MaxQueueTime = 3 * time.Second
+
 // ErrClusterMismatch is the cause of a disconnect from a node of another cluster.
 var ErrClusterMismatch = errors.New("cluster ID mismatch")
 
