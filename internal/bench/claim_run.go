@@ -26,7 +26,7 @@ type claimRun struct {
 	tenants tenantSampler
 	// batchSize is the most keys in a call of store.
 	batchSize int
-	lanes     [laneCount]struct {
+	stripes   [stripeCount]struct {
 		mutex  sync.Mutex
 		ledger claimLedger
 	}
@@ -94,14 +94,14 @@ func (r *claimRun) run(ctx context.Context) (Result, error) {
 func (r *claimRun) step(w *worker, _ time.Time) (sample, error) {
 	tenant := r.tenants.drawTenant(w.random)
 	result, err := r.execute(w, claim.EncodeKeys(tenant, w.random.IntN(claim.JobsPerTenant)))
-	lane := &r.lanes[w.index%laneCount]
-	lane.mutex.Lock()
+	stripe := &r.stripes[w.index%stripeCount]
+	stripe.mutex.Lock()
 	if result.isCommitted {
-		lane.ledger.Committed.add(hashUint64(uint64(tenant)), 1)
+		stripe.ledger.Committed.add(hashUint64(uint64(tenant)), 1)
 	} else if r.client == nil { // Only runTxn settles unknown outcomes.
-		lane.ledger.UnknownCount++
+		stripe.ledger.UnknownCount++
 	}
-	lane.mutex.Unlock()
+	stripe.mutex.Unlock()
 	return w.newSample(operationClaim, tenant, result), err
 }
 
@@ -165,11 +165,11 @@ func (r *claimRun) readSequences(ctx context.Context) (sequences claimSequences,
 // verify checks that each tenant's sequences have risen by its number of committed claims.
 func (r *claimRun) verify(ctx context.Context, initial claimSequences, result *Result) error {
 	r.options.logProgress("verifying")
-	lanes := make([]claimLedger, laneCount)
-	for index := range lanes {
-		lanes[index] = r.lanes[index].ledger
+	stripes := make([]claimLedger, stripeCount)
+	for index := range stripes {
+		stripes[index] = r.stripes[index].ledger
 	}
-	ledgers, err := exchange(ctx, r.client, r.options, "ledger", sumClaimLedgers(lanes))
+	ledgers, err := exchange(ctx, r.client, r.options, "ledger", sumClaimLedgers(stripes))
 	if err == nil && r.client != nil {
 		isClaimKey := func(key []byte) bool { return len(key) == claim.KeySize && key[0] == claim.KeyPrefix }
 		result.LocksLeft, err = countRemainingLocks(ctx, r.client, lockCleanupTimeout, isClaimKey)

@@ -226,15 +226,15 @@ func BenchmarkGenerator(b *testing.B) {
 		if stepCount.Add(1) > int64(b.N) {
 			return sample{}, errExhausted
 		}
-		lane := &run.lanes[w.random.IntN(laneCount)]
-		lane.takeTask(now)
+		stripe := &run.stripes[w.random.IntN(stripeCount)]
+		stripe.takeTask(now)
 		job := generateJob(w.random, run.tenantNames[run.tenants.drawTenant(w.random)], now)
 		job.State = jobqueue.Ready
 		change := transition{from: job.Entry(), to: job.Entry()}
-		lane.mutex.Lock()
-		defer lane.mutex.Unlock()
-		lane.recordTransition(change)
-		run.scheduleSuccessors(w, lane, task{kind: taskEnqueue}, change, 0, true, now)
+		stripe.mutex.Lock()
+		defer stripe.mutex.Unlock()
+		stripe.recordTransition(change)
+		run.scheduleSuccessors(w, stripe, task{kind: taskEnqueue}, change, 0, true, now)
 		return sample{}, nil
 	}, func(Interval) {})
 	require.NoError(b, err)

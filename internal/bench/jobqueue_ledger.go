@@ -40,7 +40,7 @@ func fingerprintJob(id jobqueue.ID, tenant string, detail uint64) uint64 {
 }
 
 // recordTransition adds a committed change to the ledger. The caller holds the mutex.
-func (l *jobQueueLane) recordTransition(change transition) {
+func (l *jobQueueStripe) recordTransition(change transition) {
 	l.ledger.add(change.from, -1)
 	l.ledger.add(change.to, 1)
 	if change.resident.version > 0 {

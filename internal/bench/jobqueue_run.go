@@ -20,7 +20,7 @@ type jobQueueRun struct {
 	queue       *jobqueue.Queue
 	tenants     tenantSampler
 	tenantNames []string
-	lanes       [laneCount]jobQueueLane
+	stripes     [stripeCount]jobQueueStripe
 	damage      damageLog
 	lockTimeout time.Duration
 }
@@ -101,11 +101,11 @@ func (r *jobQueueRun) enqueueBacklog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		lane := &r.lanes[batchIndex%laneCount]
-		lane.mutex.Lock()
-		defer lane.mutex.Unlock()
+		stripe := &r.stripes[batchIndex%stripeCount]
+		stripe.mutex.Lock()
+		defer stripe.mutex.Unlock()
 		for _, job := range jobs {
-			lane.recordTransition(transition{to: job.Entry()})
+			stripe.recordTransition(transition{to: job.Entry()})
 		}
 		return nil
 	})

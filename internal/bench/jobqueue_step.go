@@ -34,10 +34,10 @@ var taskOperations = [...]operation{
 	taskDeleteDead: operationDelete, taskPoll: operationEmptyPoll, taskClaim: operationClaim, taskEnqueue: operationEnqueue,
 }
 
-// step runs the next task of a random lane, records its effect and schedules what follows from it.
+// step runs the next task of a random stripe, records its effect and schedules what follows from it.
 func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
-	lane := &r.lanes[w.random.IntN(laneCount)]
-	current := lane.takeTask(now)
+	stripe := &r.stripes[w.random.IntN(stripeCount)]
+	current := stripe.takeTask(now)
 	var change transition
 	residentIndex := int64(-1)
 	if r.options.ResidentKeys > 0 && w.random.Float64() < residentFraction {
@@ -61,14 +61,14 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 			return sample{}, err
 		}
 	}
-	lane.mutex.Lock()
+	stripe.mutex.Lock()
 	if result.isCommitted {
-		lane.recordTransition(change)
-		r.scheduleSuccessors(w, lane, current, change, int32(tenant), result.isAcknowledged(), now)
+		stripe.recordTransition(change)
+		r.scheduleSuccessors(w, stripe, current, change, int32(tenant), result.isAcknowledged(), now)
 	} else {
-		r.scheduleRecovery(lane, current, result.err, now)
+		r.scheduleRecovery(stripe, current, result.err, now)
 	}
-	lane.mutex.Unlock()
+	stripe.mutex.Unlock()
 	return r.classifyResult(w, current, change, tenant, result), nil
 }
 

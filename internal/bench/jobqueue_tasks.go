@@ -41,9 +41,9 @@ type task struct {
 // taskQueue is a FIFO of tasks with about equal delays, and so in about the order of dueAt.
 type taskQueue []task
 
-// jobQueueLane is one of the independent parts of a generator's state. A task and its successors
-// stay in one lane.
-type jobQueueLane struct {
+// jobQueueStripe is one of the independent parts of a generator's state. A task and its successors
+// stay in one stripe.
+type jobQueueStripe struct {
 	mutex sync.Mutex
 	// queues holds per kind the tasks with the usual delay, and those that are repeated or postponed.
 	queues [taskEnqueue]struct{ regular, postponed taskQueue }
@@ -55,7 +55,7 @@ type jobQueueLane struct {
 }
 
 // takeTask removes and returns the most urgent due task.
-func (l *jobQueueLane) takeTask(now time.Time) task {
+func (l *jobQueueStripe) takeTask(now time.Time) task {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	nowNanoseconds := now.UnixNano()
@@ -72,13 +72,13 @@ func (l *jobQueueLane) takeTask(now time.Time) task {
 }
 
 // schedule adds next with the usual delay of its kind. The caller holds the mutex.
-func (l *jobQueueLane) schedule(next task, kind taskKind, dueAt time.Time) {
+func (l *jobQueueStripe) schedule(next task, kind taskKind, dueAt time.Time) {
 	next.kind, next.dueAt = kind, dueAt.UnixNano()
 	l.queues[kind].regular = append(l.queues[kind].regular, next)
 }
 
 // postpone adds next with another delay than the usual one. The caller holds the mutex.
-func (l *jobQueueLane) postpone(next task, kind taskKind, dueAt time.Time) {
+func (l *jobQueueStripe) postpone(next task, kind taskKind, dueAt time.Time) {
 	next.kind, next.dueAt = kind, dueAt.UnixNano()
 	l.queues[kind].postponed = append(l.queues[kind].postponed, next)
 }

@@ -40,10 +40,10 @@ func (r *jobQueueRun) verify(ctx context.Context, result *Result) error {
 	r.options.logProgress("verifying")
 	var ownLedger, ledger indexDigests
 	var residentSamples []residentVersion
-	for index := range r.lanes {
-		lane := &r.lanes[index]
-		ownLedger.merge(lane.ledger)
-		residentSamples = append(residentSamples, lane.residentSamples[:min(lane.rewriteCount, len(lane.residentSamples))]...)
+	for index := range r.stripes {
+		stripe := &r.stripes[index]
+		ownLedger.merge(stripe.ledger)
+		residentSamples = append(residentSamples, stripe.residentSamples[:min(stripe.rewriteCount, len(stripe.residentSamples))]...)
 	}
 	ledgers, err := exchange(ctx, r.client, r.options, "ledger", ownLedger)
 	if err != nil {

@@ -27,7 +27,7 @@ func (f *damageFixture) commit(body func(*primakv.Txn) (transition, error)) (cha
 		change, err = body(txn)
 		return err
 	})
-	f.run.lanes[0].recordTransition(change)
+	f.run.stripes[0].recordTransition(change)
 	return change
 }
 
@@ -107,12 +107,12 @@ func TestJobQueueVerificationDetectsDamage(t *testing.T) {
 	}{
 		{"none", "", func(*damageFixture) {}},
 		{"lost enqueue", ledgerMismatch, func(f *damageFixture) {
-			f.run.lanes[0].recordTransition(transition{to: jobqueue.Entry{State: jobqueue.Ready, JobID: jobqueue.NewID(), Tenant: "0"}})
+			f.run.stripes[0].recordTransition(transition{to: jobqueue.Entry{State: jobqueue.Ready, JobID: jobqueue.NewID(), Tenant: "0"}})
 		}},
 		{"lost heartbeat", ledgerMismatch, func(f *damageFixture) {
 			renewed := f.lease
 			renewed.Expiry = renewed.Expiry.Add(time.Second)
-			f.run.lanes[0].recordTransition(transition{from: f.lease.Entry(), to: renewed.Entry()})
+			f.run.stripes[0].recordTransition(transition{from: f.lease.Entry(), to: renewed.Entry()})
 		}},
 		{"duplicated enqueue", ledgerMismatch, func(f *damageFixture) {
 			f.update(func(txn *primakv.Txn) error {
@@ -121,7 +121,7 @@ func TestJobQueueVerificationDetectsDamage(t *testing.T) {
 			})
 		}},
 		{"double completion", ledgerMismatch, func(f *damageFixture) {
-			f.run.lanes[0].recordTransition(f.commit(f.applyTask(taskComplete, f.lease)))
+			f.run.stripes[0].recordTransition(f.commit(f.applyTask(taskComplete, f.lease)))
 		}},
 		{"completion under a revoked lease", ledgerMismatch, completeUnderRevokedLease},
 		{"missing job record", "differ from a recount", deleteFirstKey("j")},
@@ -147,7 +147,7 @@ func TestJobQueueVerificationDetectsDamage(t *testing.T) {
 			})
 		}},
 		{"lost resident rewrite", "has version 0, expected at least 1", func(f *damageFixture) {
-			f.run.lanes[0].recordTransition(transition{resident: residentVersion{version: 1}})
+			f.run.stripes[0].recordTransition(transition{resident: residentVersion{version: 1}})
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

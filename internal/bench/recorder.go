@@ -9,8 +9,8 @@ const (
 	// intervalDuration is the resolution of Result.Series. Intervals start at its multiples in Unix
 	// time, so those of different generators coincide.
 	intervalDuration = 500 * time.Millisecond
-	// laneCount is the number of independently locked parts of any state that all workers share.
-	laneCount = 16
+	// stripeCount is the number of independently locked parts of any state that all workers share.
+	stripeCount = 16
 )
 
 // operation is a row of Result.Mix.
@@ -57,10 +57,10 @@ type sample struct {
 type recorder struct {
 	start, end time.Time
 	onLatency  func(latency time.Duration, isFailed bool) // May be nil.
-	lanes      [laneCount]recorderLane
+	stripes    [stripeCount]recorderStripe
 }
 
-type recorderLane struct {
+type recorderStripe struct {
 	mutex        sync.Mutex
 	interval     intervalCounts
 	latencies    latencyHistograms
@@ -70,22 +70,22 @@ type recorderLane struct {
 
 func newRecorder(start, end time.Time) *recorder {
 	r := &recorder{start: start, end: end}
-	for index := range r.lanes {
-		r.lanes[index].interval.latencies = newHistogram()
-		r.lanes[index].latencies = newLatencyHistograms()
+	for index := range r.stripes {
+		r.stripes[index].interval.latencies = newHistogram()
+		r.stripes[index].latencies = newLatencyHistograms()
 	}
 	return r
 }
 
-func (r *recorder) record(laneIndex int, s sample, scheduled, ended time.Time) {
-	lane := &r.lanes[laneIndex%laneCount]
-	lane.mutex.Lock()
-	defer lane.mutex.Unlock()
+func (r *recorder) record(stripeIndex int, s sample, scheduled, ended time.Time) {
+	stripe := &r.stripes[stripeIndex%stripeCount]
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
 	isAfterWarmup := !ended.Before(r.start)
 	if isAfterWarmup && ended.Before(r.end) {
-		lane.mix[s.operation]++
+		stripe.mix[s.operation]++
 		if s.operation.isAcknowledgedWrite() {
-			lane.attemptCount += int64(s.attemptCount)
+			stripe.attemptCount += int64(s.attemptCount)
 		}
 	}
 	if !s.operation.hasLatency() {
@@ -95,31 +95,31 @@ func (r *recorder) record(laneIndex int, s sample, scheduled, ended time.Time) {
 	if r.onLatency != nil {
 		r.onLatency(latency, s.operation == operationFailed)
 	}
-	recordLatency(lane.interval.latencies, latency)
+	recordLatency(stripe.interval.latencies, latency)
 	if s.operation == operationFailed {
-		lane.interval.failed++
+		stripe.interval.failed++
 	} else {
-		lane.interval.acknowledged++
+		stripe.interval.acknowledged++
 	}
 	if isAfterWarmup && s.isBusiestTenant {
-		recordLatency(lane.latencies.busiestTenant, latency)
+		recordLatency(stripe.latencies.busiestTenant, latency)
 	} else if isAfterWarmup {
-		recordLatency(lane.latencies.otherTenants, latency)
+		recordLatency(stripe.latencies.otherTenants, latency)
 	}
 }
 
 // closeInterval returns the samples since its previous call.
 func (r *recorder) closeInterval(start time.Time) Interval {
 	total := intervalCounts{latencies: newHistogram()}
-	for index := range r.lanes {
-		lane := &r.lanes[index]
-		lane.mutex.Lock()
-		total.latencies.Merge(lane.interval.latencies)
-		total.acknowledged += lane.interval.acknowledged
-		total.failed += lane.interval.failed
-		lane.interval.latencies.Reset()
-		lane.interval.acknowledged, lane.interval.failed = 0, 0
-		lane.mutex.Unlock()
+	for index := range r.stripes {
+		stripe := &r.stripes[index]
+		stripe.mutex.Lock()
+		total.latencies.Merge(stripe.interval.latencies)
+		total.acknowledged += stripe.interval.acknowledged
+		total.failed += stripe.interval.failed
+		stripe.interval.latencies.Reset()
+		stripe.interval.acknowledged, stripe.interval.failed = 0, 0
+		stripe.mutex.Unlock()
 	}
 	return total.summarize(convertToUnixSeconds(start))
 }
@@ -128,12 +128,12 @@ func (r *recorder) closeInterval(start time.Time) Interval {
 func (r *recorder) fillResult(result *Result) {
 	result.Mix = map[string]int64{}
 	latencies := newLatencyHistograms()
-	for index := range r.lanes {
-		lane := &r.lanes[index]
-		latencies.busiestTenant.Merge(lane.latencies.busiestTenant)
-		latencies.otherTenants.Merge(lane.latencies.otherTenants)
-		result.Attempts += lane.attemptCount
-		for kind, count := range lane.mix {
+	for index := range r.stripes {
+		stripe := &r.stripes[index]
+		latencies.busiestTenant.Merge(stripe.latencies.busiestTenant)
+		latencies.otherTenants.Merge(stripe.latencies.otherTenants)
+		result.Attempts += stripe.attemptCount
+		for kind, count := range stripe.mix {
 			if count > 0 {
 				result.Mix[operationNames[kind]] += count
 			}
