@@ -52,7 +52,7 @@ func (l *limiter) computeLimit() float64 {
 	inUse := min(l.limit, 2*float64(l.round.peakCount))
 	// The latency also shows the queues of the sender and of the network. It cannot tell them from a
 	// longer route, so it restricts only a limit above baseLimit.
-	ceiling := max(scaleLimit(inUse, l.lowestLatency+targetDelay, l.round.lowestLatency), baseLimit)
+	ceiling := max(scaleLimit(inUse, 2*l.lowestLatency+targetDelay, l.round.lowestLatency), baseLimit)
 	if l.round.lowestDelay <= targetDelay {
 		inUse = l.limit
 	}
