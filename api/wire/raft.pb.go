@@ -131,7 +131,7 @@ func (RaftMessageType) EnumDescriptor() ([]byte, []int) {
 type SnapshotResult int32
 
 const (
-	// The recipient has written the chunk and expects the next.
+	// The recipient expects more chunks.
 	SnapshotResult_SNAPSHOT_CHUNK_WRITTEN SnapshotResult = 0
 	// The recipient durably has the state through the snapshot's index.
 	SnapshotResult_SNAPSHOT_INSTALLED SnapshotResult = 1
@@ -605,11 +605,16 @@ type SnapshotChunk struct {
 	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The checkpoint that is being copied.
 	State *ReplicaState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Alternating keys and values, each preceded by its length as a varint.
+	// The next bytes of a stream of alternating keys and values, each preceded by its length as a varint.
+	// A chunk may end anywhere in that stream.
 	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// The XXH3 hash of data.
-	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	IsLast        bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	IsLast   bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The sender's clock, in nanoseconds.
+	SendTime int64 `protobuf:"varint,7,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The message only asks for a SnapshotAck. sequence is the first unacknowledged chunk.
+	IsProbe       bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,11 +691,30 @@ func (x *SnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 type SnapshotAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Result        SnapshotResult         `protobuf:"varint,3,opt,name=result,proto3,enum=primakv.wire.SnapshotResult" json:"result,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// The recipient has written all chunks before this one.
+	NextSequence uint64         `protobuf:"varint,2,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	Result       SnapshotResult `protobuf:"varint,3,opt,name=result,proto3,enum=primakv.wire.SnapshotResult" json:"result,omitempty"`
+	// The highest send_time of the messages that next_sequence reflects.
+	SendTime int64 `protobuf:"varint,4,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The number of snapshots that the recipient's node is receiving.
+	TransferCount uint32 `protobuf:"varint,5,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,9 +756,9 @@ func (x *SnapshotAck) GetTransferId() uint64 {
 	return 0
 }
 
-func (x *SnapshotAck) GetSequence() uint64 {
+func (x *SnapshotAck) GetNextSequence() uint64 {
 	if x != nil {
-		return x.Sequence
+		return x.NextSequence
 	}
 	return 0
 }
@@ -744,6 +768,20 @@ func (x *SnapshotAck) GetResult() SnapshotResult {
 		return x.Result
 	}
 	return SnapshotResult_SNAPSHOT_CHUNK_WRITTEN
+}
+
+func (x *SnapshotAck) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *SnapshotAck) GetTransferCount() uint32 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
 }
 
 // ReplicaState is stored in a replica's space, atomically with each checkpoint.
@@ -1159,7 +1197,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vcommit_term\x18\x05 \x01(\x04R\n" +
-	"commitTerm\"\xc7\x01\n" +
+	"commitTerm\"\xff\x01\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12\x1a\n" +
@@ -1167,12 +1205,16 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x1a.primakv.wire.ReplicaStateR\x05state\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\x80\x01\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12\x1b\n" +
+	"\tsend_time\x18\a \x01(\x03R\bsendTime\x12\x19\n" +
+	"\bis_probe\x18\b \x01(\bR\aisProbe\"\xcd\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
-	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\"\xaf\x02\n" +
+	"transferId\x12#\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
+	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xaf\x02\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +

@@ -123,6 +123,8 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.State = m.State.CloneVT()
 	r.Checksum = m.Checksum
 	r.IsLast = m.IsLast
+	r.SendTime = m.SendTime
+	r.IsProbe = m.IsProbe
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -145,8 +147,10 @@ func (m *SnapshotAck) CloneVT() *SnapshotAck {
 	}
 	r := new(SnapshotAck)
 	r.TransferId = m.TransferId
-	r.Sequence = m.Sequence
+	r.NextSequence = m.NextSequence
 	r.Result = m.Result
+	r.SendTime = m.SendTime
+	r.TransferCount = m.TransferCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +611,21 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.SendTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsLast {
 		i--
 		if m.IsLast {
@@ -683,13 +702,23 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransferCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.SendTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Result != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Result))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+	if m.NextSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSequence))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1188,6 +1217,12 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.IsLast {
 		n += 2
 	}
+	if m.SendTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.IsProbe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1201,11 +1236,17 @@ func (m *SnapshotAck) SizeVT() (n int) {
 	if m.TransferId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferId))
 	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	if m.NextSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextSequence))
 	}
 	if m.Result != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Result))
+	}
+	if m.SendTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.TransferCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2309,6 +2350,45 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2381,9 +2461,9 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSequence", wireType)
 			}
-			m.Sequence = 0
+			m.NextSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2393,7 +2473,7 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
+				m.NextSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2413,6 +2493,44 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Result |= SnapshotResult(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferCount", wireType)
+			}
+			m.TransferCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4385,6 +4503,45 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4457,9 +4614,9 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSequence", wireType)
 			}
-			m.Sequence = 0
+			m.NextSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4469,7 +4626,7 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
+				m.NextSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4489,6 +4646,44 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Result |= SnapshotResult(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferCount", wireType)
+			}
+			m.TransferCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,6 +21,8 @@ const NodeSpace SpaceID = 0
 type Engine interface {
 	// Space returns the space id, which is empty until written.
 	Space(id SpaceID) Space
+	// NewView returns the current content of the space id.
+	NewView(id SpaceID) View
 	// ListSpaces returns the non-empty spaces in ascending order.
 	ListSpaces() []SpaceID
 	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.

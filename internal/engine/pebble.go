@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -64,8 +65,8 @@ type Pebble struct {
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
 	reservations *semaphore.Weighted
 
-	iteratorMutex sync.Mutex
-	openIterators map[*pebble.Iterator]struct{} // Guarded by iteratorMutex.
+	readerMutex sync.Mutex
+	openReaders map[io.Closer]struct{} // Iterators and snapshots. Guarded by readerMutex.
 
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
@@ -86,7 +87,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	configureAllocatorOnce()
-	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openIterators: map[*pebble.Iterator]struct{}{}}
+	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openReaders: map[io.Closer]struct{}{}}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.rewriteRequests = make(chan region, 1)
 	if err := p.open(); err != nil {
@@ -160,13 +161,25 @@ func (p *Pebble) Close() error {
 	p.stopBackground()
 	p.background.Wait()
 	var err error
-	for iterator := range p.openIterators {
-		err = errors.Join(err, iterator.Close())
+	for reader := range p.openReaders {
+		err = errors.Join(err, reader.Close())
 	}
 	if err = errors.Join(err, p.db.Close()); err != nil {
 		return p.describeError(err)
 	}
 	return nil
+}
+
+func (p *Pebble) addOpenReader(reader io.Closer) {
+	p.readerMutex.Lock()
+	defer p.readerMutex.Unlock()
+	p.openReaders[reader] = struct{}{}
+}
+
+func (p *Pebble) removeOpenReader(reader io.Closer) {
+	p.readerMutex.Lock()
+	defer p.readerMutex.Unlock()
+	delete(p.openReaders, reader)
 }
 
 // Space implements Engine.

@@ -68,15 +68,17 @@ func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 }
 
 func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
+	return s.newIteratorOn(s.engine.db, start, end)
+}
+
+func (s *pebbleSpace) newIteratorOn(reader pebble.Reader, start, end []byte) Iterator {
 	options := pebble.IterOptions{LowerBound: encodeKey(s.id, start), UpperBound: encodeEnd(s.id, end)}
 	if bytes.Compare(options.LowerBound, options.UpperBound) > 0 {
 		options.UpperBound = options.LowerBound
 	}
-	iterator, err := s.engine.db.NewIter(&options)
+	iterator, err := reader.NewIter(&options)
 	s.engine.check(err)
-	s.engine.iteratorMutex.Lock()
-	defer s.engine.iteratorMutex.Unlock()
-	s.engine.openIterators[iterator] = struct{}{}
+	s.engine.addOpenReader(iterator)
 	return &pebbleIterator{space: s, iterator: iterator}
 }
 
@@ -105,9 +107,7 @@ func (i *pebbleIterator) Key() []byte { return i.iterator.Key()[prefixSize:] }
 
 func (i *pebbleIterator) Close() {
 	engine := i.space.engine
-	engine.iteratorMutex.Lock()
-	delete(engine.openIterators, i.iterator)
-	engine.iteratorMutex.Unlock()
+	engine.removeOpenReader(i.iterator)
 	if err := i.iterator.Close(); !pebble.IsCorruptionError(err) { // A move has reported that.
 		engine.check(err)
 	}

@@ -44,9 +44,9 @@ type Timing struct {
 	// ApplyBurstBytes is the size of the committed entries at which a follower applies them without
 	// further delay. The default is 128 KiB.
 	ApplyBurstBytes int
-	// SnapshotChunkBytes is the size at which a snapshot chunk ends. The default is 512 KiB.
+	// SnapshotChunkBytes is the size of a snapshot chunk. The default is 32 KiB.
 	SnapshotChunkBytes int
-	// SnapshotBytesPerSecond limits each snapshot transfer. The default is 32 MiB.
+	// SnapshotBytesPerSecond limits the snapshots that a node sends, and those that it receives. The default is 128 MiB.
 	SnapshotBytesPerSecond int
 }
 
@@ -60,8 +60,8 @@ func (c Config) withDefaults() Config {
 	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit, 1<<30))
 	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/256))
 	t.ApplyBurstBytes = cmp.Or(t.ApplyBurstBytes, 128<<10)
-	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
-	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
+	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 32<<10)
+	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 128<<20)
 	return c
 }
 

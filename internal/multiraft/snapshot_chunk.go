@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // maxSnapshotsPerNode bounds the concurrent transfers of a node in each direction.
@@ -29,38 +31,61 @@ func (s *snapshotSlots) tryAcquire() bool {
 func (s *snapshotSlots) release() { s.usedCount.Add(-1) }
 
 // isReservedKey reports whether key belongs to this package instead of the state machine.
-func isReservedKey(key []byte) bool { return len(key) > 0 && key[0] == 0 }
+func isReservedKey(key []byte) bool { return len(key) == 0 || key[0] == 0 }
 
 // snapshotReader cuts one consistent view of a space into chunks. Its methods may block.
 type snapshotReader struct {
-	iterator engine.Iterator
-	state    *wire.ReplicaState
-	hasEntry bool
+	view    engine.View
+	state   *wire.ReplicaState
+	buffer  []byte // The encoded entries before nextKey that are in no chunk yet.
+	nextKey []byte // nil after the last entry.
 }
 
-func openSnapshotReader(space engine.Space) (*snapshotReader, error) {
-	iterator := space.NewIterator(nil, nil)
-	if !iterator.SeekGE([]byte(stateKey)) || string(iterator.Key()) != stateKey {
-		iterator.Close()
+// readHeader reads the state of the view, and returns chunk 0.
+func (s *snapshotReader) readHeader() (*wire.SnapshotChunk, error) {
+	iterator := s.view.NewIterator([]byte(stateKey), keyspace.Successor([]byte(stateKey)))
+	defer iterator.Close()
+	if !iterator.First() {
 		return nil, errors.New("space has no replica state")
 	}
 	state, err := decodeState(iterator.Value())
-	if err != nil {
-		iterator.Close()
-		return nil, err
-	}
-	return &snapshotReader{iterator: iterator, state: state, hasEntry: iterator.First()}, nil
+	s.state, s.nextKey = state, []byte{1} // The lowest key above the reserved ones.
+	return &wire.SnapshotChunk{State: state, Checksum: xxh3.Hash(nil)}, err
 }
 
-// readChunk returns the next entries, until they reach size bytes.
-func (s *snapshotReader) readChunk(size int) *wire.SnapshotChunk {
-	var data []byte
-	for ; s.hasEntry && len(data) < size; s.hasEntry = s.iterator.Next() {
-		if key := s.iterator.Key(); !isReservedKey(key) {
-			data = appendField(appendField(data, key), s.iterator.Value())
-		}
+// readChunks returns up to maxCount chunks of size bytes each. The first call returns only chunk 0, so
+// that a busy peer refuses the transfer before any data is read.
+func (s *snapshotReader) readChunks(maxCount, size int) (chunks []*wire.SnapshotChunk, err error) {
+	if s.state == nil {
+		header, err := s.readHeader()
+		return append(chunks, header), err
 	}
-	return &wire.SnapshotChunk{State: s.state, Data: data, Checksum: xxh3.Hash(data), IsLast: !s.hasEntry}
+	s.fillBuffer(maxCount * size)
+	for isLast := false; !isLast && len(chunks) < maxCount; {
+		data := s.buffer[:min(size, len(s.buffer))]
+		s.buffer = s.buffer[len(data):]
+		isLast = len(s.buffer) == 0 && s.nextKey == nil
+		chunks = append(chunks, &wire.SnapshotChunk{State: s.state, Data: data, Checksum: xxh3.Hash(data), IsLast: isLast})
+	}
+	return chunks, nil
+}
+
+// fillBuffer encodes entries until the buffer has size bytes. It leaves no iterator open, because an
+// iterator keeps the engine from deleting the obsolete tables of all spaces.
+func (s *snapshotReader) fillBuffer(size int) {
+	if len(s.buffer) >= size || s.nextKey == nil {
+		return
+	}
+	iterator := s.view.NewIterator(s.nextKey, nil)
+	defer iterator.Close()
+	s.buffer = slices.Grow(s.buffer, size+size/8-len(s.buffer))
+	hasEntry := iterator.First()
+	for ; hasEntry && len(s.buffer) < size; hasEntry = iterator.Next() {
+		s.buffer = appendField(appendField(s.buffer, iterator.Key()), iterator.Value())
+	}
+	if s.nextKey = nil; hasEntry {
+		s.nextKey = slices.Clone(iterator.Key())
+	}
 }
 
 func appendField(data, field []byte) []byte {
@@ -78,27 +103,37 @@ func cutField(data []byte) (field, rest []byte, ok bool) {
 
 type keyValue struct{ key, value []byte }
 
-// decodeChunk returns the entries of chunk, which alias its data.
-func decodeChunk(chunk *wire.SnapshotChunk) ([]keyValue, error) {
-	if actual := xxh3.Hash(chunk.Data); actual != chunk.Checksum {
-		return nil, fmt.Errorf("checksum is %#x, expected %#x", actual, chunk.Checksum)
-	}
-	var entries []keyValue
-	for data := chunk.Data; len(data) > 0; {
+// decodeKeyValues returns the complete entries at the start of data, which they alias, and the bytes after them.
+func decodeKeyValues(data []byte) (entries []keyValue, remainder []byte, err error) {
+	for {
 		key, rest, hasKey := cutField(data)
 		value, rest, hasValue := cutField(rest)
-		if !hasKey || !hasValue || isReservedKey(key) {
-			return nil, fmt.Errorf("entry at offset %d is truncated or has a reserved key", len(chunk.Data)-len(data))
+		if !hasKey || !hasValue {
+			return entries, data, nil
+		}
+		if isReservedKey(key) {
+			return nil, nil, fmt.Errorf("key %q is reserved", key)
 		}
 		entries, data = append(entries, keyValue{key: key, value: value}), rest
 	}
-	return entries, nil
 }
 
-// writeChunk writes all entries of chunk to space, or none if it is damaged. It may block.
-func writeChunk(space engine.Space, chunk *wire.SnapshotChunk) error {
-	entries, err := decodeChunk(chunk)
-	if len(entries) == 0 {
+// snapshotWriter reassembles the entries of consecutive chunks.
+type snapshotWriter struct {
+	remainder []byte // The start of an entry that later chunks complete.
+}
+
+// writeChunks writes the entries that chunks complete to space. It may block.
+func (s *snapshotWriter) writeChunks(space engine.Space, chunks []*wire.SnapshotChunk) error {
+	data := s.remainder
+	for _, chunk := range chunks {
+		data = append(data, chunk.Data...)
+	}
+	entries, remainder, err := decodeKeyValues(data)
+	if len(remainder) > 0 && chunks[len(chunks)-1].IsLast {
+		return fmt.Errorf("the last %d bytes are an incomplete entry", len(remainder))
+	}
+	if s.remainder = remainder; len(entries) == 0 {
 		return err
 	}
 	batch := space.NewBatch()
@@ -106,5 +141,6 @@ func writeChunk(space engine.Space, chunk *wire.SnapshotChunk) error {
 		batch.Set(entry.key, entry.value)
 	}
 	batch.Commit()
+	s.remainder = append(data[:0], remainder...)
 	return nil
 }

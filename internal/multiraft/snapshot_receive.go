@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 )
@@ -9,9 +11,13 @@ import (
 type incomingSnapshot struct {
 	term, id     uint64
 	space        engine.SpaceID
-	nextSequence uint64
+	writer       snapshotWriter
+	nextSequence uint64                         // The first chunk that has not been passed to writer.
+	chunks       map[uint64]*wire.SnapshotChunk // The received chunks from nextSequence onward, by sequence.
+	// unanswered is the message with the highest send time since the last write began, or nil.
+	unanswered   *wire.RaftMessage
 	idleTicks    int
-	isWriting    bool // Work outside the loop uses space.
+	isWriting    bool // Work outside the loop uses space and writer.
 	isInstalling bool // That work makes space the replica's state.
 }
 
@@ -26,21 +32,18 @@ func (r *replica) receiveSnapshotChunk(message *wire.RaftMessage) {
 	switch {
 	case r.skipSnapshot(message):
 	case isSameTerm && chunk.TransferId < transfer.id:
-	case isSameTerm && chunk.TransferId == transfer.id:
-		transfer.idleTicks = 0
-		if chunk.Sequence < transfer.nextSequence {
-			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
-		} else if chunk.Sequence == transfer.nextSequence && !transfer.isWriting {
-			r.storeChunk(message)
-		}
+	case isSameTerm && chunk.TransferId == transfer.id && (!chunk.IsProbe || chunk.Sequence <= transfer.nextSequence):
+		r.acceptChunk(message)
 	default:
 		r.abortIncomingSnapshot()
 		if chunk.Sequence != 0 || !r.worker.host.incomingSnapshots.tryAcquire() {
 			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
 			return
 		}
-		r.incoming = &incomingSnapshot{term: message.Term, id: chunk.TransferId, space: r.worker.host.allocateSpace()}
-		r.storeChunk(message)
+		r.incoming = &incomingSnapshot{
+			term: message.Term, id: chunk.TransferId, space: r.worker.host.allocateSpace(), chunks: map[uint64]*wire.SnapshotChunk{},
+		}
+		r.acceptChunk(message)
 	}
 }
 
@@ -59,23 +62,63 @@ func (r *replica) skipSnapshot(message *wire.RaftMessage) bool {
 }
 
 func (r *replica) acknowledgeChunk(message *wire.RaftMessage, result wire.SnapshotResult) {
-	r.send(&wire.RaftMessage{
-		Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term,
-		Ack: &wire.SnapshotAck{TransferId: message.Chunk.TransferId, Sequence: message.Chunk.Sequence, Result: result},
-	})
+	ack := &wire.SnapshotAck{TransferId: message.Chunk.TransferId, Result: result, SendTime: message.Chunk.SendTime}
+	if result == wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN {
+		ack.NextSequence, ack.TransferCount = r.incoming.nextSequence, uint32(r.worker.host.incomingSnapshots.usedCount.Load())
+	}
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term, Ack: ack})
 }
 
-func (r *replica) storeChunk(message *wire.RaftMessage) {
+// acceptChunk handles a chunk or a probe of the current transfer.
+func (r *replica) acceptChunk(message *wire.RaftMessage) {
+	chunk, transfer := message.Chunk, r.incoming
+	transfer.idleTicks = 0
+	switch {
+	case chunk.IsProbe || chunk.Sequence < transfer.nextSequence || chunk.Sequence >= transfer.nextSequence+maxWindowChunks:
+	case xxh3.Hash(chunk.Data) != chunk.Checksum:
+		r.logger.Warn("dropping snapshot chunk with a wrong checksum", "sequence", chunk.Sequence)
+	default:
+		transfer.chunks[chunk.Sequence] = chunk
+	}
+	if transfer.unanswered == nil || chunk.SendTime > transfer.unanswered.Chunk.SendTime {
+		transfer.unanswered = message
+	}
+	r.writeReceivedChunks()
+}
+
+// takeConsecutiveChunks removes the chunks that continue the transfer without a gap.
+func (s *incomingSnapshot) takeConsecutiveChunks() (chunks []*wire.SnapshotChunk) {
+	for ; s.chunks[s.nextSequence] != nil; s.nextSequence++ {
+		chunks = append(chunks, s.chunks[s.nextSequence])
+		delete(s.chunks, s.nextSequence)
+	}
+	return chunks
+}
+
+// writeReceivedChunks writes and acknowledges together all that has arrived since the previous write began.
+func (r *replica) writeReceivedChunks() {
+	transfer := r.incoming
+	if transfer.isWriting || transfer.unanswered == nil {
+		return
+	}
+	message, chunks := transfer.unanswered, transfer.takeConsecutiveChunks()
+	transfer.unanswered = nil
+	if len(chunks) == 0 {
+		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
+		return
+	}
 	var err error
-	r.writeIncomingSpace(func(space engine.Space) { err = writeChunk(space, message.Chunk) }, func() {
+	r.writeIncomingSpace(func(space engine.Space) { err = transfer.writer.writeChunks(space, chunks) }, func() {
 		switch {
 		case err != nil:
-			r.logger.Warn("dropping damaged snapshot chunk", "sequence", message.Chunk.Sequence, "error", err)
-		case message.Chunk.IsLast:
+			r.logger.Error("refusing malformed snapshot", "error", err)
+			r.abortIncomingSnapshot()
+			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
+		case chunks[len(chunks)-1].IsLast:
 			r.installSnapshot(message)
 		default:
-			r.incoming.nextSequence++
 			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
+			r.writeReceivedChunks()
 		}
 	})
 }
@@ -116,7 +159,7 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 		commitState(space.NewBatch(), state)
 		w.config.Engine.Flush()
 	}, func() {
-		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", message.Chunk.Sequence)
+		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", transfer.nextSequence)
 		r.incoming = nil
 		w.host.incomingSnapshots.release()
 		w.destroyReplica(r)

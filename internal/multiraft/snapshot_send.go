@@ -8,20 +8,23 @@ import (
 	"github.com/primakv/primakv/api/wire"
 )
 
-// retransmitTicks is how long a snapshot chunk may stay unacknowledged before it is sent again.
-const retransmitTicks = 3
+// probeTicks is how long a transfer waits for an acknowledgement before it asks for one.
+const probeTicks = 3
 
-// outgoingSnapshot sends the leader's last checkpoint to one peer, one chunk at a time.
+// outgoingSnapshot sends the leader's last checkpoint to one peer.
 type outgoingSnapshot struct {
 	id       uint64
-	minIndex uint64          // At most the index of the snapshot. The entries above it are retained.
-	reader   *snapshotReader // Owned by the work outside the loop while isReading.
+	minIndex uint64             // At most the index of the snapshot. The entries above it are retained.
+	state    *wire.ReplicaState // nil until chunk 0 is read.
+	reader   snapshotReader     // Owned by the work outside the loop while isReading.
+	window   sendWindow
 
-	chunk        *wire.SnapshotChunk // The unacknowledged chunk, or nil.
-	nextSequence uint64
-	waitTicks    int
-	nextReadTime time.Duration // Enforces Timing.SnapshotBytesPerSecond.
-	isReading    bool
+	peerTransferCount int           // The snapshots that the peer's node is receiving.
+	nextReadTime      time.Duration // Enforces Timing.SnapshotBytesPerSecond.
+	waitTicks         int           // Since the last acknowledgement or probe.
+	isThrottled       bool          // A timer waits for nextReadTime.
+	isReading         bool
+	hasReadAll        bool
 }
 
 // startOutgoingSnapshot handles a MsgSnap. After a failure, Raft repeats it at the next heartbeat.
@@ -38,47 +41,65 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	default:
 		l.snapshotCount++
 		p.snapshot = &outgoingSnapshot{id: l.snapshotCount, minIndex: r.store.checkpoint.AppliedIndex}
-		r.readNextChunk(p, p.snapshot)
+		r.fillSnapshotWindow(p, p.snapshot)
 	}
 }
 
-func (r *replica) readNextChunk(p *peer, transfer *outgoingSnapshot) {
-	if p.snapshot != transfer {
+// fillSnapshotWindow reads and sends as many chunks as the window and the rate limit allow.
+func (r *replica) fillSnapshotWindow(p *peer, transfer *outgoingSnapshot) {
+	chunkCount := transfer.window.countFreeSlots()
+	if p.snapshot != transfer || transfer.isReading || transfer.isThrottled || transfer.hasReadAll || chunkCount <= 0 {
 		return
 	}
-	config, loop := r.worker.config, r.worker.loop
-	var chunk *wire.SnapshotChunk
+	config, loop, space := r.worker.config, r.worker.loop, r.store.space
+	if delay := transfer.nextReadTime - loop.Now(); delay > 0 {
+		transfer.isThrottled = true
+		loop.After(delay, func() {
+			transfer.isThrottled, transfer.nextReadTime = false, 0
+			r.fillSnapshotWindow(p, transfer)
+		})
+		return
+	}
+	var chunks []*wire.SnapshotChunk
 	var err error
-	transfer.isReading = true
+	transfer.isReading, transfer.nextReadTime = true, loop.Now()
 	loop.Go(func() {
-		if transfer.reader != nil {
-			chunk = transfer.reader.readChunk(config.Timing.SnapshotChunkBytes)
-		} else if transfer.reader, err = openSnapshotReader(config.Engine.Space(r.store.space)); err == nil {
-			chunk = transfer.reader.readChunk(0) // A busy peer refuses before any data is read.
+		if transfer.reader.view == nil {
+			transfer.reader.view = config.Engine.NewView(space)
 		}
+		chunks, err = transfer.reader.readChunks(chunkCount, config.Timing.SnapshotChunkBytes)
 	}, func() {
 		transfer.isReading = false
 		switch {
 		case p.snapshot != transfer:
-			transfer.closeReader()
+			transfer.reader.view.Close()
 		case err != nil:
 			r.logger.Error("cannot read snapshot", "error", err)
 			r.endOutgoingSnapshot(p)
 		default:
-			chunk.TransferId, chunk.Sequence = transfer.id, transfer.nextSequence
-			transfer.chunk = chunk
-			transfer.nextSequence++
-			transfer.nextReadTime = loop.Now() + time.Duration(len(chunk.Data))*time.Second/time.Duration(config.Timing.SnapshotBytesPerSecond)
-			r.sendChunk(p)
+			r.sendNewChunks(p, chunks)
+			r.fillSnapshotWindow(p, transfer)
 		}
 	})
 }
 
-func (r *replica) sendChunk(p *peer) {
-	p.snapshot.waitTicks = 0
-	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: p.snapshot.chunk})
+func (r *replica) sendNewChunks(p *peer, chunks []*wire.SnapshotChunk) {
+	w, transfer := r.worker, p.snapshot
+	transferCount := max(int(w.host.outgoingSnapshots.usedCount.Load()), transfer.peerTransferCount)
+	for _, chunk := range chunks {
+		chunk.TransferId = transfer.id
+		transfer.state, transfer.hasReadAll = chunk.State, chunk.IsLast
+		transfer.nextReadTime += time.Duration(transferCount*len(chunk.Data)) * time.Second / time.Duration(w.config.Timing.SnapshotBytesPerSecond)
+		transfer.window.addChunk(chunk, w.loop.Now())
+		r.sendChunk(p, chunk)
+	}
 }
 
+func (r *replica) sendChunk(p *peer, chunk *wire.SnapshotChunk) {
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: chunk})
+}
+
+// tickOutgoingSnapshot repeats no data, since a timeout cannot tell a slow link or disk from a loss.
 func (r *replica) tickOutgoingSnapshot(p *peer) {
 	transfer := p.snapshot
 	if transfer == nil {
@@ -87,29 +108,32 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 	transfer.waitTicks++
 	if p.silentTicks > 2*r.worker.host.electionTicks {
 		r.endOutgoingSnapshot(p)
-	} else if transfer.chunk != nil && transfer.waitTicks >= retransmitTicks {
-		r.sendChunk(p)
+	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= probeTicks {
+		transfer.waitTicks = 0
+		r.sendChunk(p, &wire.SnapshotChunk{
+			TransferId: transfer.id, State: transfer.state, IsProbe: true,
+			Sequence: transfer.window.acknowledgedCount, SendTime: int64(r.worker.loop.Now()),
+		})
 	}
 }
 
 func (r *replica) receiveSnapshotAck(message *wire.RaftMessage) {
 	p, ack := r.findPeer(message), message.Ack
-	if p == nil || p.snapshot == nil {
+	if p == nil || p.snapshot == nil || p.snapshot.state == nil || ack.TransferId != p.snapshot.id {
 		return
 	}
-	transfer, chunk := p.snapshot, p.snapshot.chunk
-	if chunk == nil || ack.TransferId != chunk.TransferId || ack.Sequence != chunk.Sequence {
-		return
-	}
+	transfer := p.snapshot
 	switch ack.Result {
 	case wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN:
-		transfer.chunk = nil
-		loop := r.worker.loop
-		loop.After(max(0, transfer.nextReadTime-loop.Now()), func() { r.readNextChunk(p, transfer) })
+		transfer.waitTicks, transfer.peerTransferCount = 0, int(min(ack.TransferCount, maxSnapshotsPerNode))
+		for _, lost := range transfer.window.handleAck(ack, r.worker.loop.Now()) {
+			r.sendChunk(p, lost)
+		}
+		r.fillSnapshotWindow(p, transfer)
 	case wire.SnapshotResult_SNAPSHOT_INSTALLED:
 		r.receiveFromFollower(&wire.RaftMessage{
 			Type: wire.RaftMessageType_RAFT_APPEND_RESPONSE, From: p.id, To: r.id,
-			Term: message.Term, Nonce: message.Nonce, Index: chunk.State.AppliedIndex,
+			Term: message.Term, Nonce: message.Nonce, Index: transfer.state.AppliedIndex,
 		})
 		r.endOutgoingSnapshot(p)
 	default:
@@ -127,12 +151,6 @@ func (r *replica) endOutgoingSnapshot(p *peer) {
 	// Raft ignores this report if the peer has already acknowledged the snapshot's index.
 	r.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
 	if !transfer.isReading {
-		transfer.closeReader()
-	}
-}
-
-func (s *outgoingSnapshot) closeReader() {
-	if s.reader != nil {
-		s.reader.iterator.Close()
+		transfer.reader.view.Close()
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
 )
 
 // startLaggingCluster returns a cluster whose node 3 is down and needs a snapshot.
@@ -71,25 +71,22 @@ func TestLogIsRetainedDuringASlowSnapshot(t *testing.T) {
 	require.Greater(t, c.Now()-start, 5*time.Second, "the rate limit applies")
 }
 
-func FuzzDecodeChunk(f *testing.F) {
+func FuzzDecodeKeyValues(f *testing.F) {
 	f.Add(appendField(appendField(nil, []byte("key")), []byte("value")))
 	f.Add(appendField(appendField(nil, []byte(stateKey)), nil))
 	f.Add([]byte{1, 'k', 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, err := decodeChunk(&wire.SnapshotChunk{Data: data, Checksum: xxh3.Hash(data) + 1})
-		require.ErrorContains(t, err, "checksum")
-		entries, err := decodeChunk(&wire.SnapshotChunk{Data: data, Checksum: xxh3.Hash(data)})
-		if err != nil {
-			require.Empty(t, entries)
-			return
-		}
+		entries, remainder, err := decodeKeyValues(data)
+		writeErr := new(snapshotWriter).writeChunks(engine.NewMemory().Space(1), []*wire.SnapshotChunk{{Data: data, IsLast: true}})
+		require.Equal(t, err != nil || len(remainder) > 0, writeErr != nil)
 		var encoded []byte
 		for _, entry := range entries {
 			require.False(t, isReservedKey(entry.key))
 			encoded = appendField(appendField(encoded, entry.key), entry.value)
 		}
-		decoded, err := decodeChunk(&wire.SnapshotChunk{Data: encoded, Checksum: xxh3.Hash(encoded)})
+		decoded, remainder, err := decodeKeyValues(encoded)
 		require.NoError(t, err)
+		require.Empty(t, remainder)
 		require.Equal(t, entries, decoded)
 	})
 }

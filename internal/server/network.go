@@ -60,7 +60,7 @@ func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
 	n := &network{logger: config.Logger, started: make(chan struct{})}
-	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started})
+	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger})
 	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

@@ -24,6 +24,17 @@ import (
 // MaxFrameSize is the limit on the encoded size of a wire.Frame, and so of one message.
 const MaxFrameSize = 32 << 20
 
+// maxRequestSize leaves room in a frame for a Raft message that replicates any request.
+const maxRequestSize = MaxFrameSize - 1<<20
+
+// getSizeLimit returns the limit on the encoded size of one message in field.
+func getSizeLimit(field protowire.Number) int {
+	if field == requestField {
+		return maxRequestSize
+	}
+	return MaxFrameSize
+}
+
 const frameHeaderSize = 4
 
 // The field numbers of wire.Frame.
@@ -87,6 +98,9 @@ func readFrame(reader io.Reader) (*wire.Frame, error) {
 	}
 	if err := decode.Frame(frame, buffer); err != nil {
 		return nil, fmt.Errorf("%w: malformed frame of %d bytes: %w", errProtocol, size, err)
+	}
+	if size > maxRequestSize && len(frame.Requests) > 0 {
+		return nil, fmt.Errorf("%w: frame of requests has %d bytes, the limit is %d", errProtocol, size, maxRequestSize)
 	}
 	return frame, nil
 }

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -36,6 +38,8 @@ type PoolConfig struct {
 	ClusterID func() string
 	// Started, unless it is nil, delays all connections until it is closed. Messages are queued.
 	Started <-chan struct{}
+	// Logger reports the oversized messages that no response can report. It defaults to slog.Default.
+	Logger *slog.Logger
 }
 
 // connectionMap is keyed by address.
@@ -63,13 +67,14 @@ var _ rpc.Sender = (*Pool)(nil)
 // NewPool returns a pool without connections.
 func NewPool(config PoolConfig) *Pool {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, nextDialAt: map[string]time.Time{}}
 	p.connections.Store(&connectionMap{})
 	return p
 }
 
-// SendRequest implements rpc.Sender. A request above MaxFrameSize is answered with TOO_LARGE.
+// SendRequest implements rpc.Sender. A request above maxRequestSize is answered with TOO_LARGE.
 func (p *Pool) SendRequest(address string, request *wire.Request) {
 	p.sendRequest(address, request, (*connection).send)
 }
@@ -92,20 +97,22 @@ func (p *Pool) sendRequest(address string, request *wire.Request, send sendFunc)
 	if connection == nil {
 		return
 	}
-	if err := send(connection, requestField, request); err != nil && request.Id != 0 {
+	if err := send(connection, requestField, request); err != nil && request.Id == 0 {
+		p.config.Logger.Error("dropped a request", "peer", address, "group", request.Group, "error", err)
+	} else if err != nil {
 		failure := rpc.Errorf(wire.ErrorCode_TOO_LARGE, "send request: %v", err)
 		p.config.Receiver.ReceiveResponses(address, []*wire.Response{{Id: request.Id, Error: failure}})
 	}
 }
 
-// SendRaft implements rpc.Sender. A message above MaxFrameSize is reported as a disconnect.
+// SendRaft implements rpc.Sender. A message above MaxFrameSize is logged and dropped.
 func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
 	connection := p.getIdentifiedConnection(address)
 	if connection == nil {
 		return
 	}
 	if err := connection.send(raftMessageField, message); err != nil {
-		connection.abort(fmt.Errorf("send Raft message: %w", err))
+		p.config.Logger.Error("dropped a Raft message", "peer", address, "group", message.Group, "type", message.Type, "error", err)
 	}
 }
 

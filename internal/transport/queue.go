@@ -46,8 +46,8 @@ type sendQueue struct {
 func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	size := body.SizeVT()
 	fieldSize := protowire.SizeTag(field) + protowire.SizeBytes(size)
-	if fieldSize > MaxFrameSize {
-		return false, fmt.Errorf("%w: it has %d bytes, the limit is %d", errTooLarge, fieldSize, MaxFrameSize)
+	if limit := getSizeLimit(field); fieldSize > limit {
+		return false, fmt.Errorf("%w: it has %d bytes, the limit is %d", errTooLarge, fieldSize, limit)
 	}
 	// A large message is encoded outside the mutex, so that it does not delay other senders.
 	var ownFrame *frameBuffer

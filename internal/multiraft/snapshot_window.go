@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	// maxWindowChunks bounds the memory of a transfer on both nodes.
+	maxWindowChunks = 128
+	// targetQueueDelay is how long a transfer's chunks may delay the Raft messages that share their link.
+	targetQueueDelay = 5 * time.Millisecond
+	// windowGain is the fraction by which a window grows or shrinks in one round trip.
+	windowGain = 0.25
+	// drainPeriod is the number of round trips after which a window empties, to measure its base round trip again.
+	drainPeriod = 16
+)
+
+// sendWindow is the congestion control of one snapshot transfer. Like LEDBAT, it grows until its own chunks
+// lengthen the round trip by targetQueueDelay, in the network or before the peer's disk. The zero value
+// allows one chunk. See journal/snapshot-transfer.md.
+type sendWindow struct {
+	acknowledgedCount uint64
+	inFlight          []sentChunk // Invariant: their sequences rise by one from acknowledgedCount.
+	extraSlots        float64     // The size of the window in chunks, less one.
+	// baseRoundTrip is a moving average of the round trips that the transfer did not lengthen. With a
+	// minimum instead, the delays that other work causes would keep the window at one chunk.
+	baseRoundTrip time.Duration
+	// baseAge counts the chunks that were added since the window was last empty.
+	baseAge int
+	// delayedCount counts the consecutive chunks whose round trip exceeded the target.
+	delayedCount int
+}
+
+type sentChunk struct {
+	*wire.SnapshotChunk
+	wasWindowEmpty bool
+}
+
+func (w *sendWindow) getSize() int { return 1 + int(w.extraSlots) }
+
+func (w *sendWindow) countFreeSlots() int {
+	size := w.getSize()
+	if len(w.inFlight) > 0 && w.baseAge >= drainPeriod*size {
+		return 0
+	}
+	return size - len(w.inFlight)
+}
+
+// addChunk sets the sequence and the send time of chunk.
+func (w *sendWindow) addChunk(chunk *wire.SnapshotChunk, now time.Duration) {
+	chunk.Sequence, chunk.SendTime = w.acknowledgedCount+uint64(len(w.inFlight)), int64(now)
+	if w.baseAge++; len(w.inFlight) == 0 {
+		w.baseAge = 0
+	}
+	w.inFlight = append(w.inFlight, sentChunk{SnapshotChunk: chunk, wasWindowEmpty: len(w.inFlight) == 0})
+}
+
+// handleAck returns the chunks to send again. A connection keeps the order of its messages, so a chunk is
+// lost only if the peer lacks it after receiving a later message.
+func (w *sendWindow) handleAck(ack *wire.SnapshotAck, now time.Duration) (lost []*wire.SnapshotChunk) {
+	w.inFlight = slices.DeleteFunc(w.inFlight, func(chunk sentChunk) bool {
+		isWritten := chunk.Sequence < ack.NextSequence
+		if isWritten {
+			w.acknowledgedCount++
+			w.adjustSize(chunk, now-time.Duration(chunk.SendTime))
+		} else if chunk.SendTime < ack.SendTime {
+			chunk.SendTime = int64(now)
+			lost = append(lost, chunk.SnapshotChunk)
+		}
+		return isWritten
+	})
+	if len(lost) > 0 {
+		w.extraSlots /= 2
+	}
+	return lost
+}
+
+func (w *sendWindow) adjustSize(chunk sentChunk, roundTrip time.Duration) {
+	if chunk.wasWindowEmpty {
+		w.baseRoundTrip += (roundTrip - w.baseRoundTrip) / 2
+	}
+	if roundTrip <= w.baseRoundTrip+targetQueueDelay {
+		w.extraSlots, w.delayedCount = min(w.extraSlots+windowGain, maxWindowChunks-1), 0
+	} else if w.delayedCount++; w.delayedCount > 2*w.getSize() { // Unlike jitter, a queue delays every chunk.
+		w.extraSlots = max(w.extraSlots-windowGain, 0)
+	}
+}
