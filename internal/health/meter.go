@@ -1,0 +1,46 @@
+package health
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/internal/eventloop"
+)
+
+// LoopMeter measures the delays of one event loop for a Monitor. Its methods run on that loop.
+type LoopMeter struct {
+	loop         eventloop.Loop
+	ticks, syncs window
+	syncStarts   []time.Duration // Of the syncs in progress, the oldest first.
+
+	mutex     sync.Mutex // Guards the summaries as of the last tick.
+	cpu, disk summary
+}
+
+// BeginSync records the start of a sync of the log.
+func (m *LoopMeter) BeginSync() { m.syncStarts = append(m.syncStarts, m.loop.Now()) }
+
+// EndSync records the end of the oldest sync in progress.
+func (m *LoopMeter) EndSync() {
+	m.syncs.recordDelay(m.syncStarts[0], m.loop.Now())
+	m.syncStarts = slices.Delete(m.syncStarts, 0, 1)
+}
+
+// RecordTick records that a timer with the period Config.Interval, which was due at dueAt, runs now.
+func (m *LoopMeter) RecordTick(dueAt time.Duration) {
+	now := m.loop.Now()
+	m.ticks.recordDelay(dueAt, now)
+	if len(m.syncStarts) > 0 {
+		m.syncs.recordDelay(m.syncStarts[0], now) // It may never end.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cpu, m.disk = m.ticks.summarize(now), m.syncs.summarize(now)
+}
+
+func (m *LoopMeter) getSummaries() (cpu, disk summary) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.cpu, m.disk
+}

@@ -1,0 +1,169 @@
+// Package health decides which nodes are too slow to lead.
+//
+// A node measures what a request to it would wait for: its event loops, the syncs of its log, and the
+// round trips to its peers, which are the nodes that share a group with it. It is slow if its sustained
+// delay far exceeds the peak delay of its median peer, so a load that delays all nodes makes none slow.
+// A stalled node cannot report, so each node also judges its peers by their round trips.
+// See journal/slow-nodes.md.
+//
+// The package performs no I/O, and is deterministic under eventloop.Scheduler.
+package health
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+)
+
+const (
+	// speedFactor is the ratio of delays that machines in working order may have.
+	speedFactor = 2
+	// minExcessDelay is about what a leadership transfer costs the requests that meet it.
+	minExcessDelay = 20 * time.Millisecond
+)
+
+func isExcessive(delay, reference time.Duration) bool {
+	return delay > speedFactor*reference+minExcessDelay
+}
+
+// Config holds the dependencies of a Monitor.
+type Config struct {
+	NodeID    uint32
+	Loop      eventloop.Loop
+	Interval  time.Duration // The period of Tick.
+	SendProbe func(nodeID uint32, probe *wire.HealthProbe)
+	Logger    *slog.Logger
+}
+
+// Monitor assesses one node and its peers. Its methods run on Config.Loop, unless they state otherwise.
+type Monitor struct {
+	config  Config
+	runID   uint64 // Random, and 0 before the first probe.
+	meters  []*LoopMeter
+	peers   []*peer
+	delays  nodeDelays // As of the last tick.
+	tracker conditionTracker
+
+	assessment atomic.Pointer[assessment]
+}
+
+// assessment is the immutable result of one tick.
+type assessment struct {
+	own        *wire.NodeHealth
+	conditions map[uint32]wire.HealthCondition // By node ID.
+}
+
+// nodeDelays holds the delays of one node by cause.
+type nodeDelays struct{ cpu, disk, network summary }
+
+func (d nodeDelays) merge() summary { return d.cpu.merge(d.disk).merge(d.network) }
+
+// findCause attributes the sustained delay. A late loop also prolongs the measured syncs and round
+// trips, which have more samples than the timer, so a fraction of their delay suffices to blame the CPU.
+func (d nodeDelays) findCause() wire.DelayCause {
+	switch delay := d.merge().sustained; {
+	case d.cpu.peak >= delay/4:
+		return wire.DelayCause_DELAY_CPU
+	case d.disk.sustained == delay:
+		return wire.DelayCause_DELAY_DISK
+	}
+	return wire.DelayCause_DELAY_NETWORK
+}
+
+// NewMonitor returns a monitor without peers.
+func NewMonitor(config Config) *Monitor {
+	m := &Monitor{config: config}
+	m.assessment.Store(&assessment{own: new(wire.NodeHealth)})
+	return m
+}
+
+// AddLoop returns the meter of one of the node's loops. It is called before the loops use the monitor.
+func (m *Monitor) AddLoop(loop eventloop.Loop) *LoopMeter {
+	empty := window{interval: m.config.Interval}
+	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty}
+	m.meters = append(m.meters, meter)
+	return meter
+}
+
+// GetCondition returns the condition of the local node or of a peer, and HEALTH_NORMAL for any other
+// nodeID. It may be called from any goroutine.
+func (m *Monitor) GetCondition(nodeID uint32) wire.HealthCondition {
+	return m.assessment.Load().conditions[nodeID]
+}
+
+// GetHealth describes the local node. It may be called from any goroutine, and its result is immutable.
+func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own }
+
+// Tick updates the conditions and probes the peers.
+func (m *Monitor) Tick() {
+	now := m.config.Loop.Now()
+	m.delays = m.collectDelays(now)
+	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
+	next.conditions[m.config.NodeID] = next.own.Condition
+	// The local node's own delays are part of each round trip.
+	reference, probe := m.delays.merge().peak, m.makeProbe(now)
+	for _, p := range m.peers {
+		p.unansweredTicks++
+		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
+		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
+		m.config.SendProbe(p.nodeID, probe)
+	}
+	m.assessment.Store(next)
+}
+
+func (m *Monitor) collectDelays(now time.Duration) (delays nodeDelays) {
+	for _, meter := range m.meters {
+		cpu, disk := meter.getSummaries()
+		delays.cpu, delays.disk = delays.cpu.merge(cpu), delays.disk.merge(disk)
+	}
+	var sustained, peaks []time.Duration
+	for _, p := range m.peers {
+		if roundTrips := p.roundTrips.summarize(now); roundTrips.peak > 0 {
+			sustained, peaks = append(sustained, roundTrips.sustained), append(peaks, roundTrips.peak)
+		}
+	}
+	delays.network = summary{computeLowerMedian(sustained), computeLowerMedian(peaks)}
+	return delays
+}
+
+// getPeerDelay returns the peak delay of the median peer among those with a recent response. An idle
+// peer says nothing about the speed of a disk, so it counts only if all are idle.
+func (m *Monitor) getPeerDelay() (delay time.Duration, isKnown bool) {
+	var all, writing []time.Duration
+	for _, p := range m.peers {
+		if p.report == nil || p.unansweredTicks > windowLength {
+			continue
+		}
+		if all = append(all, time.Duration(p.report.PeakDelayNs)); p.report.IsWriting {
+			writing = append(writing, time.Duration(p.report.PeakDelayNs))
+		}
+	}
+	if len(writing) > 0 {
+		return computeLowerMedian(writing), true
+	}
+	return computeLowerMedian(all), len(all) > 0
+}
+
+func (m *Monitor) assessLocalNode() *wire.NodeHealth {
+	delay, previous := m.delays.merge().sustained, m.GetHealth()
+	peerDelay, isKnown := m.getPeerDelay()
+	m.tracker.recordTick(isKnown && isExcessive(delay, peerDelay))
+	health, wasNormal := &wire.NodeHealth{Condition: m.tracker.getCondition()}, previous.Condition == wire.HealthCondition_HEALTH_NORMAL
+	switch health.Condition {
+	case wire.HealthCondition_HEALTH_SLOW:
+		health.Cause, health.DelayUs, health.PeerDelayUs = m.delays.findCause(), uint64(delay.Microseconds()), uint64(peerDelay.Microseconds())
+		if wasNormal {
+			m.config.Logger.Warn("this node is slow, and transfers its leaderships", "cause", GetCauseName(health.Cause), "delay", delay, "peer_delay", peerDelay)
+		}
+	case wire.HealthCondition_HEALTH_COOLDOWN:
+		health.Cause, health.DelayUs, health.PeerDelayUs = previous.Cause, previous.DelayUs, previous.PeerDelayUs
+	case wire.HealthCondition_HEALTH_NORMAL:
+		if !wasNormal {
+			m.config.Logger.Info("this node is no longer slow, and accepts leaderships")
+		}
+	}
+	return health
+}
