@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/bench"
+	"github.com/primakv/primakv/internal/clusterstatus"
 )
 
 // An interference scenario runs the jobqueue benchmark in an open loop, first alone and then beside a
@@ -66,6 +67,7 @@ func (i interference) execute(r *run) error {
 	if err != nil {
 		return err
 	}
+	initialTerms, initialErr := r.sumTerms()
 	_ = sleep(r.ctx, baselineDuration) // Run reports an interruption.
 	r.logger.Printf("start %s", i.name)
 	start := readClock()
@@ -74,7 +76,21 @@ func (i interference) execute(r *run) error {
 	err = i.apply(ctx, r)
 	r.logger.Printf("end %s", i.name)
 	queue.stop()
-	return errors.Join(err, r.reportInterference(queue, start))
+	finalTerms, finalErr := r.sumTerms()
+	r.addFigure("elections", finalTerms-initialTerms)
+	return errors.Join(err, initialErr, finalErr, r.reportInterference(queue, start))
+}
+
+// sumTerms adds the terms of all groups, as of the nodes' latest reports.
+func (r *run) sumTerms() (sum float64, err error) {
+	status, err := r.getStatus()
+	if err != nil {
+		return 0, err
+	}
+	for _, group := range clusterstatus.ListGroups(status) {
+		sum += float64(group.Term)
+	}
+	return sum, nil
 }
 
 // startJobQueue returns once the warm-up has ended. The workload ends by itself after duration, and
