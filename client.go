@@ -82,27 +82,27 @@ func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outc
 // repeat and to race. After ErrUnavailable, ErrOverloaded or the end of ctx, a Pending result means
 // that the outcome is unknown.
 func (c *Client) Abort(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
-	return exportOutcome(c.unwrap().Abort(ctx, coordinator.TxnID(id), keys))
+	return exportOutcome(c.unwrap().Abort(ctx, id.unwrap(), keys))
 }
 
 // Resolve aborts the transaction id if one of its locks has expired, and removes its locks if it is
 // decided either way. A transaction that is still alive stays Pending. Resolve is safe to repeat and
 // to race. keys, and a Pending result with an error, are as in Abort.
 func (c *Client) Resolve(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
-	return exportOutcome(c.unwrap().Resolve(ctx, coordinator.TxnID(id), keys))
+	return exportOutcome(c.unwrap().Resolve(ctx, id.unwrap(), keys))
 }
 
 // GetStatus returns the outcome of the transaction id and changes nothing. A transaction that never
 // started to commit is Pending. An error says nothing about the outcome.
 func (c *Client) GetStatus(ctx context.Context, id TxnID) (Outcome, error) {
-	return exportOutcome(c.unwrap().GetStatus(ctx, coordinator.TxnID(id)))
+	return exportOutcome(c.unwrap().GetStatus(ctx, id.unwrap()))
 }
 
 // ListLocks yields the locks of all shards, one shard after the other. An error ends the sequence.
 func (c *Client) ListLocks(ctx context.Context) iter.Seq2[Lock, error] {
 	return func(yield func(Lock, error) bool) {
 		for lock, err := range c.unwrap().ListLocks(ctx) {
-			if !yield(Lock{Key: lock.Key, Txn: TxnID(lock.Txn), Age: lock.Age}, err) {
+			if !yield(Lock{Key: lock.Key, Txn: exportTxnID(lock.Txn), Age: lock.Age}, err) {
 				return
 			}
 		}

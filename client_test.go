@@ -149,7 +149,7 @@ func TestResumedCommitsShareOneOutcome(t *testing.T) {
 	reads := (*internalclient.Txn)(original).ExportReadSet()
 	commit := func(value string) error {
 		options := coordinator.Options{LockTTL: primakv.MaxLockTTL}
-		txn, err := (*internalclient.Client)(client).Resume(f.ctx, coordinator.TxnID(original.ID()), reads, options)
+		txn, err := (*internalclient.Client)(client).Resume(f.ctx, coordinator.TxnID{StartTS: original.ID().StartTS, Primary: original.ID().Primary}, reads, options)
 		if err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (e *OutcomeUnknownError) Unwrap() error { return ErrOutcomeUnknown }
 // exportError puts an *OutcomeUnknownError in the chain of an error that reports an unknown outcome.
 func exportError(err error) error {
 	if unknown, ok := err.(*coordinator.OutcomeUnknownError); ok { //nolint:errorlint // A caller's wrapper must stay.
-		return fmt.Errorf("%w: %w", &OutcomeUnknownError{ID: TxnID(unknown.ID)}, unknown.Cause)
+		return fmt.Errorf("%w: %w", &OutcomeUnknownError{ID: exportTxnID(unknown.ID)}, unknown.Cause)
 	}
 	return err
 }

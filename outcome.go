@@ -10,14 +10,26 @@ import (
 // Timestamp orders transactions. It has no relation to any clock.
 type Timestamp = uint64
 
-// TxnID identifies a transaction. Its text form is safe in URLs and shell commands.
+// TxnID identifies a transaction. Its text form is safe in URLs and shell commands, and has a
+// checksum. An ID in the earlier form without one, which starts with "t1.", is accepted only if the
+// cluster has its record, and otherwise fails with ErrInvalidArgument.
 type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
+
+	lacksChecksum bool
+}
+
+func exportTxnID(id coordinator.TxnID) TxnID {
+	return TxnID{StartTS: id.StartTS, Primary: id.Primary, lacksChecksum: id.LacksChecksum}
+}
+
+func (id TxnID) unwrap() coordinator.TxnID {
+	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, LacksChecksum: id.lacksChecksum}
 }
 
 // String returns the text form.
-func (id TxnID) String() string { return coordinator.TxnID(id).String() }
+func (id TxnID) String() string { return id.unwrap().String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (id TxnID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
@@ -26,7 +38,7 @@ func (id TxnID) MarshalText() ([]byte, error) { return []byte(id.String()), nil 
 func (id *TxnID) UnmarshalText(text []byte) error {
 	parsed, err := coordinator.ParseTxnID(string(text))
 	if err == nil {
-		*id = TxnID(parsed)
+		*id = exportTxnID(parsed)
 	}
 	return err
 }

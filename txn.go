@@ -45,7 +45,7 @@ type ScanOptions struct {
 
 // ID returns the transaction's ID. It is complete once the primary key is chosen: by WithPrimary or
 // by the first write.
-func (t *Txn) ID() TxnID { return TxnID(t.unwrap().ID()) }
+func (t *Txn) ID() TxnID { return exportTxnID(t.unwrap().ID()) }
 
 // Get returns the value of key, or ErrNotFound.
 func (t *Txn) Get(ctx context.Context, key []byte) ([]byte, error) {

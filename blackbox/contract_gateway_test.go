@@ -18,7 +18,7 @@ func (f fixture) expectCode(nodeIndex int, method string, request object, expect
 }
 
 func (f fixture) buildCommitRequest(mutations ...object) object {
-	return object{"txn": f.expectCode(0, "Begin", object{}, "").Txn, "mutations": mutations}
+	return object{"txn": f.expectCode(0, "Begin", object{}, "").Txn, "noReads": true, "mutations": mutations}
 }
 
 func testGatewayErrors(f fixture) {
@@ -36,7 +36,7 @@ func testGatewayErrors(f fixture) {
 	f.expectCode(0, "Commit", f.buildCommitRequest(object{"key": "k", "delete": false}), refusals...)
 	f.expectCode(0, "Commit", f.buildCommitRequest(object{"key": "k", "put": strings.Repeat("v", 1<<20+1)}), refusals...)
 	request := f.buildCommitRequest(object{"key": "k", "put": ""})
-	request["readTokens"] = []string{f.expectCode(0, "Read", object{"keys": []string{"k"}}, "").ReadToken}
+	request["noReads"], request["readTokens"] = false, []string{f.expectCode(0, "Read", object{"keys": []string{"k"}}, "").ReadToken}
 	f.expectCode(0, "Commit", request, refusals...) // The token is from another transaction.
 	f.expectValue("k", nil)
 }
@@ -46,9 +46,9 @@ func testGatewayRetries(f fixture) {
 		f.commit(operation{Kind: deleteKind, Key: "retry/n"})
 		id := f.expectCode(0, "Begin", object{"primary": primary}, "").Txn
 		for nodeIndex := range 3 {
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "mutations": []object{{"key": "retry/n", "add": 1}}}, "")
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "mutations": []object{{"key": "retry/n", "add": 2}}}, "already_exists")
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "mutations": []object{{"key": "retry/other", "put": ""}}}, "already_exists")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/n", "add": 1}}}, "")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/n", "add": 2}}}, "already_exists")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/other", "put": ""}}}, "already_exists")
 			f.expectCode(nodeIndex, "Abort", object{"txn": id}, "failed_precondition")
 		}
 		f.expectValue("retry/n", encodeInteger(1))

@@ -56,12 +56,13 @@ func (w *worker) runGatewayTxn(ctx context.Context, p program) {
 		r.Operations, r.Returned = append(r.Operations, o), getElapsedTime()
 		readTokens, writes = append(readTokens, tokens...), append(writes, listClaimDeletes(o)...)
 	}
+	commit := object{"txn": r.ID, "readTokens": readTokens, "noReads": len(readTokens) == 0}
 	if p.isolation == primakv.Snapshot {
-		readTokens = nil
+		commit = object{"txn": r.ID, "snapshotIsolation": true}
 	}
 	if len(writes) > 0 {
 		r.Operations = append(r.Operations, writes...)
-		w.commitOnGateway(ctx, r, readTokens, writes)
+		w.commitOnGateway(ctx, r, commit, writes)
 	}
 }
 
@@ -98,16 +99,17 @@ func (w *worker) readFromGateway(ctx context.Context, r *txnRecord, o *operation
 }
 
 // commitOnGateway sends the same Commit to several nodes at once, disconnects early, and may race an Abort.
-func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, readTokens []string, writes []operation) {
+func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit object, writes []operation) {
 	var mutations []object
 	for _, o := range writes {
 		mutations = append(mutations, encodeMutation(o))
 	}
+	commit["mutations"] = mutations
 	var group sync.WaitGroup
 	for _, method := range []string{"Commit", "Commit", "Commit", "GetOutcome", "Abort"}[:1+w.random.IntN(5)] {
 		request := object{"txn": r.ID}
 		if method == "Commit" {
-			request["readTokens"], request["mutations"] = readTokens, mutations
+			request = commit
 		}
 		nodeIndex, delay, firstTimeout := w.random.IntN(60), w.chooseShortDelay(), 4*w.chooseShortDelay()
 		group.Go(func() {

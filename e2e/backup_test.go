@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
+	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/localcluster"
 )
 
@@ -136,7 +137,8 @@ func TestInterruptedRestoreIsReportedAndRerun(t *testing.T) {
 	// The marker of an earlier run makes the restore skip its scan, so a lock stalls only one batch.
 	target, targetCLI := startCluster(t, localcluster.Config{NodeCount: 1})
 	client, ctx := openClient(t, target.Endpoints()), newContext(t)
-	targetCLI.requireSuccess("put", "\xff\xffprimakv/restore-in-progress", "v1 checksum="+written.Checksum+" run=earlier")
+	const markerKey = "\xff\xffprimakv/restore-in-progress"
+	targetCLI.requireSuccess("put", markerKey, "v1 checksum="+written.Checksum+" run=earlier")
 	blocker, err := client.Begin(ctx, primakv.WithLockTTL(primakv.MaxLockTTL))
 	require.NoError(t, err)
 	require.NoError(t, blocker.Delete(getBankAccountKey(0)))
@@ -144,9 +146,19 @@ func TestInterruptedRestoreIsReportedAndRerun(t *testing.T) {
 	require.NoError(t, err)
 
 	targetCLI.requireFailure(exitUnavailable, "Run the same command again", "restore", path, "--timeout=2s")
-	earlierMarker := targetCLI.requireSuccess("scan", "--start=b")
+	targetCLI.requireFailure(exitUnavailable, "only part of a backup", "scan")
+	require.Contains(t, targetCLI.run("status").stdout, "a restore is unfinished")
+	(*internalclient.Client)(client).IgnoreRestore()
+	readMarker := func() (marker []byte) {
+		require.NoError(t, client.View(ctx, func(txn *primakv.Txn) (err error) {
+			marker, err = txn.Get(ctx, []byte(markerKey))
+			return err
+		}))
+		return marker
+	}
+	earlierMarker := readMarker()
 	restore := targetCLI.start("restore", path)
-	waitUntil(t, "the restore has written its marker", func() bool { return targetCLI.requireSuccess("scan", "--start=b") != earlierMarker })
+	waitUntil(t, "the restore has written its marker", func() bool { return !bytes.Equal(readMarker(), earlierMarker) })
 	interrupted := restore.stop(syscall.SIGINT)
 	require.Equal(t, exitInterrupted, interrupted.exitCode, "%s", interrupted)
 	require.Contains(t, interrupted.stderr, "Run the same command again")

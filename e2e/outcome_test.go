@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bufio"
+	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/localcluster"
 )
@@ -32,6 +35,15 @@ func TestLostCommitResponseIsAnUnknownOutcome(t *testing.T) {
 	id := regexp.MustCompile(`primakv resolve (\S+)'`).FindStringSubmatch(result.stderr)[1]
 	require.Contains(t, cli.requireSuccess("resolve", id), "committed")
 	require.Equal(t, 26, strings.Count(cli.requireSuccess("scan"), "value"))
+
+	var parsed primakv.TxnID
+	require.NoError(t, parsed.UnmarshalText([]byte(id)))
+	formatV1 := func(startTS uint64) string {
+		return fmt.Sprintf("t1.%d.%s", startTS, base64.RawURLEncoding.EncodeToString(parsed.Primary))
+	}
+	cli.requireFailure(exitUsage, "damaged", "abort", id[:len(id)-4])
+	cli.requireFailure(exitFailure, "no checksum and no record", "abort", formatV1(parsed.StartTS/10))
+	cli.requireFailure(exitConflict, "committed", "abort", formatV1(parsed.StartTS))
 }
 
 // startCommitResponseDropper returns the address of a proxy to nodeAddress. Once a connection has

@@ -852,16 +852,21 @@ func (*Mutation_Delete) isMutation_Operation() {}
 
 func (*Mutation_Add) isMutation_Operation() {}
 
+// CommitRequest needs exactly one of read_tokens, no_reads and snapshot_isolation.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	// The read_token of every Read and Scan. The transaction commits only if what they cover is
-	// unchanged, which makes it serializable. Without tokens it has snapshot isolation.
+	// unchanged, which makes it serializable.
 	ReadTokens [][]byte `protobuf:"bytes,2,rep,name=read_tokens,json=readTokens,proto3" json:"read_tokens,omitempty"`
 	// Applied in order.
-	Mutations     []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mutations []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Declares that the transaction has called neither Read nor Scan.
+	NoReads bool `protobuf:"varint,4,opt,name=no_reads,json=noReads,proto3" json:"no_reads,omitempty"`
+	// Checks only the keys that are put or deleted, which permits write skew.
+	SnapshotIsolation bool `protobuf:"varint,5,opt,name=snapshot_isolation,json=snapshotIsolation,proto3" json:"snapshot_isolation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -913,6 +918,20 @@ func (x *CommitRequest) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetNoReads() bool {
+	if x != nil {
+		return x.NoReads
+	}
+	return false
+}
+
+func (x *CommitRequest) GetSnapshotIsolation() bool {
+	if x != nil {
+		return x.SnapshotIsolation
+	}
+	return false
 }
 
 type GetOutcomeRequest struct {
@@ -1117,12 +1136,14 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\tput_bytes\x18\x04 \x01(\fH\x00R\bputBytes\x12\x18\n" +
 	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12\x12\n" +
 	"\x03add\x18\x06 \x01(\x12H\x00R\x03addB\v\n" +
-	"\toperation\"~\n" +
+	"\toperation\"\xc8\x01\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1f\n" +
 	"\vread_tokens\x18\x02 \x03(\fR\n" +
 	"readTokens\x12:\n" +
-	"\tmutations\x18\x03 \x03(\v2\x1c.primakv.gateway.v1.MutationR\tmutations\"%\n" +
+	"\tmutations\x18\x03 \x03(\v2\x1c.primakv.gateway.v1.MutationR\tmutations\x12\x19\n" +
+	"\bno_reads\x18\x04 \x01(\bR\anoReads\x12-\n" +
+	"\x12snapshot_isolation\x18\x05 \x01(\bR\x11snapshotIsolation\"%\n" +
 	"\x11GetOutcomeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\" \n" +
 	"\fAbortRequest\x12\x10\n" +

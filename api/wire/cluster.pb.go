@@ -132,6 +132,8 @@ type GetTimestampsRequest struct {
 	Above uint64 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
 	// The leader answers without confirming its leadership, which the sender does with GetTermRequest.
 	SenderConfirms bool `protobuf:"varint,3,opt,name=sender_confirms,json=senderConfirms,proto3" json:"sender_confirms,omitempty"`
+	// The sender is a node, a restore or a backup. Others get RESTORE_INCOMPLETE during a restore.
+	IgnoresRestore bool `protobuf:"varint,4,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *GetTimestampsRequest) GetAbove() uint64 {
 func (x *GetTimestampsRequest) GetSenderConfirms() bool {
 	if x != nil {
 		return x.SenderConfirms
+	}
+	return false
+}
+
+func (x *GetTimestampsRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
 	}
 	return false
 }
@@ -402,6 +411,60 @@ func (x *PinRequest) GetRelease() bool {
 	return false
 }
 
+// RestoreState is what a snapshot read of the restore's marker key found. The metadata group keeps
+// the state with the highest ts, so a delayed or repeated request changes nothing.
+type RestoreState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	IsIncomplete  bool                   `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_wire_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoreState) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *RestoreState) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
 type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +480,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +492,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +505,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -474,7 +537,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +549,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +562,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type ClusterMap struct {
@@ -519,7 +582,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +594,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +607,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -595,7 +658,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +670,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +683,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetId() uint32 {
@@ -663,7 +726,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +738,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +751,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -726,7 +789,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +801,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +814,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -935,7 +998,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1010,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1023,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1091,7 +1154,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1166,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1179,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1143,7 +1206,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1218,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1231,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1216,7 +1279,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1291,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1304,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1261,7 +1324,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1336,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1349,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1310,7 +1373,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1385,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1398,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1374,7 +1437,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1449,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1462,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 // NodeReport describes one node and its replicas.
@@ -1419,7 +1482,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1494,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1507,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1493,7 +1556,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1568,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1581,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -1563,7 +1626,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1638,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1651,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -1728,7 +1791,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1803,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1816,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -1781,7 +1844,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1856,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1869,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -1837,7 +1900,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1912,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1925,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -1911,7 +1974,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1986,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1999,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -1964,7 +2027,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2039,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2052,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2017,7 +2080,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2092,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2105,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2070,7 +2133,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2145,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2158,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2123,7 +2186,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2198,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2211,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2170,7 +2233,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2245,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2258,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2223,7 +2286,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2298,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2311,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2276,7 +2339,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2351,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2364,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2326,7 +2389,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2401,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2414,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type ClusterStatus struct {
@@ -2374,7 +2437,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2449,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2462,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2478,7 +2541,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2553,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2566,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2583,7 +2646,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2658,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2671,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2679,7 +2742,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2754,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2767,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Problem) GetDescription() string {
@@ -2730,13 +2793,14 @@ type MetadataState struct {
 	// Every issued timestamp is below oracle_limit, which only rises.
 	OracleLimit   uint64          `protobuf:"varint,3,opt,name=oracle_limit,json=oracleLimit,proto3" json:"oracle_limit,omitempty"`
 	Retention     *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
+	Restore       *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2812,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2825,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -2792,6 +2856,13 @@ func (x *MetadataState) GetRetention() *RetentionState {
 	return nil
 }
 
+func (x *MetadataState) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 // RetentionState is what the next leader needs to keep advancing the watermarks.
 type RetentionState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2809,7 +2880,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2892,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2905,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -2875,7 +2946,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2958,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2971,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -2921,11 +2992,12 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"k\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"\x94\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
-	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\"`\n" +
+	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\x12'\n" +
+	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\"`\n" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
 	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\"\x10\n" +
@@ -2939,7 +3011,10 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"n\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"C\n" +
+	"\fRestoreState\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"n\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -3115,13 +3190,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xd0\x01\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\x86\x02\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
-	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\"\xf3\x01\n" +
+	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
+	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\"\xf3\x01\n" +
 	"\x0eRetentionState\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -3156,7 +3232,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: primakv.wire.NodeState
 	(InitPhase)(0),                  // 1: primakv.wire.InitPhase
@@ -3165,100 +3241,102 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*GetTermRequest)(nil),          // 4: primakv.wire.GetTermRequest
 	(*ReplicaTerm)(nil),             // 5: primakv.wire.ReplicaTerm
 	(*PinRequest)(nil),              // 6: primakv.wire.PinRequest
-	(*Watermarks)(nil),              // 7: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),    // 8: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),              // 9: primakv.wire.ClusterMap
-	(*Node)(nil),                    // 10: primakv.wire.Node
-	(*Placement)(nil),               // 11: primakv.wire.Placement
-	(*AdminRequest)(nil),            // 12: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),           // 13: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),            // 14: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),           // 15: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),   // 16: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),  // 17: primakv.wire.ActivateClusterRequest
-	(*NodeIdentity)(nil),            // 18: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),    // 19: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),              // 20: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),           // 21: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),             // 22: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),        // 23: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),               // 24: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                 // 25: primakv.wire.OldLock
-	(*ContendedKey)(nil),            // 26: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),          // 27: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),     // 28: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),     // 29: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),          // 30: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),         // 31: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),      // 32: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),            // 33: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil), // 34: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 35: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),              // 36: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),             // 37: primakv.wire.GroupStatus
-	(*Problem)(nil),                 // 38: primakv.wire.Problem
-	(*MetadataState)(nil),           // 39: primakv.wire.MetadataState
-	(*RetentionState)(nil),          // 40: primakv.wire.RetentionState
-	(*TimestampSample)(nil),         // 41: primakv.wire.TimestampSample
-	(*ReplicaStatus)(nil),           // 42: primakv.wire.ReplicaStatus
+	(*RestoreState)(nil),            // 7: primakv.wire.RestoreState
+	(*Watermarks)(nil),              // 8: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),    // 9: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),              // 10: primakv.wire.ClusterMap
+	(*Node)(nil),                    // 11: primakv.wire.Node
+	(*Placement)(nil),               // 12: primakv.wire.Placement
+	(*AdminRequest)(nil),            // 13: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),           // 14: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),            // 15: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),           // 16: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),   // 17: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),  // 18: primakv.wire.ActivateClusterRequest
+	(*NodeIdentity)(nil),            // 19: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),    // 20: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),              // 21: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),           // 22: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),             // 23: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),        // 24: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),               // 25: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                 // 26: primakv.wire.OldLock
+	(*ContendedKey)(nil),            // 27: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),          // 28: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),     // 29: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),     // 30: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),          // 31: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),         // 32: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),      // 33: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),            // 34: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil), // 35: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 36: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),              // 37: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),             // 38: primakv.wire.GroupStatus
+	(*Problem)(nil),                 // 39: primakv.wire.Problem
+	(*MetadataState)(nil),           // 40: primakv.wire.MetadataState
+	(*RetentionState)(nil),          // 41: primakv.wire.RetentionState
+	(*TimestampSample)(nil),         // 42: primakv.wire.TimestampSample
+	(*ReplicaStatus)(nil),           // 43: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
-	10, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	11, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	11, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	12, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
 	0,  // 3: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	14, // 4: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	16, // 5: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	17, // 6: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	19, // 7: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	30, // 8: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	32, // 9: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	20, // 10: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	28, // 11: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	29, // 12: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	34, // 13: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	15, // 14: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	20, // 15: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	31, // 16: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	33, // 17: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	27, // 18: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	9,  // 19: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	35, // 20: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	15, // 4: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	17, // 5: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	18, // 6: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	20, // 7: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	31, // 8: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	33, // 9: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	21, // 10: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	29, // 11: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	30, // 12: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	35, // 13: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	16, // 14: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	21, // 15: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	32, // 16: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	34, // 17: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	28, // 18: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	10, // 19: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	36, // 20: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
 	1,  // 21: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	9,  // 22: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	10, // 22: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
 	1,  // 23: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	9,  // 24: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	21, // 25: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	42, // 26: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	22, // 27: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	23, // 28: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	25, // 29: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	26, // 30: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	24, // 31: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	24, // 32: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	24, // 33: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	7,  // 34: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	9,  // 35: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	10, // 24: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	22, // 25: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	43, // 26: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	23, // 27: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	24, // 28: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	26, // 29: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	27, // 30: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	25, // 31: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	25, // 32: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	25, // 33: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	8,  // 34: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	10, // 35: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
 	0,  // 36: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	42, // 37: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	36, // 38: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	37, // 39: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	37, // 40: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	7,  // 41: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	38, // 42: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	43, // 37: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	37, // 38: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	38, // 39: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	38, // 40: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	8,  // 41: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	39, // 42: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
 	0,  // 43: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	42, // 44: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	22, // 45: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	9,  // 46: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	40, // 47: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	7,  // 48: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	41, // 49: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	41, // 50: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 44: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	23, // 45: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	10, // 46: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 47: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	7,  // 48: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	8,  // 49: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	42, // 50: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	42, // 51: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3267,7 +3345,7 @@ func file_wire_cluster_proto_init() {
 		return
 	}
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[10].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[11].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -3279,7 +3357,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[11].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -3294,7 +3372,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

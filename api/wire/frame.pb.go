@@ -47,6 +47,8 @@ const (
 	ErrorCode_CONDITION_FAILED    ErrorCode = 17
 	// The leader still holds the request, and sends another response later. The sender keeps waiting.
 	ErrorCode_QUEUED ErrorCode = 24
+	// The oracle refuses applications until a restore has finished.
+	ErrorCode_RESTORE_INCOMPLETE ErrorCode = 30
 )
 
 // Enum value maps for ErrorCode.
@@ -71,6 +73,7 @@ var (
 		16: "PERMISSION_DENIED",
 		17: "CONDITION_FAILED",
 		24: "QUEUED",
+		30: "RESTORE_INCOMPLETE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED": 0,
@@ -92,6 +95,7 @@ var (
 		"PERMISSION_DENIED":      16,
 		"CONDITION_FAILED":       17,
 		"QUEUED":                 24,
+		"RESTORE_INCOMPLETE":     30,
 	}
 )
 
@@ -262,6 +266,7 @@ type Request struct {
 	//	*Request_ListLocks
 	//	*Request_GetTimestamps
 	//	*Request_Pin
+	//	*Request_SetRestoreState
 	//	*Request_Ping
 	//	*Request_GetTerm
 	//	*Request_GetClusterMap
@@ -466,6 +471,15 @@ func (x *Request) GetPin() *PinRequest {
 	return nil
 }
 
+func (x *Request) GetSetRestoreState() *RestoreState {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetRestoreState); ok {
+			return x.SetRestoreState
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPing() *PingRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Ping); ok {
@@ -572,6 +586,10 @@ type Request_Pin struct {
 	Pin *PinRequest `protobuf:"bytes,18,opt,name=pin,proto3,oneof"`
 }
 
+type Request_SetRestoreState struct {
+	SetRestoreState *RestoreState `protobuf:"bytes,30,opt,name=set_restore_state,json=setRestoreState,proto3,oneof"`
+}
+
 type Request_Ping struct {
 	// Served by any group's leader.
 	Ping *PingRequest `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
@@ -623,6 +641,8 @@ func (*Request_ListLocks) isRequest_Body() {}
 func (*Request_GetTimestamps) isRequest_Body() {}
 
 func (*Request_Pin) isRequest_Body() {}
+
+func (*Request_SetRestoreState) isRequest_Body() {}
 
 func (*Request_Ping) isRequest_Body() {}
 
@@ -958,7 +978,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x9a\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xe4\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -981,7 +1001,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
-	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12/\n" +
+	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12H\n" +
+	"\x11set_restore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\x0fsetRestoreState\x12/\n" +
 	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x129\n" +
 	"\bget_term\x18\x16 \x01(\v2\x1c.primakv.wire.GetTermRequestH\x00R\agetTerm\x12L\n" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
@@ -1009,7 +1030,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xe6\x02\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xfe\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1033,7 +1054,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x11PERMISSION_DENIED\x10\x10\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x11\x12\n" +
 	"\n" +
-	"\x06QUEUED\x10\x18B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x06QUEUED\x10\x18\x12\x16\n" +
+	"\x12RESTORE_INCOMPLETE\x10\x1eB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_frame_proto_rawDescOnce sync.Once
@@ -1074,17 +1096,18 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ListLocksRequest)(nil),           // 21: primakv.wire.ListLocksRequest
 	(*GetTimestampsRequest)(nil),       // 22: primakv.wire.GetTimestampsRequest
 	(*PinRequest)(nil),                 // 23: primakv.wire.PinRequest
-	(*GetTermRequest)(nil),             // 24: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 25: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 26: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 27: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 28: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 29: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 30: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 31: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 32: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 33: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 34: primakv.wire.ReplicaTerm
+	(*RestoreState)(nil),               // 24: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 25: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 26: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 27: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 28: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 29: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 30: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 31: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 32: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 33: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 34: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 35: primakv.wire.ReplicaTerm
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1107,25 +1130,26 @@ var file_wire_frame_proto_depIdxs = []int32{
 	21, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
 	22, // 18: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
 	23, // 19: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	4,  // 20: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	24, // 21: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	25, // 22: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	26, // 23: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	6,  // 24: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	27, // 25: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	28, // 26: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	29, // 27: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	30, // 28: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	31, // 29: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	32, // 30: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	33, // 31: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	34, // 32: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	0,  // 33: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 20: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 21: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	25, // 22: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	26, // 23: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	27, // 24: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	6,  // 25: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	28, // 26: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	29, // 27: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	30, // 28: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	31, // 29: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	32, // 30: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	33, // 31: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	34, // 32: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	35, // 33: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	0,  // 34: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1153,6 +1177,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ListLocks)(nil),
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
+		(*Request_SetRestoreState)(nil),
 		(*Request_Ping)(nil),
 		(*Request_GetTerm)(nil),
 		(*Request_GetClusterMap)(nil),

@@ -110,6 +110,7 @@ type gatewayMutation struct {
 // gatewayMessage has the used fields of the requests and responses of Begin and Commit.
 type gatewayMessage struct {
 	Txn       string            `json:"txn,omitempty"`
+	NoReads   bool              `json:"noReads,omitempty"`
 	Mutations []gatewayMutation `json:"mutations,omitempty"`
 }
 
@@ -144,6 +145,7 @@ func measureGateway(ctx context.Context, f *fixture, scale int) error {
 		for row := index * rowCount; row < (index+1)*rowCount; row++ {
 			request.Mutations = append(request.Mutations, gatewayMutation{string(rows.getKey(row)), string(rows.getValue(row))})
 		}
+		request.NoReads = true
 		_, err = f.callGateway("Commit", request)
 		return err
 	}); err != nil {

@@ -21,7 +21,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into an empty cluster of any size and shard count. The whole file is verified
 before anything is written.
 
-Start applications only after the restore has succeeded. If it is interrupted, run it again.`,
+The cluster refuses applications until the restore has succeeded. If it is interrupted, run it again.`,
 		Example: `  primakv restore /backups/monday.pkv
   primakv restore --verify-only /backups/monday.pkv`,
 		Args: requireArguments("PATH"),
@@ -71,5 +71,5 @@ func explainRestoreError(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", backup.ErrIncomplete, errInterrupted)
 	}
-	return fmt.Errorf("%w\nThe cluster holds part of the backup. Run the same command again before any application uses it", err)
+	return fmt.Errorf("%w\nThe cluster holds part of the backup and refuses applications. Run the same command again", err)
 }

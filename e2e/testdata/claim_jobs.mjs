@@ -62,5 +62,5 @@ async function runWorker(worker) {
 }
 
 const mutations = Array.from({ length: jobCount }, (_, index) => ({ key: `{queue}/${index}`, put: `job${index}` }));
-await runTransaction((txn) => callGateway("Commit", { txn, mutations }));
+await runTransaction((txn) => callGateway("Commit", { txn, noReads: true, mutations }));
 await Promise.all(Array.from({ length: workerCount }, (_, index) => runWorker(`worker${index}`)));

@@ -32,6 +32,7 @@ type Options struct {
 
 // Create writes the cluster's current snapshot to a new file at path.
 func Create(ctx context.Context, cluster *client.Client, path string, options Options) (summary Summary, err error) {
+	cluster.IgnoreRestore() // checkNoMarker refuses an unfinished restore at once, instead of after options.Timeout.
 	err = publishFile(path, func(output io.Writer) (err error) {
 		summary, err = writeSnapshot(ctx, cluster, output, options)
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -33,24 +34,54 @@ type restoreRun struct {
 }
 
 // Restore loads the backup into cluster, which must be empty or hold an unfinished restore of the
-// same backup. After ErrIncomplete, it should be called again.
+// same backup. After ErrIncomplete, it should be called again. Until it succeeds, other clients get
+// coordinator.ErrUnavailable.
 func (f *File) Restore(ctx context.Context, cluster *client.Client, options Options) error {
+	cluster.IgnoreRestore()
 	run := &restoreRun{cluster: cluster, options: options, marker: newMarker(f.Summary)}
-	if err := run.runTxn(ctx, run.marker.acquire); errors.Is(err, coordinator.ErrOutcomeUnknown) {
+	switch err := run.runTxn(ctx, run.marker.acquire); {
+	case errors.Is(err, coordinator.ErrOutcomeUnknown):
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
-	} else if err != nil {
+	case errors.Is(err, ErrNotEmpty):
+		// An earlier run may have stopped between its last two steps.
+		return errors.Join(err, run.publishMarker(ctx))
+	case err != nil:
 		return err
 	}
-	err := run.loadEntries(ctx, f)
+	err := run.publishMarker(ctx)
 	if err == nil {
-		if err = run.runTxn(ctx, run.marker.release); errors.Is(err, coordinator.ErrOutcomeUnknown) {
-			return fmt.Errorf("all keys were loaded, but the restore may not be marked as finished; a rerun finishes it or reports that the cluster is not empty: %w", err)
-		}
+		err = run.loadEntries(ctx, f)
+	}
+	if err == nil {
+		return run.finish(ctx)
+	}
+	if errors.Is(err, errSuperseded) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrIncomplete, err)
+}
+
+// finish lets applications use the cluster.
+func (r *restoreRun) finish(ctx context.Context) error {
+	err := r.runTxn(ctx, r.marker.release)
+	if err == nil {
+		err = r.publishMarker(ctx)
 	}
 	if err != nil && !errors.Is(err, errSuperseded) {
-		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		return fmt.Errorf("all keys were loaded, but the restore may not be marked as finished; a rerun marks it, even if it reports that the cluster is not empty: %w", err)
 	}
 	return err
+}
+
+// publishMarker tells the oracle whether a marker exists. It refuses applications while one does.
+func (r *restoreRun) publishMarker(ctx context.Context) error {
+	return r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
+		stored, err := readMarker(ctx, txn)
+		if err != nil {
+			return err
+		}
+		return r.cluster.SetRestoreState(ctx, &wire.RestoreState{Ts: txn.ID().StartTS, IsIncomplete: stored != nil})
+	})
 }
 
 func (r *restoreRun) runTxn(ctx context.Context, body func(context.Context, *client.Txn) error) error {

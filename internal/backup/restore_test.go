@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -20,12 +21,18 @@ import (
 	"github.com/primakv/primakv/internal/transport"
 )
 
-func startCluster(t *testing.T) *client.Client {
+func startCluster(t *testing.T) *client.Client { return openClient(t, startNodes(t)) }
+
+func startNodes(t *testing.T) (endpoints []string) {
 	t.Parallel()
 	cluster, err := testcluster.Start(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	opened, err := client.Open(t.Context(), cluster.Endpoints(), transport.PoolConfig{})
+	return cluster.Endpoints()
+}
+
+func openClient(t *testing.T, endpoints []string) *client.Client {
+	opened, err := client.Open(t.Context(), endpoints, transport.PoolConfig{})
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return opened
@@ -130,4 +137,35 @@ func TestPausedRestoreCannotOverwriteAfterItsRerun(t *testing.T) {
 	require.NoError(t, writeErr)
 	require.ErrorIs(t, err, errSuperseded)
 	require.Equal(t, newEntries("application"), backUpEntries(t, cluster, options))
+}
+
+func TestUnfinishedRestoreRefusesApplications(t *testing.T) {
+	endpoints := startNodes(t)
+	restorer, application := openClient(t, endpoints), openClient(t, endpoints)
+	requireRefusal := func() {
+		t.Helper()
+		_, err := application.Begin(t.Context(), coordinator.Options{})
+		require.ErrorIs(t, err, coordinator.ErrUnavailable)
+		require.ErrorContains(t, err, "only part of a backup")
+	}
+	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, file.Restore(ctx, restorer, newOptions(cancel)), ErrIncomplete)
+	requireRefusal()
+	ctx, cancel = context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.Error(t, writeEntries(ctx, application, map[string]string{"refused1": "", "refused2": "", "refused3": ""}))
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Equal(t, newEntries("restored"), backUpEntries(t, restorer, options))
+	require.NoError(t, writeEntries(t.Context(), application, newEntries("first")))
+
+	// This is the state after a run that deleted its marker and stopped.
+	txn, err := restorer.Begin(t.Context(), coordinator.Options{})
+	require.NoError(t, err)
+	delayed := &wire.RestoreState{Ts: txn.ID().StartTS, IsIncomplete: true}
+	require.NoError(t, restorer.SetRestoreState(t.Context(), delayed))
+	requireRefusal()
+	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrNotEmpty)
+	require.NoError(t, restorer.SetRestoreState(t.Context(), delayed))
+	require.NoError(t, writeEntries(t.Context(), application, newEntries("second")))
 }

@@ -37,18 +37,19 @@ var (
 )
 
 var sentinelByCode = map[wire.ErrorCode]error{
-	wire.ErrorCode_UNAVAILABLE:       ErrUnavailable,
-	wire.ErrorCode_OVERLOADED:        ErrOverloaded,
-	wire.ErrorCode_TXN_ABORTED:       ErrTxnAborted,
-	wire.ErrorCode_TXN_COMMITTED:     ErrTxnCommitted,
-	wire.ErrorCode_NOT_PREPARED:      ErrNotPrepared,
-	wire.ErrorCode_TXN_TOO_OLD:       ErrTxnTooOld,
-	wire.ErrorCode_TXN_MISMATCH:      ErrTxnMismatch,
-	wire.ErrorCode_WRONG_PRIMARY:     ErrWrongPrimary,
-	wire.ErrorCode_NOT_INTEGER:       ErrNotInteger,
-	wire.ErrorCode_TOO_LARGE:         ErrTooLarge,
-	wire.ErrorCode_INVALID_REQUEST:   ErrInvalidArgument,
-	wire.ErrorCode_PERMISSION_DENIED: errPermission,
+	wire.ErrorCode_UNAVAILABLE:        ErrUnavailable,
+	wire.ErrorCode_RESTORE_INCOMPLETE: ErrUnavailable,
+	wire.ErrorCode_OVERLOADED:         ErrOverloaded,
+	wire.ErrorCode_TXN_ABORTED:        ErrTxnAborted,
+	wire.ErrorCode_TXN_COMMITTED:      ErrTxnCommitted,
+	wire.ErrorCode_NOT_PREPARED:       ErrNotPrepared,
+	wire.ErrorCode_TXN_TOO_OLD:        ErrTxnTooOld,
+	wire.ErrorCode_TXN_MISMATCH:       ErrTxnMismatch,
+	wire.ErrorCode_WRONG_PRIMARY:      ErrWrongPrimary,
+	wire.ErrorCode_NOT_INTEGER:        ErrNotInteger,
+	wire.ErrorCode_TOO_LARGE:          ErrTooLarge,
+	wire.ErrorCode_INVALID_REQUEST:    ErrInvalidArgument,
+	wire.ErrorCode_PERMISSION_DENIED:  errPermission,
 }
 
 // conflictError matches ErrConflict and carries the key whose retry queue the next attempt joins.

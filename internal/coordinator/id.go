@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,7 +15,8 @@ import (
 
 // Each text form starts with its kind and its format version.
 const (
-	txnIDPrefix    = "t1."
+	txnIDPrefix    = "t2."
+	txnIDPrefixV1  = "t1."
 	preparedPrefix = "p1."
 )
 
@@ -23,23 +26,50 @@ var textEncoding = base64.RawURLEncoding.Strict()
 type TxnID struct {
 	StartTS keyspace.Timestamp
 	Primary []byte
+	// LacksChecksum marks an ID that was parsed from text format 1 and so may be damaged. A request
+	// accepts it only if its primary record exists.
+	LacksChecksum bool
 }
 
-// String returns the text form: "t1.", StartTS in decimal, "." and Primary in base64url.
+// String returns the text form: "t2.", StartTS in decimal, "." and, in base64url, Primary followed by
+// a checksum of both. An ID with LacksChecksum keeps format 1.
 func (id TxnID) String() string {
-	return txnIDPrefix + strconv.FormatUint(id.StartTS, 10) + "." + textEncoding.EncodeToString(id.Primary)
+	prefix, data := txnIDPrefix, slices.Concat(id.Primary, id.computeChecksum())
+	if id.LacksChecksum {
+		prefix, data = txnIDPrefixV1, id.Primary
+	}
+	return prefix + strconv.FormatUint(id.StartTS, 10) + "." + textEncoding.EncodeToString(data)
+}
+
+func (id TxnID) computeChecksum() []byte {
+	fields := append(binary.BigEndian.AppendUint64(nil, id.StartTS), id.Primary...)
+	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(fields))
 }
 
 // ParseTxnID is the inverse of TxnID.String.
 func ParseTxnID(text string) (TxnID, error) {
-	fields, hasPrefix := strings.CutPrefix(text, txnIDPrefix)
-	startText, primaryText, hasSeparator := strings.Cut(fields, ".")
-	startTS, startErr := strconv.ParseUint(startText, 10, 64)
-	primary, primaryErr := textEncoding.DecodeString(primaryText)
-	if !hasPrefix || !hasSeparator || startErr != nil || primaryErr != nil {
-		return TxnID{}, fmt.Errorf("%w: transaction ID %.64q does not have the form %sSTART_TS.PRIMARY", ErrInvalidArgument, text, txnIDPrefix)
+	if id, ok := decodeTxnID(text); ok {
+		return id, nil
 	}
-	return TxnID{StartTS: startTS, Primary: primary}, nil
+	return TxnID{}, fmt.Errorf("%w: transaction ID %.64q is damaged or does not start with %q", ErrInvalidArgument, text, txnIDPrefix)
+}
+
+func decodeTxnID(text string) (id TxnID, ok bool) {
+	fields := strings.SplitN(text, ".", 3)
+	if len(fields) != 3 {
+		return TxnID{}, false
+	}
+	startTS, startErr := strconv.ParseUint(fields[1], 10, 64)
+	data, dataErr := textEncoding.DecodeString(fields[2])
+	switch prefix, end := fields[0]+".", len(data)-crc32.Size; {
+	case startErr != nil || dataErr != nil || fields[1] != strconv.FormatUint(startTS, 10):
+	case prefix == txnIDPrefixV1:
+		return TxnID{StartTS: startTS, Primary: data, LacksChecksum: true}, true
+	case prefix == txnIDPrefix && end >= 0:
+		id = TxnID{StartTS: startTS, Primary: data[:end:end]}
+		return id, bytes.Equal(data[end:], id.computeChecksum())
+	}
+	return TxnID{}, false
 }
 
 func (id TxnID) checkComplete() error {

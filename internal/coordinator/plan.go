@@ -89,9 +89,10 @@ func extendDigest(digest uint64, mutation *wire.Mutation) uint64 {
 
 // planValidations returns the requests that check the read set, without their CommitTs. A key under
 // the transaction's own exclusive lock was checked by the prewrite. An Add lock checks nothing. A
-// transaction without writes is serializable at its StartTS.
+// transaction without writes is serializable at its StartTS, but the caller of a resumed one has
+// submitted its read set for this check.
 func (t *Txn) planValidations() []validation {
-	if t.options.SnapshotIsolation || t.keys.writeCount == 0 {
+	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed) {
 		return nil
 	}
 	plan := validationPlan{startTS: t.id.StartTS}

@@ -90,7 +90,8 @@ func (c *Coordinator) locateKeys(keys [][]byte) []keyspace.GroupID {
 }
 
 func (c *Coordinator) newRecovery(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) *recovery {
-	r := &recovery{Coordinator: c, id: TxnID{StartTS: id.StartTS, Primary: bytes.Clone(id.Primary)}, done: done}
+	id.Primary = bytes.Clone(id.Primary)
+	r := &recovery{Coordinator: c, id: id, done: done}
 	r.addShards(shards)
 	return r
 }
@@ -116,11 +117,27 @@ func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstS
 			if err != nil {
 				r.fail(err)
 			} else if r.done != nil {
-				firstStep()
+				r.checkID(firstStep)
 			}
 		})
 	})
 	return r
+}
+
+// checkID calls nextStep unless r.id may be damaged. A damaged ID usually names a shard without a
+// record, which would report any transaction as pending, and then as aborted.
+func (r *recovery) checkID(nextStep func()) {
+	if !r.id.LacksChecksum {
+		nextStep()
+		return
+	}
+	r.getStatus(func(response *wire.Response) {
+		if response.GetStatus().GetState() == wire.TxnState_NONE {
+			r.fail(fmt.Errorf("%w: transaction ID %v has no checksum and no record, so it may be damaged", ErrInvalidArgument, r.id))
+		} else if r.done != nil {
+			nextStep()
+		}
+	})
 }
 
 // Cancel implements Task.

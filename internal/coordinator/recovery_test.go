@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,7 +98,7 @@ func TestTimestampAheadOfOracleIsRefused(t *testing.T) {
 
 func TestTextForms(t *testing.T) {
 	id := TxnID{StartTS: 512, Primary: []byte("job/\x00\xff")}
-	require.Equal(t, "t1.512.am9iLwD_", id.String())
+	require.Equal(t, "t2.512.am9iLwD_wmOvrg", id.String())
 	parsedID, err := ParseTxnID(id.String())
 	require.NoError(t, err)
 	require.Equal(t, id, parsedID)
@@ -106,15 +107,54 @@ func TestTextForms(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalidArgument, text)
 	}
 
+	for _, damaged := range listDamagedTexts(id.String()) {
+		parsed, err := ParseTxnID(damaged)
+		require.True(t, errors.Is(err, ErrInvalidArgument) || parsed.LacksChecksum, damaged)
+	}
+
 	prepared := PreparedTxn{id, 768, []uint32{1, 70000}}
 	text := prepared.String()
 	parsed, err := ParsePreparedTxn(text)
 	require.NoError(t, err)
 	require.Equal(t, prepared, parsed)
+	for _, damaged := range listDamagedTexts(text) {
+		_, err := ParsePreparedTxn(damaged)
+		require.ErrorIs(t, err, ErrInvalidArgument, damaged)
+	}
+}
+
+// listDamagedTexts returns every truncation of text, and every deletion, insertion and replacement
+// of one printable character.
+func listDamagedTexts(text string) (damaged []string) {
 	for index := range text {
-		for _, damaged := range []string{text[:index], text[:index] + string(text[index]^1) + text[index+1:]} {
-			_, err := ParsePreparedTxn(damaged)
-			require.ErrorIs(t, err, ErrInvalidArgument, damaged)
+		damaged = append(damaged, text[:index], text[:index]+text[index+1:])
+		for character := ' '; character <= '~'; character++ {
+			damaged = append(damaged, text[:index+1]+string(character)+text[index+1:])
+			if character != rune(text[index]) {
+				damaged = append(damaged, text[:index]+string(character)+text[index+1:])
+			}
 		}
 	}
+	return damaged
+}
+
+func TestIDWithoutChecksumRequiresItsRecord(t *testing.T) {
+	text := "t1.256." + textEncoding.EncodeToString(key1)
+	id, err := ParseTxnID(text)
+	require.NoError(t, err)
+	require.Equal(t, text, id.String())
+
+	h := newHarness(t)
+	refused := h.newResult()
+	h.coordinator.Abort(id, [][]byte{key2}, refused.setOutcome)
+	h.answer(newStatus(wire.TxnState_NONE, 0), "getstatus@1")
+	h.expectSent("getstatus@1")
+	refused.expect(ErrInvalidArgument)
+
+	aborted := h.newResult()
+	h.coordinator.Abort(id, nil, aborted.setOutcome)
+	h.answer(preparedResponse, "getstatus@1")
+	h.answer(abortedResponse, "abort@1")
+	aborted.expect()
+	require.Equal(t, Aborted, aborted.outcome.State)
 }

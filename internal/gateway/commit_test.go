@@ -51,7 +51,7 @@ func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 		var errs [2]error
 		var attempts sync.WaitGroup
 		for index := range errs {
-			request := &api.CommitRequest{Txn: txn}
+			request := &api.CommitRequest{Txn: txn, NoReads: true}
 			keys[index], request.Mutations = newAdds(fmt.Sprint(round, "-", index), 1)
 			attempts.Go(func() { _, errs[index] = h.nodes[index].Commit(t.Context(), request) })
 		}
@@ -65,7 +65,7 @@ func TestCommitWithOtherMutationsIsRefused(t *testing.T) {
 		h.requireCounters(keys[winner], 1)
 		h.requireCounters(keys[1-winner], 0)
 
-		_, err := h.commit(&api.CommitRequest{Txn: txn})
+		_, err := h.commit(&api.CommitRequest{Txn: txn, NoReads: true})
 		requireCode(t, connect.CodeAlreadyExists, err)
 	}
 }
@@ -82,7 +82,7 @@ func TestOutcomeIsAvailableAfterLostReply(t *testing.T) {
 	}))
 	defer proxy.Close()
 	keys, mutations := newAdds("counter", 5)
-	request := &api.CommitRequest{Txn: h.begin(), Mutations: mutations}
+	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: mutations}
 	require.Equal(t, api.State_PENDING, h.getState(request.Txn))
 	_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
 	requireCode(t, connect.CodeUnavailable, err)
@@ -104,7 +104,7 @@ func TestAbortRefusesDelayedCommit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, api.State_ABORTED, outcome.State)
 	}
-	_, err := h.commit(&api.CommitRequest{Txn: txn, Mutations: mutations})
+	_, err := h.commit(&api.CommitRequest{Txn: txn, NoReads: true, Mutations: mutations})
 	requireCode(t, connect.CodeAborted, err)
 	require.Equal(t, api.State_ABORTED, h.getState(txn))
 	h.requireCounters(keys, 0)
@@ -125,8 +125,10 @@ func TestReadTokensMakeCommitSerializable(t *testing.T) {
 		require.Equal(t, api.State_ABORTED, h.getState(txn))
 	}
 	_, err = h.commit(&api.CommitRequest{Txn: unvalidated.Txn, Mutations: mutations})
+	requireCode(t, connect.CodeInvalidArgument, err)
+	_, err = h.commit(&api.CommitRequest{Txn: unvalidated.Txn, SnapshotIsolation: true, Mutations: mutations})
 	require.NoError(t, err)
 
-	_, err = h.commit(&api.CommitRequest{Txn: h.begin(), Mutations: []*api.Mutation{{Key: "a", Operation: &api.Mutation_Add{Add: 1}}}})
+	_, err = h.commit(&api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{{Key: "a", Operation: &api.Mutation_Add{Add: 1}}}})
 	requireCode(t, connect.CodeFailedPrecondition, err)
 }

@@ -54,7 +54,7 @@ func (h *harness) commit(request *api.CommitRequest) (*api.Outcome, error) {
 
 func (h *harness) write(mutations ...*api.Mutation) {
 	h.t.Helper()
-	_, err := h.commit(&api.CommitRequest{Txn: h.begin(), Mutations: mutations})
+	_, err := h.commit(&api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: mutations})
 	require.NoError(h.t, err)
 }
 

@@ -88,7 +88,7 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	return response, err
 }
 
-// selectRange returns the part of the requested range that follows the cursor, which is a key.
+// selectRange returns the part of the requested range that follows the cursor.
 func selectRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
 	prefix, prefixErr := selectBytes("prefix", request.Prefix, request.PrefixBytes)
 	start, startErr := selectBytes("start", request.Start, request.StartBytes)
@@ -102,8 +102,10 @@ func selectRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
 		}
 		start, end = prefix, keyspace.PrefixEnd(prefix)
 	}
-	switch cursor := request.Cursor; {
-	case len(cursor) == 0:
+	switch cursor, ok := cursorFormat.decode(request.Cursor); {
+	case len(request.Cursor) == 0:
+	case !ok:
+		return coordinator.KeyRange{}, newArgumentError("cursor is damaged or not one that Scan returned")
 	case bytes.Compare(cursor, start) < 0 || (end != nil && bytes.Compare(cursor, end) >= 0):
 		return coordinator.KeyRange{}, newArgumentError("cursor belongs to a scan of another range")
 	case request.Reverse:
@@ -125,7 +127,7 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 		}
 		entries = append(entries, newEntry(request.Format, entry.Key, entry.Value))
 		if size += len(entry.Key) + len(entry.Value); size >= fullPageSize || len(entries) == options.Limit {
-			return entries, entry.Key, nil
+			return entries, cursorFormat.encode(entry.Key), nil
 		}
 	}
 	return entries, nil, nil
@@ -141,7 +143,7 @@ func (s service) readSnapshot(ctx context.Context, txnText string, read func(*cl
 		}
 		txnText = id.String()
 	}
-	id, cluster, err := s.parseTxnID(txnText)
+	id, cluster, err := s.parseTxnID(ctx, txnText)
 	if err != nil {
 		return "", nil, err
 	}

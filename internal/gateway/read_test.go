@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func TestJSONFormats(t *testing.T) {
 	h := startHarness(t)
 	txn := getField(t, h.post("Begin", `{"primary": "text"}`), "txn")
-	outcome := h.post("Commit", `{"txn": `+txn+`, "mutations": [
+	outcome := h.post("Commit", `{"txn": `+txn+`, "noReads": true, "mutations": [
 		{"key": "text", "put": "grüß"}, {"key": "empty", "put": ""}, {"keyBytes": "/w==", "putBytes": "/v8="},
 		{"key": "count", "add": -3}, {"key": "gone", "put": "x"}, {"key": "gone", "delete": true}]}`)
 	require.Equal(t, `"COMMITTED"`, getField(t, outcome, "state"), outcome)
@@ -70,7 +71,8 @@ func TestScanPagesEndAtLimitOrSize(t *testing.T) {
 func TestBadRequestsChangeNothing(t *testing.T) {
 	h := startHarness(t)
 	txn := h.begin()
-	newCommit := func(fields string) string { return fmt.Sprintf(`{"txn": %q, %s}`, txn, fields) }
+	newCommit := func(fields string) string { return fmt.Sprintf(`{"txn": %q, "noReads": true, %s}`, txn, fields) }
+	futureTxn := coordinator.TxnID{StartTS: 1 << 62, Primary: []byte("a")}.String()
 	const invalid, tooLarge = `"invalid_argument"`, `"resource_exhausted"`
 	for _, test := range []struct{ method, body, code, message string }{
 		{"Commit", `{`, invalid, "unmarshal"},
@@ -85,12 +87,14 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"Commit", newCommit(`"mutations": [` + strings.Repeat("{},", 500_000) + `{}]`), invalid, "the limit is 400000"},
 		{"Begin", `{"primary": "` + strings.Repeat("k", keyspace.MaxKeySize+1) + `"}`, tooLarge, "the limit is 8192"},
 		{"Read", `{"keys": [` + strings.Repeat(`"a",`, 1000) + `"a"]}`, tooLarge, "the limit is 1000"},
-		{"Read", `{"txn": "t1.4000000000000000000.YQ", "keys": ["a"]}`, invalid, "ahead of the oracle"},
-		{"Abort", `{"txn": "t1.4000000000000000000.YQ"}`, invalid, "ahead of the oracle"},
+		{"Read", `{"txn": "` + futureTxn + `", "keys": ["a"]}`, invalid, "ahead of the oracle"},
+		{"Abort", `{"txn": "` + futureTxn + `"}`, invalid, "ahead of the oracle"},
 		{"Scan", `{"limit": 10001}`, tooLarge, "at most 10000"},
 		{"Scan", `{"prefix": "a", "end": "b"}`, invalid, "prefix is set together"},
-		{"Scan", `{"cursor": "YQ=="}`, invalid, "without the txn"},
-		{"Scan", newCommit(`"prefix": "b", "cursor": "YQ=="`), invalid, "another range"},
+		{"Commit", newCommit(`"snapshotIsolation": true`), invalid, "2 of read_tokens, no_reads and snapshot_isolation"},
+		{"Commit", `{"txn": "t1.256.YQ", "noReads": true, "mutations": [{"key": "a", "put": "b"}]}`, invalid, "no checksum"},
+		{"GetOutcome", `{"txn": "t1.256.YQ"}`, invalid, "no checksum"},
+		{"Abort", `{"txn": "` + txn[:len(txn)-4] + `"}`, invalid, "damaged"},
 	} {
 		response := h.post(test.method, test.body)
 		require.Equal(t, test.code, getField(t, response, "code"), response)
@@ -100,4 +104,32 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	require.ErrorContains(t, err, "the limit is 400000")
 	require.Equal(t, api.State_PENDING, h.getState(txn))
 	require.Empty(t, h.scan(&api.ScanRequest{}).Entries)
+}
+
+// listDamagedTokens returns every non-empty truncation of token, and a bit flip in each byte.
+func listDamagedTokens(token []byte) (damaged [][]byte) {
+	for index := range token {
+		flipped := slices.Clone(token)
+		flipped[index] ^= 1
+		damaged = append(damaged, flipped, token[:max(1, index)])
+	}
+	return damaged
+}
+
+func TestDamagedTokensAndCursorsAreRefused(t *testing.T) {
+	h := startHarness(t)
+	h.write(newPut("key/1", "a"), newPut("key/2", "b"))
+	page := h.scan(&api.ScanRequest{Limit: 1})
+	for _, cursor := range append(listDamagedTokens(page.Cursor), page.ReadToken) {
+		_, err := h.nodes[0].Scan(t.Context(), &api.ScanRequest{Txn: page.Txn, Cursor: cursor})
+		requireCode(t, connect.CodeInvalidArgument, err)
+	}
+	for _, token := range append(listDamagedTokens(page.ReadToken), page.Cursor) {
+		_, err := h.commit(&api.CommitRequest{Txn: page.Txn, ReadTokens: [][]byte{token}})
+		requireCode(t, connect.CodeInvalidArgument, err)
+	}
+	_, err := h.nodes[0].Scan(t.Context(), &api.ScanRequest{Txn: page.Txn, Prefix: "other", Cursor: page.Cursor})
+	require.ErrorContains(t, err, "another range")
+	_, err = h.nodes[0].Scan(t.Context(), &api.ScanRequest{Cursor: page.Cursor})
+	require.ErrorContains(t, err, "without the txn")
 }

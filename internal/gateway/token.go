@@ -1,15 +1,37 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// A read token is readTokenVersion followed by a wire.ValidateRequest without a commit timestamp.
-const readTokenVersion = 1
+// tokenFormat is the first byte of a value that a caller receives and sends back. The payload and
+// a CRC-32 of both follow it. Format 1 was a read token without a checksum.
+type tokenFormat byte
+
+const (
+	readTokenFormat tokenFormat = 2 // The payload is a wire.ValidateRequest without a commit timestamp.
+	cursorFormat    tokenFormat = 3 // The payload is the last key of a page.
+)
+
+func (f tokenFormat) encode(payload []byte) []byte {
+	token := append(append(make([]byte, 0, 1+len(payload)+crc32.Size), byte(f)), payload...)
+	return binary.LittleEndian.AppendUint32(token, crc32.ChecksumIEEE(token))
+}
+
+// decode returns a slice of token, or false if token is damaged or has another format.
+func (f tokenFormat) decode(token []byte) (payload []byte, ok bool) {
+	end := len(token) - crc32.Size
+	if end < 1 || tokenFormat(token[0]) != f || crc32.ChecksumIEEE(token[:end]) != binary.LittleEndian.Uint32(token[end:]) {
+		return nil, false
+	}
+	return token[1:end:end], true
+}
 
 // The limits on what the tokens of one commit cover. A range may be validated on every shard.
 const (
@@ -23,15 +45,15 @@ func encodeReadToken(startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]b
 		content.Ranges = append(content.Ranges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
 	}
 	encoded, err := content.MarshalVT()
-	return append([]byte{readTokenVersion}, encoded...), err
+	return readTokenFormat.encode(encoded), err
 }
 
 // decodeReadTokens returns the union of tokens, which must belong to the transaction at startTS.
 func decodeReadTokens(startTS keyspace.Timestamp, tokens [][]byte) (reads coordinator.ReadSet, err error) {
 	for index, token := range tokens {
 		content := &wire.ValidateRequest{}
-		if len(token) == 0 || token[0] != readTokenVersion || countFields(token[1:]) > maxScanLimit+1 || content.UnmarshalVT(token[1:]) != nil {
-			return reads, newArgumentError("read_tokens[%d] is not a token that Read or Scan returned", index)
+		if payload, ok := readTokenFormat.decode(token); !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil {
+			return reads, newArgumentError("read_tokens[%d] is damaged or not a token that Read or Scan returned", index)
 		}
 		if content.StartTs != startTS {
 			return reads, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, content.StartTs, startTS)

@@ -46,12 +46,15 @@ func (s service) createTxnID(ctx context.Context, primary []byte) (coordinator.T
 }
 
 // parseTxnID returns the ID in a request's txn field, and the client with which to act on it.
-func (s service) parseTxnID(text string) (coordinator.TxnID, *client.Client, error) {
+func (s service) parseTxnID(ctx context.Context, text string) (coordinator.TxnID, *client.Client, error) {
 	id, err := coordinator.ParseTxnID(text)
 	if err != nil {
 		return id, nil, fmt.Errorf("txn is not an ID that Begin returned: %w", err)
 	}
 	cluster, err := s.getClient()
+	if err == nil && id.LacksChecksum {
+		_, err = cluster.GetStatus(ctx, id) // It fails unless the record exists.
+	}
 	return id, cluster, err
 }
 
@@ -70,12 +73,15 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 }
 
 func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest) (*client.Txn, error) {
-	id, cluster, err := s.parseTxnID(request.Txn)
+	id, cluster, err := s.parseTxnID(ctx, request.Txn)
 	if err != nil {
 		return nil, err
 	}
 	reads, err := decodeReadTokens(id.StartTS, request.ReadTokens)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkIsolationFields(request); err != nil {
 		return nil, err
 	}
 	txn, err := cluster.Resume(ctx, id, reads, coordinator.Options{LockTTL: lockTTL})
@@ -88,6 +94,21 @@ func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest
 		}
 	}
 	return txn, nil
+}
+
+// checkIsolationFields keeps a caller that forgot its read tokens from getting snapshot isolation.
+func checkIsolationFields(request *api.CommitRequest) error {
+	setCount := 0
+	for _, isSet := range []bool{len(request.ReadTokens) > 0, request.NoReads, request.SnapshotIsolation} {
+		if isSet {
+			setCount++
+		}
+	}
+	if setCount != 1 {
+		return newArgumentError("%d of read_tokens, no_reads and snapshot_isolation are set, expected 1: "+
+			"send the token of every Read and Scan, or no_reads if there was none", setCount)
+	}
+	return nil
 }
 
 func bufferMutation(txn *client.Txn, mutation *api.Mutation) error {
@@ -126,7 +147,7 @@ func explainCommitError(err error) error {
 }
 
 func (s service) GetOutcome(ctx context.Context, request *api.GetOutcomeRequest) (*api.Outcome, error) {
-	id, cluster, err := s.parseTxnID(request.Txn)
+	id, cluster, err := s.parseTxnID(ctx, request.Txn)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +156,7 @@ func (s service) GetOutcome(ctx context.Context, request *api.GetOutcomeRequest)
 }
 
 func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Outcome, error) {
-	id, cluster, err := s.parseTxnID(request.Txn)
+	id, cluster, err := s.parseTxnID(ctx, request.Txn)
 	if err != nil {
 		return nil, err
 	}

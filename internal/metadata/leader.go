@@ -23,6 +23,8 @@ type leader struct {
 	// latestMap includes the proposed changes. Only state.ClusterMap may leave the leader.
 	latestMap  *wire.ClusterMap
 	mapWaiters []mapWaiter
+	// restoreCalls wait until their RestoreState, or a later one, is committed.
+	restoreCalls []rpc.Call
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
@@ -40,6 +42,7 @@ func (l *leader) start() {
 		l.editMap(placement.SetReplicationFactor)
 	}
 	l.oracle = oracle.Start(l.config.Loop, l, l.state.OracleLimit)
+	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.tick()
 }
@@ -47,7 +50,7 @@ func (l *leader) start() {
 func (l *leader) stop() {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
 	l.oracle.Stop(failure)
-	for _, call := range l.unconfirmedPins {
+	for _, call := range slices.Concat(l.unconfirmedPins, l.restoreCalls) {
 		call.Fail(failure)
 	}
 	for _, waiter := range l.mapWaiters {
@@ -93,6 +96,7 @@ func (l *leader) GetTerm() *wire.ReplicaTerm { return l.config.Replica.GetTerm()
 func (l *leader) handleApplied() {
 	l.oracle.SetDurableLimit(l.state.OracleLimit)
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
+	l.applyRestoreState()
 }
 
 func (l *leader) handleCall(call rpc.Call) {
@@ -103,6 +107,8 @@ func (l *leader) handleCall(call rpc.Call) {
 		call.Reply(new(wire.Response))
 	case *wire.Request_Pin:
 		l.handlePin(call, body.Pin)
+	case *wire.Request_SetRestoreState:
+		l.handleSetRestoreState(call, body.SetRestoreState)
 	case *wire.Request_Admin:
 		l.handleAdmin(call, body.Admin)
 	default:
@@ -119,7 +125,7 @@ func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
 	case *wire.AdminRequest_SetNodeState:
 		l.changeMembership(call, func() *wire.Error { return l.setNodeState(body.SetNodeState) })
 	case *wire.AdminRequest_GetClusterStatus:
-		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: l.getStatus()}})
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: l.addRestoreProblem(l.getStatus())}})
 	default:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the metadata group does not serve %T", body))
 	}

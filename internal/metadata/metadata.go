@@ -68,6 +68,9 @@ func (g *Group) Apply(data []byte, _ bool) {
 	if update.Retention != nil {
 		g.state.Retention = update.Retention
 	}
+	if update.Restore.GetTs() > g.state.Restore.GetTs() {
+		g.state.Restore = update.Restore
+	}
 	if update.ClusterMap != nil {
 		g.state.ClusterMap = update.ClusterMap
 		g.config.OnClusterMap(update.ClusterMap)

@@ -89,7 +89,7 @@ func newNode(config Config) *Node {
 	for index, loop := range config.Loops {
 		n.workers = append(n.workers, &worker{
 			loop:   loop,
-			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index)}),
+			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), IgnoresRestore: true}),
 		})
 	}
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router

@@ -54,7 +54,8 @@ type Oracle struct {
 	confirming []rpc.Call
 	unreserved []rpc.Call // In need of a higher durableLimit.
 
-	isStopped bool
+	isRestoreIncomplete bool
+	isStopped           bool
 }
 
 // Start begins a term. durableLimit must include all entries of earlier terms.
@@ -85,6 +86,10 @@ func (o *Oracle) SetDurableLimit(limit keyspace.Timestamp) {
 		o.serveCall(call)
 	}
 }
+
+// SetRestoreIncomplete makes the oracle refuse applications, or serve them again. Without a timestamp,
+// they can neither read nor commit.
+func (o *Oracle) SetRestoreIncomplete(isIncomplete bool) { o.isRestoreIncomplete = isIncomplete }
 
 // HandleCall serves a call whose body is a GetTimestampsRequest.
 func (o *Oracle) HandleCall(call rpc.Call) {
@@ -123,6 +128,10 @@ func (o *Oracle) serveBatch() {
 // are reserved. A queued jump leaves next unchanged, so that it delays no other call.
 func (o *Oracle) serveCall(call rpc.Call) {
 	request := call.Request.GetGetTimestamps()
+	if o.isRestoreIncomplete && !request.IgnoresRestore {
+		call.Fail(rpc.Errorf(wire.ErrorCode_RESTORE_INCOMPLETE, "the cluster holds only part of a backup; wait for `primakv restore` to finish, or run it again"))
+		return
+	}
 	if request.Above > o.next+MaxJump {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "timestamp %d is more than %d above the oracle's position %d", request.Above, MaxJump, o.next))
 		return

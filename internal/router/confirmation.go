@@ -53,7 +53,8 @@ func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Dur
 }
 
 func newTimestampsRequest(request *wire.GetTimestampsRequest, senderConfirms bool) *wire.Request {
-	body := &wire.GetTimestampsRequest{Count: request.Count, Above: request.Above, SenderConfirms: senderConfirms}
+	body := request.CloneVT()
+	body.SenderConfirms = senderConfirms
 	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: body}}
 }
 

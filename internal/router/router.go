@@ -29,6 +29,8 @@ type Config struct {
 	Seeds []string
 	// IDPrefix is the top byte of every request ID, so that several routers can share one Sender.
 	IDPrefix uint8
+	// IgnoresRestore obtains timestamps while a restore is unfinished, which applications must not.
+	IgnoresRestore bool
 }
 
 // Router implements rpc.Caller.
@@ -49,10 +51,11 @@ var _ rpc.Caller = (*Router)(nil)
 // New returns a router that sends nothing until it is first used.
 func New(config Config) *Router {
 	return &Router{
-		loop:   config.Loop,
-		sender: config.Sender,
-		seeds:  config.Seeds,
-		calls:  callTable{prefix: config.IDPrefix},
+		loop:       config.Loop,
+		sender:     config.Sender,
+		seeds:      config.Seeds,
+		calls:      callTable{prefix: config.IDPrefix},
+		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore},
 	}
 }
 

@@ -23,6 +23,7 @@ type timestampBatcher struct {
 	// timestamps, which would then precede a commit that the waiter has seen.
 	inFlight        []*timestampBatch
 	isFlushDeferred bool
+	ignoresRestore  bool
 	// confirmationPauseEnd is the time until which the oracle is left to confirm its own leadership.
 	confirmationPauseEnd time.Duration
 	isOracleNear         bool // The oracle has once answered within minRoundTrip.
@@ -37,6 +38,9 @@ type timestampWaiter struct {
 	startedAt, timeout time.Duration
 	done               func(keyspace.Timestamp, *wire.Error)
 }
+
+// IgnoreRestore sets Config.IgnoresRestore for later requests.
+func (r *Router) IgnoreRestore() { r.timestamps.ignoresRestore = true }
 
 // GetTimestamp implements rpc.Caller.
 func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
@@ -73,7 +77,7 @@ func (r *Router) flushTimestamps() {
 }
 
 func (r *Router) requestTimestamps(batch *timestampBatch) {
-	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters))}
+	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters)), IgnoresRestore: r.timestamps.ignoresRestore}
 	var timeout time.Duration
 	for _, waiter := range batch.waiters {
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)

@@ -1,0 +1,14 @@
+package coordinator
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// SetRestoreState calls done(nil) once the metadata group has committed state or a later one.
+func (c *Coordinator) SetRestoreState(state *wire.RestoreState, done func(error)) {
+	request := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_SetRestoreState{SetRestoreState: state}}
+	c.loop.Post(func() {
+		c.call(request, func(response *wire.Response) { done(convertError(keyspace.MetadataGroup, response.Error)) })
+	})
+}
