@@ -268,7 +268,9 @@ type RaftMessage struct {
 	// In a RAFT_LOG_QUERY: the version of the sender's cluster map.
 	MapVersion uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// In a vote response, RAFT_VOTE_PROOF or RAFT_LOG_PROOF: a random number that changes when the sender restarts.
-	RunId         uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
+	RepairIndex   uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *RaftMessage) GetMapVersion() uint64 {
 func (x *RaftMessage) GetRunId() uint64 {
 	if x != nil {
 		return x.RunId
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetRepairIndex() uint64 {
+	if x != nil {
+		return x.RepairIndex
 	}
 	return 0
 }
@@ -798,8 +807,10 @@ type ReplicaState struct {
 	// The highest version of the cluster map that a configuration change was based on.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The hard state. The write-ahead log may have a later one.
-	Term          uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64 `protobuf:"varint,10,opt,name=vote,proto3" json:"vote,omitempty"`
+	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Vote uint64 `protobuf:"varint,10,opt,name=vote,proto3" json:"vote,omitempty"`
+	// If not 0: the space in the replica's log records, which a repair has replaced with this one.
+	LogSpace      uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +911,13 @@ func (x *ReplicaState) GetTerm() uint64 {
 func (x *ReplicaState) GetVote() uint64 {
 	if x != nil {
 		return x.Vote
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLogSpace() uint32 {
+	if x != nil {
+		return x.LogSpace
 	}
 	return 0
 }
@@ -1022,7 +1040,9 @@ type ReplicaStatus struct {
 	// The replica leads, and its state machine serves requests.
 	Serving bool `protobuf:"varint,13,opt,name=serving,proto3" json:"serving,omitempty"`
 	// The requests that were refused since the replica was opened, because its event loop had a full backlog.
-	RefusedCalls  uint64 `protobuf:"varint,14,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
+	RefusedCalls uint64 `protobuf:"varint,14,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
+	// Describes the replica's damaged table. Empty if none is known.
+	Damage        string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,11 +1175,18 @@ func (x *ReplicaStatus) GetRefusedCalls() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xc1\x05\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xe4\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1185,7 +1212,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x0eis_provisional\x18\x14 \x01(\bR\risProvisional\x12\x1f\n" +
 	"\vmap_version\x18\x15 \x01(\x04R\n" +
 	"mapVersion\x12\x15\n" +
-	"\x06run_id\x18\x18 \x01(\x06R\x05runId\"k\n" +
+	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12!\n" +
+	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"k\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +
@@ -1214,7 +1242,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
 	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xaf\x02\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xcc\x02\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1228,7 +1256,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"mapVersion\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\n" +
-	" \x01(\x04R\x04vote\"\xdc\x01\n" +
+	" \x01(\x04R\x04vote\x12\x1b\n" +
+	"\tlog_space\x18\v \x01(\rR\blogSpace\"\xdc\x01\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1237,7 +1266,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x121\n" +
-	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xe4\x03\n" +
+	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xfc\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1258,7 +1287,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
-	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls*\xcc\x03\n" +
+	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls\x12\x16\n" +
+	"\x06damage\x18( \x01(\tR\x06damage*\xcc\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +

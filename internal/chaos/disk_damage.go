@@ -14,7 +14,7 @@ type diskDamage struct {
 	name string
 	// needsOldCopy asks for an earlier copy of the directory at getCopyPath.
 	needsOldCopy bool
-	// isLatent means that the node starts, and stops once it reads the damaged data.
+	// isLatent means that the node starts, and finds the damage later.
 	isLatent bool
 	apply    func(directory string, random *rand.Rand) error
 }
@@ -66,16 +66,26 @@ func listSSTables(directory string) []string {
 	return paths
 }
 
+func statSSTables(directory string) (tables []os.FileInfo) {
+	for _, path := range listSSTables(directory) {
+		if info, err := os.Stat(path); err == nil { // A compaction may have deleted it.
+			tables = append(tables, info)
+		}
+	}
+	return tables
+}
+
+const corruptionStride = 1024
+
 // corruptSSTables flips a bit in each data block of the first half of every table, so that a read of
 // all keys must meet one.
 func corruptSSTables(directory string, random *rand.Rand) error {
-	const stride = 1024
 	for _, path := range listSSTables(directory) {
 		data, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		for offset := random.IntN(stride); offset < len(data)/2; offset += stride {
+		for offset := random.IntN(corruptionStride); offset < len(data)/2; offset += corruptionStride {
 			data[offset] ^= 1 << random.IntN(8)
 		}
 		if err := os.WriteFile(path, data, 0o600); err != nil {

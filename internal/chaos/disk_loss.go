@@ -29,6 +29,7 @@ type diskLoss struct {
 	status *wire.ClusterStatus // Of the healthy cluster.
 	// The indexes of the nodes of the shard's replicas. The disk of target is damaged.
 	target, peer, other int
+	damagedTables       []os.FileInfo
 }
 
 func runDiskLoss(r *run) error {
@@ -82,7 +83,7 @@ func (d *diskLoss) damageAlone(damage diskDamage) error {
 	if err := errors.Join(d.killNodes(d.target), d.restartDamaged(damage)); err != nil {
 		return err
 	}
-	return d.exposeLatentDamage(damage)
+	return d.waitForLatentRepair(damage)
 }
 
 // damageWithPeerDown leaves the only intact copy of an acknowledged write on a node that is down.
@@ -97,7 +98,7 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
 		return err
 	}
-	return d.exposeLatentDamage(damage)
+	return d.waitForLatentRepair(damage)
 }
 
 // recoverWithPeerDown vouches for an intact disk, which loses nothing.
@@ -134,10 +135,8 @@ func (d *diskLoss) writeUntilFlushed(directory string) error {
 	values := make([]byte, 1<<20)
 	return d.waitUntil("the engine has written sstables", func(ctx context.Context) error {
 		var size int64
-		for _, path := range listSSTables(directory) {
-			if info, err := os.Stat(path); err == nil {
-				size += info.Size()
-			}
+		for _, table := range statSSTables(directory) {
+			size += table.Size()
 		}
 		if size >= int64(len(values)) {
 			return nil
@@ -165,7 +164,7 @@ func (d *diskLoss) restartDamaged(damage diskDamage) error {
 	if err := damage.apply(directory, d.random); err != nil {
 		return err
 	}
-	d.isExitExpected.Store(damage.isLatent)
+	d.damagedTables = slices.DeleteFunc(statSSTables(directory), func(table os.FileInfo) bool { return table.Size() <= 2*corruptionStride })
 	return d.restartNode(d.target)
 }
 
@@ -174,27 +173,21 @@ func listDamagedStores(directory string) []string {
 	return paths
 }
 
-// exposeLatentDamage reads all data until the target has moved its store aside. Like a process
-// supervisor, it restarts the target if that made it stop.
-func (d *diskLoss) exposeLatentDamage(damage diskDamage) error {
+// waitForLatentRepair waits until the target, which must keep running, has replaced its damaged tables.
+func (d *diskLoss) waitForLatentRepair(damage diskDamage) error {
 	if !damage.isLatent {
 		return nil
 	}
-	defer d.isExitExpected.Store(false)
-	directory := d.cluster.NodeDirectory(d.target)
-	return d.waitUntil("the node detects its corrupt data", func(ctx context.Context) error {
-		isRunning := d.cluster.IsRunning(d.target)
-		if len(listDamagedStores(directory)) == 0 {
-			ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-			defer cancel()
-			_, err := d.admin.GetChecksums(ctx)
-			return errors.Join(errors.New("it has not moved its store aside"), err)
+	return d.waitUntil("the node has replaced its damaged tables", func(context.Context) error {
+		for _, table := range statSSTables(d.cluster.NodeDirectory(d.target)) {
+			isSame := func(damaged os.FileInfo) bool {
+				return damaged.Name() == table.Name() && damaged.ModTime().Equal(table.ModTime())
+			}
+			if slices.ContainsFunc(d.damagedTables, isSame) {
+				return fmt.Errorf("it still has %s", table.Name())
+			}
 		}
-		if !isRunning {
-			return d.restartNode(d.target)
-		}
-		_, err := os.Stat(filepath.Join(directory, "store"))
-		return err
+		return nil
 	})
 }
 

@@ -32,7 +32,8 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 		}
 	}
 	groups := ListGroups(status)
-	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas))
+	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseDamage),
+		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas))
 }
 
 // diagnoseGroups returns one problem for each distinct diagnosis that is not zero.
@@ -131,13 +132,14 @@ func adviseRecovery(nodeNames string) string {
 	return fmt.Sprintf("run `primakv recover --node ADDRESS` for %s, which first states what could be lost", nodeNames)
 }
 
-// diagnoseReplicas skips the replicas on nodes that are down, which the node's problem covers.
+// diagnoseReplicas skips the replicas that are damaged or on nodes that are down, which other problems cover.
 func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 	if group.Ready || group.LeaderNodeId == 0 {
 		return diagnosis{}
 	}
+	isCovered := func(nodeID uint32) bool { return !d.isLive[nodeID] || findReplica(group, nodeID).GetDamage() != "" }
 	const action = "wait; if it does not end, read the logs of the group's nodes"
-	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), func(nodeID uint32) bool { return !d.isLive[nodeID] }); {
+	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), isCovered); {
 	case len(nodeIDs) > 0:
 		slices.Sort(nodeIDs)
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}

@@ -80,11 +80,11 @@ func findReplica(group *wire.GroupStatus, nodeID uint32) *wire.ReplicaStatus {
 	return nil
 }
 
-// IsConfirmedVoter reports whether replica, which may be nil, knows a leader and counts toward its
-// quorum.
+// IsConfirmedVoter reports whether replica, which may be nil, is intact, knows a leader and counts
+// toward its quorum.
 func IsConfirmedVoter(replica *wire.ReplicaStatus) bool {
 	return replica != nil && !replica.Recovering && replica.LeaderNodeId != 0 && slices.Contains(replica.VoterNodeIds, keyspace.GetNodeID(replica.ReplicaId)) &&
-		replica.Role != wire.ReplicaRole_ROLE_LEARNER
+		replica.Role != wire.ReplicaRole_ROLE_LEARNER && replica.Damage == ""
 }
 
 // listUnconfirmedNodes returns the nodes that should hold a confirmed voter of group but do not.

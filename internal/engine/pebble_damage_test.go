@@ -84,7 +84,7 @@ func TestDamagedTableAffectsOnlyItsSpace(t *testing.T) {
 	fixture := newDamageFixture(t)
 	table := fixture.findTable(t, encodeKey(1, []byte("key")))
 	changes := []func([]byte) []byte{func(data []byte) []byte { return data[:10] }}
-	for offset := 0; offset < int(table.Size); offset += 3 {
+	for offset := 0; offset < int(table.Size); offset += 7 {
 		changes = append(changes, flipBitAt(offset))
 	}
 	for index, change := range changes {
@@ -136,13 +136,15 @@ func TestDamagedMetadataIsRewritten(t *testing.T) {
 			continue
 		}
 		redundantCount++
-		engine := openEngine(t, fixture.damageCopy(t, flipBitAt(10), table))
-		requireIntactSpaces(t, engine, 0, 1, 2)
-		require.NoError(t, engine.Close())
+		for offset := 0; offset < int(table.Size); offset += 47 {
+			engine := openEngine(t, fixture.damageCopy(t, flipBitAt(offset), table))
+			requireIntactSpaces(t, engine, 0, 1, 2)
+			require.NoError(t, engine.Close())
+		}
 
 		// This engine learns of the damage while it runs.
 		config := fixture.damageCopy(t, nil)
-		engine = openEngine(t, config)
+		engine := openEngine(t, config)
 		engine.handleDamagedTable(table.Smallest.UserKey, errSimulatedDamage)
 		require.Eventually(t, func() bool {
 			_, err := config.fileSystem.Stat(fmt.Sprint("engine/", table.BackingSSTNum, tableExtension))

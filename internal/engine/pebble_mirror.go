@@ -110,17 +110,19 @@ func (p *Pebble) copyToOther(source region) (*pebble.Batch, error) {
 
 // restoreRedundancy rewrites each copy that is damaged or missing. It precedes all other reads.
 func (p *Pebble) restoreRedundancy() error {
-	if _, err := getStoredFlushCount(p.db); pebble.IsCorruptionError(err) {
-		if err := p.resetFlushCount(); err != nil {
-			return err
-		}
+	_, err := p.verifyRegion(flushCountRegion)
+	if isTableDamage(err) {
+		err = p.resetFlushCount()
+	}
+	if err != nil {
+		return err
 	}
 	ids, err := p.listSpacesWithTables()
 	for _, id := range ids {
 		err = errors.Join(err, p.restoreCopies(id))
 	}
 	select {
-	case <-p.rewriteRequests: // From the reads above. A second rewrite would hide the keys from the first readers.
+	case <-p.rewriteRequests: // From Pebble's own reads. A second rewrite would hide the keys from the first readers.
 	default:
 	}
 	return err
@@ -128,22 +130,36 @@ func (p *Pebble) restoreRedundancy() error {
 
 func (p *Pebble) restoreCopies(id SpaceID) error {
 	first := getMirroredRegion(id)
-	var missing []region
+	var unusable []region
 	var damage error
 	for _, copied := range []region{first, first.getOtherCopy()} {
-		batch, err := p.copyToOther(copied)
-		if err != nil && !pebble.IsCorruptionError(err) {
+		isEmpty, err := p.verifyRegion(copied)
+		if err != nil && !isTableDamage(err) {
 			return err
 		}
-		if err != nil || batch.Empty() {
-			missing, damage = append(missing, copied), cmp.Or(damage, err)
+		if err != nil || isEmpty {
+			unusable, damage = append(unusable, copied), cmp.Or(damage, err)
 		}
 	}
-	if len(missing) == 1 {
-		return p.rewriteRegion(missing[0])
+	if len(unusable) == 1 {
+		return p.rewriteRegion(unusable[0])
 	}
 	if damage != nil {
 		return fmt.Errorf("%w: space %d has no intact copy of its metadata: %w", ErrCorrupt, id, damage)
 	}
 	return nil
+}
+
+// verifyRegion returns the error of the first table of target that is unreadable.
+func (p *Pebble) verifyRegion(target region) (isEmpty bool, err error) {
+	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: target.start, UpperBound: target.end})
+	if err != nil {
+		return false, err
+	}
+	tables, err := p.listTables(pebble.WithKeyRangeFilter(target.start, target.end))
+	for _, table := range tables {
+		err = cmp.Or(err, p.verifyTable(table, func(int) error { return nil }))
+	}
+	isEmpty = !iterator.First()
+	return isEmpty, cmp.Or(err, iterator.Close())
 }

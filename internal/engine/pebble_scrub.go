@@ -41,62 +41,73 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-func (p *Pebble) listTables() ([]pebble.SSTableInfo, error) {
-	levels, err := p.db.SSTables()
+func (p *Pebble) listTables(options ...pebble.SSTablesOption) ([]pebble.SSTableInfo, error) {
+	levels, err := p.db.SSTables(options...)
 	return slices.Concat(levels...), err
 }
 
 func (p *Pebble) scrubTables(ctx context.Context) {
 	tables, err := p.listTables()
 	p.check(err)
-	limiter := &scrubLimiter{pause: func() error { return sleep(ctx, scrubPause) }}
+	burstBytes := 0
+	limitRate := func(size int) error {
+		for burstBytes += size; burstBytes > scrubBurstBytes; burstBytes -= scrubBurstBytes {
+			if err := sleep(ctx, scrubPause); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	for _, table := range tables {
-		path := p.config.fileSystem.PathJoin(p.config.Directory, fmt.Sprint(table.BackingSSTNum, tableExtension))
-		switch err := p.verifyTable(ctx, path, limiter); {
+		switch err := p.verifyTable(table, limitRate); {
 		case ctx.Err() != nil:
 			return
-		case err == nil, errors.Is(err, fs.ErrNotExist): // A compaction has deleted it.
-		case pebble.IsCorruptionError(err), errors.Is(err, syscall.EIO):
-			p.handleDamagedTable(table.Smallest.UserKey, describeTableError(path, err))
-		default:
-			p.config.Logger.Warn("cannot scrub a table", "error", describeTableError(path, err))
+		case isTableDamage(err):
+			p.handleDamagedTable(table.Smallest.UserKey, err)
+		case err != nil:
+			p.config.Logger.Warn("cannot scrub a table", "error", err)
 		}
 	}
 }
 
-// verifyTable bypasses the block cache, which could hide the damage.
-func (p *Pebble) verifyTable(ctx context.Context, path string, limiter *scrubLimiter) error {
+// isTableDamage reports whether err, from verifyTable, shows wrong bytes or a bad sector.
+func isTableDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO)
+}
+
+// verifyTable bypasses the block cache, which could hide the damage. It calls beforeRead with the size of each read.
+func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int) error) error {
+	path := p.config.fileSystem.PathJoin(p.config.Directory, fmt.Sprint(table.BackingSSTNum, tableExtension))
 	file, err := p.config.fileSystem.Open(path, vfs.SequentialReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A compaction has deleted it.
+	}
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	readable, err := sstable.NewSimpleReadable(limitedFile{File: file, limiter: limiter})
+	readable, err := sstable.NewSimpleReadable(observedFile{File: file, beforeRead: beforeRead})
 	if err != nil {
 		return err
 	}
-	reader, err := sstable.NewReader(ctx, readable, p.readerOptions)
-	if err != nil {
-		return err
+	reader, err := sstable.NewReader(context.Background(), readable, p.readerOptions)
+	if err == nil {
+		err = reader.ValidateBlockChecksums() // The reader holds no resource but file.
 	}
-	return reader.ValidateBlockChecksums() // The reader holds no resource but file.
+	if err != nil {
+		return describeTableError(path, err)
+	}
+	return nil
 }
 
-type scrubLimiter struct {
-	pause      func() error
-	burstBytes int // Read since the last pause.
-}
-
-type limitedFile struct {
+type observedFile struct {
 	vfs.File
-	limiter *scrubLimiter
+	beforeRead func(size int) error
 }
 
-func (f limitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	for f.limiter.burstBytes += len(buffer); f.limiter.burstBytes > scrubBurstBytes; f.limiter.burstBytes -= scrubBurstBytes {
-		if err := f.limiter.pause(); err != nil {
-			return 0, err
-		}
+func (f observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.beforeRead(len(buffer)); err != nil {
+		return 0, err
 	}
 	return f.File.ReadAt(buffer, offset)
 }

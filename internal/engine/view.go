@@ -35,6 +35,12 @@ func (v pebbleView) Close() {
 type memoryView struct{ Space }
 
 // NewView implements Engine.
-func (m *Memory) NewView(id SpaceID) View { return memoryView{m.Clone().Space(id)} }
+func (m *Memory) NewView(id SpaceID) View {
+	clone := m.Clone()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clone.corruptions[id] = m.corruptions[id] // Reads report their damage to m.
+	return memoryView{clone.Space(id)}
+}
 
 func (memoryView) Close() {}

@@ -23,8 +23,8 @@ func (r *replica) runWhenMachineIsIdle(callback func()) {
 
 // startBackgroundApply reports whether it has passed the first pending entries to another goroutine.
 func (r *replica) startBackgroundApply() bool {
-	machine, ok := r.machine.(BackgroundApplier)
-	if !ok || r.leadership != nil || r.isSmallBacklog(r.pendingApplies[0]) || r.machine.IsFull() {
+	machine, ok := r.machine.wrapped.(BackgroundApplier)
+	if !ok || !r.machine.isOpen() || r.leadership != nil || r.isSmallBacklog(r.pendingApplies[0]) || r.machine.IsFull() {
 		return false
 	}
 	entries, isComplete := r.listPendingCommands()
@@ -34,7 +34,7 @@ func (r *replica) startBackgroundApply() bool {
 	r.trackMemoryStall(false)
 	r.background.isRunning = true
 	now, appliedCount := r.worker.loop.Now(), 0
-	r.worker.loop.Go(func() {
+	r.getMachineLoop().Go(func() {
 		for _, entry := range entries {
 			if len(entry.Data) > 0 && !machine.ApplyInBackground(entry.Data, now) {
 				return

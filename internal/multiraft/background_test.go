@@ -19,13 +19,13 @@ func startWithBusyFollower(t *testing.T) (*testCluster, *replica) {
 func TestOnlyFollowersApplyInBackground(t *testing.T) {
 	c, follower := startWithBusyFollower(t)
 	c.waitUntilConverged()
-	require.Equal(t, 10, follower.machine.(*listMachine).backgroundCount)
-	require.Zero(t, c.getReplica(1, 0).machine.(*listMachine).backgroundCount)
+	require.Equal(t, 10, follower.machine.wrapped.(*listMachine).backgroundCount)
+	require.Zero(t, c.getReplica(1, 0).machine.wrapped.(*listMachine).backgroundCount)
 }
 
 func TestDestructionWaitsForBackgroundApply(t *testing.T) {
 	c, follower := startWithBusyFollower(t)
-	machine, storage := follower.machine.(*listMachine), c.getNode(2).engine
+	machine, storage := follower.machine.wrapped.(*listMachine), c.getNode(2).engine
 	follower.worker.destroyReplica(follower)
 	c.waitUntil(time.Second, func() bool {
 		require.Contains(t, storage.ListSpaces(), follower.store.space)
@@ -44,6 +44,6 @@ func TestOnlyLargeBacklogIsAppliedInBackground(t *testing.T) {
 		c.write(0, writeCount)
 		c.start(3)
 		c.waitUntilConverged()
-		require.Equal(t, expectedCount, c.getReplica(3, 0).machine.(*listMachine).backgroundCount, "burstBytes %d", burstBytes)
+		require.Equal(t, expectedCount, c.getReplica(3, 0).machine.wrapped.(*listMachine).backgroundCount, "burstBytes %d", burstBytes)
 	}
 }

@@ -14,14 +14,14 @@ func TestFollowerThatCannotApplyStopsAcknowledging(t *testing.T) {
 	c.write(0, 1)
 	c.waitUntilConverged()
 	leader, follower := c.getReplica(1, 0), c.getReplica(3, 0)
-	follower.machine.(*listMachine).isBlocked = true
+	follower.machine.wrapped.(*listMachine).isBlocked = true
 
 	c.write(0, writeCount)
 	c.Advance(time.Second)
 	require.Less(t, leader.getProgress(follower.id).Match, follower.applied.AppliedIndex+2*cachedEntryCount)
 	require.Less(t, follower.store.lastIndex(), follower.applied.AppliedIndex+writeCount/2)
 
-	follower.machine.(*listMachine).isBlocked = false
+	follower.machine.wrapped.(*listMachine).isBlocked = false
 	c.waitUntilConverged()
 	require.Equal(t, leader.store.lastIndex(), leader.getProgress(follower.id).Match)
 }
@@ -37,14 +37,14 @@ func TestBacklogOfARecoveredFollowerDoesNotGrow(t *testing.T) {
 func TestHeldAcknowledgementDoesNotOutlastAnElection(t *testing.T) {
 	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
 	follower := c.getReplica(3, 0)
-	follower.machine.(*listMachine).isBlocked = true
+	follower.machine.wrapped.(*listMachine).isBlocked = true
 	c.write(0, 50)
 	require.NotNil(t, follower.heldAcknowledgement)
 	previousTerm := follower.store.term
 
 	c.crash(1)
 	c.waitUntil(5*time.Second, func() bool { return follower.store.term > previousTerm })
-	follower.machine.(*listMachine).isBlocked = false
+	follower.machine.wrapped.(*listMachine).isBlocked = false
 	c.write(0, 1)
 	require.Nil(t, follower.heldAcknowledgement)
 }
@@ -52,7 +52,7 @@ func TestHeldAcknowledgementDoesNotOutlastAnElection(t *testing.T) {
 func TestAcknowledgementOfALaterTermReplacesAHigherIndex(t *testing.T) {
 	c := startCluster(t, 1, Timing{EntryCacheBytes: 1}, 3, threeNodes)
 	follower := c.getReplica(3, 0)
-	follower.machine.(*listMachine).isBlocked = true
+	follower.machine.wrapped.(*listMachine).isBlocked = true
 	c.write(0, 50)
 	later := proto.CloneOf(follower.heldAcknowledgement)
 	later.Term, later.Index = new(later.GetTerm()+1), new(later.GetIndex()-1)
@@ -68,7 +68,7 @@ func startWithRecoveredFollower(t *testing.T, backlogLength int) (*testCluster, 
 	c.start(3)
 	c.Advance(0)
 	follower := c.getReplica(3, 0)
-	follower.machine.(*listMachine).isBlocked = true
+	follower.machine.wrapped.(*listMachine).isBlocked = true
 	c.waitUntil(5*time.Second, follower.recovery.isTrusted)
 	return c, follower
 }
@@ -77,7 +77,7 @@ func TestRecoveredFollowerCommitsWhileItAppliesItsBacklog(t *testing.T) {
 	const backlogLength = 2000
 	c, follower := startWithRecoveredFollower(t, backlogLength)
 	c.crash(2)
-	follower.machine.(*listMachine).isBlocked = false
+	follower.machine.wrapped.(*listMachine).isBlocked = false
 	c.write(0, 5)
 	require.Less(t, follower.applied.AppliedIndex, uint64(backlogLength/2))
 }

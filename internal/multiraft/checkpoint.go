@@ -54,7 +54,7 @@ func (r *replica) drawCheckpointAge() {
 }
 
 func (r *replica) mayCheckpoint() bool {
-	return r.machine != nil && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
+	return r.machine.isOpen() && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
 }
 
 func (r *replica) isMemoryShort() bool {
@@ -111,27 +111,33 @@ func (r *replica) startCheckpoint() {
 	w.checkpointCount++
 	state := r.applied.CloneVT()
 	state.Term, state.Vote = r.store.term, r.store.vote
-	write, end := r.machine.BeginCheckpoint()
+	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
+	var committed *wire.ReplicaState
 	w.loop.Go(func() {
 		batch := space.NewBatch()
-		write(batch)
-		commitState(batch, state)
+		if r.machine.catch(func() { write(batch) }) {
+			commitState(batch, state)
+			committed = state
+		} else {
+			batch.Discard()
+		}
 	}, func() {
-		r.runWhenMachineIsIdle(func() { r.endCheckpoint(state, end) })
+		r.runWhenMachineIsIdle(func() { r.endCheckpoint(committed, end) })
 	})
 }
 
+// endCheckpoint takes a nil state if damage interrupted the checkpoint.
 func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
 	w := r.worker
 	r.isCheckpointing = false
 	w.checkpointCount--
 	if r.isClosed {
 		w.dropReplicaSpace(r)
-	} else {
+	} else if state != nil {
 		r.store.checkpoint = state
 		r.drawCheckpointAge()
-		end()
+		r.machine.run(end)
 	}
 	w.continueCheckpoints(r)
 }

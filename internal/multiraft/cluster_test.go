@@ -320,8 +320,8 @@ func (c *testCluster) isConverged(group keyspace.GroupID) bool {
 		if (r != nil) != slices.Contains(desired, node.id) {
 			return false
 		}
-		if r != nil && (!r.recovery.isTrusted() || !leader.isVoter(r.id) || r.applied.AppliedIndex != leader.store.lastIndex() ||
-			len(r.machine.(*listMachine).values) != len(c.histories[group])) {
+		if r != nil && (!r.recovery.isTrusted() || r.needsRepair() || !leader.isVoter(r.id) || r.applied.AppliedIndex != leader.store.lastIndex() ||
+			len(r.machine.wrapped.(*listMachine).values) != len(c.histories[group])) {
 			return false
 		}
 	}

@@ -59,12 +59,15 @@ type peer struct {
 	challenge    uint64
 	hasLostState bool
 
-	snapshot *outgoingSnapshot // nil unless a snapshot is being sent.
+	repairIndex uint64            // From its last response.
+	snapshot    *outgoingSnapshot // nil unless a snapshot is being sent.
 }
 
 func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxSilentTicks }
 
-func (r *replica) isServing() bool { return r.leadership != nil && r.leadership.isServing }
+func (r *replica) isServing() bool {
+	return r.leadership != nil && r.leadership.isServing && r.machine.isOpen()
+}
 
 // awaitsOwnChange reports whether the leader has proposed a configuration change that it has not
 // applied. Unlike hasUnappliedChange, it ignores a change that an earlier leader proposed.
@@ -144,10 +147,11 @@ func (r *replica) tickLeader() {
 	for _, p := range l.peers {
 		p.silentTicks++
 		p.stableTicks++
-		if !p.isResponsive() || r.getProgress(p.id).Match < l.lastTickCommit {
+		if !p.isResponsive() || p.repairIndex != 0 || r.getProgress(p.id).Match < l.lastTickCommit {
 			p.stableTicks = 0
 		}
 		r.tickOutgoingSnapshot(p)
+		r.repairPeer(p)
 	}
 	l.lastTickCommit = r.store.commit
 	r.reconcile()
@@ -157,6 +161,7 @@ func (r *replica) tickLeader() {
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
 		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Nonce == 0, response.WasOverloaded
+		p.repairIndex = response.RepairIndex
 		p.challenge, p.hasLostState = 0, false // Such a replica only repeats its rejoin request.
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
@@ -264,7 +269,7 @@ func (r *replica) completeReadRounds(states []raft.ReadState) {
 			callbacks := l.readRounds[0].callbacks
 			l.readRounds = slices.Delete(l.readRounds, 0, 1)
 			for _, callback := range callbacks {
-				callback()
+				r.getMachineLoop().Run(callback)
 			}
 		}
 	}

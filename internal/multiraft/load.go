@@ -106,7 +106,10 @@ func loadCheckpoints(config *Config, spaces []engine.SpaceID) (map[engine.SpaceI
 
 // replayLog indexes the retained records and returns the highest space ID that they mention.
 func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpace engine.SpaceID, err error) {
-	hasGap := map[engine.SpaceID]bool{}
+	hasGap, storesByLogSpace := map[engine.SpaceID]bool{}, map[engine.SpaceID]*store{}
+	for _, s := range storesBySpace {
+		storesByLogSpace[engine.SpaceID(s.getLogSpace())] = s
+	}
 	config.Log.Replay(func(position wal.Position, encoded []byte) {
 		if err != nil {
 			return
@@ -118,12 +121,12 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 		}
 		space := engine.SpaceID(record.Space)
 		lastSpace = max(lastSpace, space)
-		if s := storesBySpace[space]; s != nil {
+		if s := storesByLogSpace[space]; s != nil {
 			hasGap[space] = s.replay(record, position, hasGap[space])
 		}
 	})
 	for _, space := range slices.Sorted(maps.Keys(hasGap)) {
-		if s := storesBySpace[space]; hasGap[space] {
+		if s := storesByLogSpace[space]; hasGap[space] {
 			config.Logger.Warn("log does not continue the checkpoint; the replica will catch up from its peers",
 				"group", s.group, "last_index", s.lastIndex())
 		}

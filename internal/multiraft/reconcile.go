@@ -96,7 +96,7 @@ func (r *replica) resign() bool {
 	if r.leadership.isTransferring {
 		return true
 	}
-	successor := r.findSuccessor(func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown })
+	successor := r.findSuccessor(func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown || r.needsRepair() })
 	if successor != nil {
 		r.transferLeadership(successor)
 	}
@@ -106,7 +106,7 @@ func (r *replica) resign() bool {
 // findSuccessor returns the responsive, eligible voter that has been stable for longest, or nil.
 func (r *replica) findSuccessor(isEligible func(*peer) bool) (successor *peer) {
 	for _, p := range r.leadership.peers {
-		if r.isVoter(p.id) && p.isResponsive() && isEligible(p) && (successor == nil || p.stableTicks > successor.stableTicks) {
+		if r.isVoter(p.id) && p.isResponsive() && p.repairIndex == 0 && isEligible(p) && (successor == nil || p.stableTicks > successor.stableTicks) {
 			successor = p
 		}
 	}

@@ -31,7 +31,7 @@ type replica struct {
 
 	raft    *raft.RawNode
 	store   *store
-	machine StateMachine // nil if the replica is empty.
+	machine *guardedMachine // nil if the replica is empty.
 
 	// applied describes the state after the last applied entry. Its slices are immutable.
 	applied *wire.ReplicaState
@@ -54,6 +54,7 @@ type replica struct {
 	timer    electionTimer
 	ballots  ballotBox
 	recovery recovery
+	damage   damage
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
 	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
 	removalWitnesses []uint32
@@ -103,7 +104,10 @@ func newReplica(w *worker, s *store, recovery recovery) *replica {
 func (r *replica) openStateMachine() {
 	if !r.store.isEmpty() {
 		config := r.worker.config
-		r.machine = config.OpenStateMachine(r.group, r.worker.loop, config.Engine.Space(r.store.space), r)
+		r.machine = &guardedMachine{replica: r}
+		r.machine.run(func() {
+			r.machine.wrapped = config.OpenStateMachine(r.group, r.getMachineLoop(), config.Engine.Space(r.store.space), r)
+		})
 		r.worker.markDirty(r)
 	}
 }
@@ -113,11 +117,14 @@ func (r *replica) close() {
 	r.endLeadership()
 	r.abortIncomingSnapshot()
 	if r.machine != nil {
-		r.runWhenMachineIsIdle(r.machine.Close)
+		r.machine.Close()
 	}
 }
 
 func (r *replica) tick() {
+	if r.tickDamage(); r.isClosed {
+		return
+	}
 	r.recovery.requestedTerm = 0
 	r.tickIncomingSnapshot()
 	r.resumeApplying()
@@ -213,6 +220,7 @@ func (r *replica) stepAsLeader(message *wire.RaftMessage) {
 func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
 	message.WasOverloaded = r.worker.overload.wasOverloaded()
+	message.RepairIndex = r.getRepairIndex()
 	if message.To == r.id {
 		r.receiveBallot(message)
 	} else {

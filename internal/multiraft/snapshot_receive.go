@@ -51,7 +51,7 @@ func (r *replica) receiveSnapshotChunk(message *wire.RaftMessage) {
 // snapshot if so. Installing it could discard later entries that the replica has acknowledged.
 func (r *replica) skipSnapshot(message *wire.RaftMessage) bool {
 	state := message.Chunk.State
-	if state.AppliedIndex > r.store.commit && r.store.termAt(state.AppliedIndex) != state.AppliedTerm {
+	if state.AppliedIndex > r.store.commit && r.store.termAt(state.AppliedIndex) != state.AppliedTerm || r.canReplaceCheckpoint(state) {
 		return false
 	}
 	if r.incoming != nil && r.incoming.term == message.Term && r.incoming.id == message.Chunk.TransferId {
@@ -151,19 +151,36 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 	if r.skipSnapshot(message) {
 		return
 	}
-	w, transfer := r.worker, r.incoming
+	transfer, state := r.incoming, message.Chunk.State.CloneVT()
 	transfer.isInstalling = true
-	state := message.Chunk.State.CloneVT()
-	state.Group, state.ReplicaId, state.Term, state.Vote = r.group, r.id, r.store.term, r.store.vote
+	state.Group, state.ReplicaId, state.Term, state.Vote, state.LogSpace = r.group, r.id, r.store.term, r.store.vote, 0
+	if r.canReplaceCheckpoint(state) {
+		state.LogSpace = r.store.getLogSpace()
+	}
+	// Until then, the log on the disk may continue the snapshot with entries that have been replaced.
+	r.runWhenDurable(func() {
+		if r.incoming == transfer {
+			r.switchToSnapshot(message, state)
+		}
+	})
+}
+
+func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.ReplicaState) {
+	w, transfer := r.worker, r.incoming
 	r.writeIncomingSpace(func(space engine.Space) {
 		commitState(space.NewBatch(), state)
 		w.config.Engine.Flush()
 	}, func() {
-		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", transfer.nextSequence)
+		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", transfer.nextSequence, "is_repair", r.needsRepair())
 		r.incoming = nil
 		w.host.incomingSnapshots.release()
 		w.destroyReplica(r)
-		successor := w.addReplica(newStore(w.config, transfer.space, state), r.recovery)
+		installed := newStore(w.config, transfer.space, state)
+		if state.LogSpace != 0 {
+			installed = r.store.withCheckpoint(transfer.space, state)
+		}
+		successor := w.addReplica(installed, r.recovery)
+		successor.allowedBacklogLength = successor.countUnappliedEntries()
 		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
 	})
 }

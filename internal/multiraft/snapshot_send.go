@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
 )
 
 // probeTicks is how long a transfer waits for an acknowledgement before it asks for one.
@@ -27,7 +29,7 @@ type outgoingSnapshot struct {
 	hasReadAll        bool
 }
 
-// startOutgoingSnapshot handles a MsgSnap. After a failure, Raft repeats it at the next heartbeat.
+// startOutgoingSnapshot handles a MsgSnap or a request for repair. After a failure, either recurs at the next heartbeat.
 func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	l := r.leadership
 	if l == nil {
@@ -36,7 +38,7 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	p := l.getPeer(peerID)
 	switch {
 	case p == nil || p.snapshot != nil:
-	case !r.worker.host.outgoingSnapshots.tryAcquire():
+	case r.needsRepair() || !r.worker.host.outgoingSnapshots.tryAcquire():
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:
 		l.snapshotCount++
@@ -67,7 +69,8 @@ func (r *replica) fillSnapshotWindow(p *peer, transfer *outgoingSnapshot) {
 		if transfer.reader.view == nil {
 			transfer.reader.view = config.Engine.NewView(space)
 		}
-		chunks, err = transfer.reader.readChunks(chunkCount, config.Timing.SnapshotChunkBytes)
+		damage := engine.CatchDamage(func() { chunks, err = transfer.reader.readChunks(chunkCount, config.Timing.SnapshotChunkBytes) })
+		err = cmp.Or(damage, err)
 	}, func() {
 		transfer.isReading = false
 		switch {

@@ -15,6 +15,8 @@ import (
 //
 // It may use every key of its space that does not start with byte 0, and writes them only through
 // checkpoints. A snapshot is a copy of the space, on which a new StateMachine is then opened.
+//
+// A read of a damaged table interrupts a method or callback. Only StopLeading, Close and callbacks follow.
 type StateMachine interface {
 	// Apply executes a committed entry. data is immutable and may be retained. isLocal is true if
 	// data is the oldest unapplied result of TakeProposal since StartLeading.
@@ -68,5 +70,5 @@ type Replica interface {
 }
 
 // OpenStateMachine opens the state machine of group on the last checkpoint in space, or in its
-// initial state if space has none. It runs on loop.
+// initial state if space has none. It runs on loop, which is a MachineLoop.
 type OpenStateMachine func(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica Replica) StateMachine

@@ -20,7 +20,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.isTrusted(), Serving: r.isServing(),
 		VoterNodeIds: listNodes(r.applied.Voters), LearnerNodeIds: listNodes(r.applied.Learners),
-		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount,
+		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
 	}
 }
 

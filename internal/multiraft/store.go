@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -59,6 +60,16 @@ func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaStat
 	}
 }
 
+// withCheckpoint returns the successor of s that has its log and hard state, and checkpoint in space.
+func (s *store) withCheckpoint(space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
+	successor := *s
+	successor.space, successor.checkpoint, successor.commit = space, checkpoint, max(s.commit, checkpoint.AppliedIndex)
+	return &successor
+}
+
+// getLogSpace returns the space that identifies the replica's log records.
+func (s *store) getLogSpace() uint32 { return cmp.Or(s.checkpoint.LogSpace, uint32(s.space)) }
+
 func (s *store) isEmpty() bool { return s.checkpoint.AppliedIndex == 0 }
 
 func (s *store) lastIndex() uint64 { return s.baseIndex + uint64(len(s.locations)) }
@@ -88,7 +99,7 @@ func (s *store) locate(index uint64) *entryLocation { return &s.locations[index-
 // makeRecord returns the record of the hard state and of entries, which may be empty.
 func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
 	record := &wire.LogRecord{
-		FormatVersion: formatVersion, Space: uint32(s.space),
+		FormatVersion: formatVersion, Space: s.getLogSpace(),
 		Term: s.term, Vote: s.vote, Commit: s.commit, Entries: encodeEntries(entries),
 	}
 	if len(entries) > 0 {
@@ -212,7 +223,7 @@ func (s *store) readEntries(index uint64) []*raftpb.Entry {
 	position := s.locate(index).position
 	record := &wire.LogRecord{}
 	err := record.UnmarshalVTUnsafe(s.log.Read(position))
-	if err != nil || record.Space != uint32(s.space) || index-record.FirstIndex >= uint64(len(record.Entries)) {
+	if err != nil || record.Space != s.getLogSpace() || index-record.FirstIndex >= uint64(len(record.Entries)) {
 		panic(fmt.Sprintf("log record at position %d lacks entry %d of group %d (decoding error: %v)", position, index, s.group, err))
 	}
 	return decodeEntries(index, record.Entries[index-record.FirstIndex:])

@@ -85,12 +85,17 @@ func (w *worker) addReplica(s *store, recovery recovery) *replica {
 	return r
 }
 
-// destroyReplica closes r and deletes its data.
-func (w *worker) destroyReplica(r *replica) {
+// removeReplica closes r and keeps its data.
+func (w *worker) removeReplica(r *replica) {
 	r.close()
 	w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
 	delete(w.replicasByGroup, r.group)
 	w.host.replicaCount.Add(-1)
+}
+
+// destroyReplica closes r and deletes its data.
+func (w *worker) destroyReplica(r *replica) {
+	w.removeReplica(r)
 	if !r.isCheckpointing {
 		r.runWhenMachineIsIdle(func() { w.dropReplicaSpace(r) })
 	}

@@ -30,6 +30,9 @@ type Config struct {
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
 	// cluster, Join names another cluster, or the cluster refuses new nodes. If it is nil, the node panics.
 	OnFailure func(error)
+	// MarkOnlyCopy, unless it is nil, is told that no peer can rebuild the node's storage. It runs outside
+	// the loops before each write of such a node's identity.
+	MarkOnlyCopy func()
 
 	Timing           multiraft.Timing
 	VersionRetention time.Duration

@@ -82,6 +82,9 @@ func (n *Node) writeIdentity() {
 		if err != nil {
 			panic(fmt.Errorf("encode the node's identity: %w", err))
 		}
+		if record.ClusterMap.GetReplicationFactor() == 1 && n.config.MarkOnlyCopy != nil {
+			n.config.MarkOnlyCopy()
+		}
 		batch := n.config.Engine.Space(engine.NodeSpace).NewBatch()
 		batch.Set(identityKey, data)
 		batch.Commit()

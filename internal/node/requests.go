@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/rpc"
@@ -101,7 +102,10 @@ func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest
 			return
 		}
 		page := new(wire.ChecksumPage)
-		page.Sum, page.Next = w.shards[index].Checksum(request.Start)
+		if err := engine.CatchDamage(func() { page.Sum, page.Next = w.shards[index].Checksum(request.Start) }); err != nil {
+			call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "checksum shard %d: %v", request.GetGroup(), err))
+			return
+		}
 		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Checksum{Checksum: page}})
 	})
 }

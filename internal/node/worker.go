@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
@@ -9,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard"
 )
 
@@ -32,14 +34,29 @@ type hostedShard struct {
 	worker *worker
 }
 
-func (n *Node) openShard(group keyspace.GroupID, loop eventloop.Loop, space engine.Space, replica multiraft.Replica) *hostedShard {
-	w := n.getWorker(loop)
+func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, space engine.Space, replica multiraft.Replica) *hostedShard {
+	loop := machineLoop.(multiraft.MachineLoop)
+	w := n.getWorker(loop.Loop)
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
-		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: w.loop, Space: space, Replica: replica,
-		Caller: w.router, Budget: n.budget, Logger: n.config.Logger,
+		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
+		Caller: shardCaller{w.router, loop}, Budget: n.budget, Logger: n.config.Logger,
 	})}
 	w.shards = append(w.shards, s)
 	return s
+}
+
+// shardCaller runs a shard's callbacks through its loop.
+type shardCaller struct {
+	rpc.Caller
+	loop multiraft.MachineLoop
+}
+
+func (c shardCaller) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	c.Caller.Call(request, timeout, func(response *wire.Response) { c.loop.Run(func() { done(response) }) })
+}
+
+func (c shardCaller) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	c.Caller.GetTimestamp(above, timeout, func(ts keyspace.Timestamp, failure *wire.Error) { c.loop.Run(func() { done(ts, failure) }) })
 }
 
 func (s *hostedShard) StartLeading() {

@@ -1,10 +1,10 @@
 // Package server runs one node on real disks and sockets: it owns the data directory, the listener
 // and the event loops, and divides the memory limit.
 //
-// A failed write or sync stops the node before it acknowledges anything that depends on it. Damaged
-// data is moved aside, never deleted, and the node's next start is that of an empty node, which its
-// peers rebuild. After a storage failure, some goroutines stay blocked and the data directory stays
-// locked until the process ends.
+// A failed write or sync stops the node before it acknowledges anything that depends on it. A store
+// with a damaged log or manifest is moved aside, unless it is the only copy, and the node's next start is
+// that of an empty node, which its peers rebuild. After a storage failure, some goroutines stay blocked
+// and the data directory stays locked until the process ends.
 package server
 
 import (
@@ -130,6 +130,7 @@ func (s *Server) startNode() error {
 		VersionMemoryLimit: memory.versions,
 		Logger:             s.config.Logger,
 		OnFailure:          s.reportFailure,
+		MarkOnlyCopy:       s.markOnlyCopy,
 		OutcomeRetention:   s.config.OutcomeRetention,
 		ReplaceAfter:       s.config.ReplaceAfter,
 	})

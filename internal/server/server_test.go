@@ -191,22 +191,25 @@ func TestInterruptedFirstStartIsNotDamage(t *testing.T) {
 	require.Empty(t, listDamagedDirectories(t, config))
 }
 
-func TestStoreWithMissingPartIsMovedAside(t *testing.T) {
-	for missing, remaining := range map[string]string{logDirectoryName: engineDirectoryName, engineDirectoryName: logDirectoryName} {
+// storeParts maps each part of a store to the other.
+var storeParts = map[string]string{logDirectoryName: engineDirectoryName, engineDirectoryName: logDirectoryName}
+
+func TestOnlyCopyWithMissingPartStaysInPlace(t *testing.T) {
+	for missing, remaining := range storeParts {
 		config := newConfig(t)
 		server := startServer(t, config)
 		initCluster(t, server, 1)
 		require.NoError(t, server.Close())
 		require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, missing)))
 
-		require.Empty(t, startServer(t, config).node.ClusterID())
-		damaged := listDamagedDirectories(t, config)
-		require.Len(t, damaged, 1)
-		require.DirExists(t, filepath.Join(damaged[0], remaining))
+		_, err := Start(config)
+		require.ErrorContains(t, err, "only copy")
+		require.Empty(t, listDamagedDirectories(t, config))
+		require.DirExists(t, filepath.Join(config.DataDirectory, storeDirectoryName, remaining))
 	}
 }
 
-func TestDamagedNodeIsRebuiltFromPeers(t *testing.T) {
+func TestStoreWithMissingPartIsMovedAsideAndRebuilt(t *testing.T) {
 	first := startServer(t, newConfig(t))
 	var config Config
 	var last *Server
@@ -216,13 +219,20 @@ func TestDamagedNodeIsRebuiltFromPeers(t *testing.T) {
 		last = startServer(t, config)
 	}
 	initCluster(t, first, 3)
-	require.NoError(t, last.Close())
-	require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, logDirectoryName)))
+	for missing, remaining := range storeParts {
+		require.NoError(t, last.Close())
+		require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, missing)))
 
-	config.Listen = last.Address()
-	last = startServer(t, config)
-	require.Eventually(t, func() bool { return last.node.ClusterID() == first.node.ClusterID() }, testTimeout, time.Millisecond)
-	waitUntilReady(t, last)
+		config.Listen = last.Address()
+		last = startServer(t, config)
+		damaged := listDamagedDirectories(t, config)
+		require.Len(t, damaged, 1)
+		require.DirExists(t, filepath.Join(damaged[0], remaining))
+		require.NoError(t, os.RemoveAll(damaged[0]))
+		require.Eventually(t, func() bool { return last.node.GetStatus().IsReady }, testTimeout, time.Millisecond)
+		require.Equal(t, first.node.ClusterID(), last.node.ClusterID())
+		waitUntilReady(t, last)
+	}
 }
 
 func TestCorruptionWhileRunningStopsNodeAndMovesStoreAside(t *testing.T) {

@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"context"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/localcluster"
+)
+
+var (
+	damageKeyCount    = flag.Int("damage-keys", 300_000, "number of keys in the tests of damaged tables")
+	damageMemoryLimit = flag.String("damage-memory-limit", "128MiB", "memory limit of the nodes in those tests")
+)
+
+// startLoadedCluster returns a cluster of 4 shards whose keys exceed the memory of its nodes.
+func startLoadedCluster(t *testing.T, nodeCount int) (*localcluster.Cluster, cli) {
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: nodeCount, ShardCount: 4, ServerArguments: []string{"--memory-limit", *damageMemoryLimit}})
+	cli.requireSuccess("bench", "load", "--keys", fmt.Sprint(*damageKeyCount))
+	return cluster, cli
+}
+
+// readTableSpace returns the engine space of a table's keys. It is 0 for a table without keys of a replica.
+func readTableSpace(t *testing.T, table []byte) uint32 {
+	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
+	require.NoError(t, err)
+	defer reader.Close()
+	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
+	require.NoError(t, err)
+	defer iterator.Close()
+	if entry := iterator.First(); entry != nil && len(entry.K.UserKey) >= 4 {
+		return binary.BigEndian.Uint32(entry.K.UserKey)
+	}
+	return 0
+}
+
+// flipTableBit damages the largest table of a shard's first replica on a stopped node, and returns its path.
+func flipTableBit(t *testing.T, nodeDirectory string, shard int) (damagedPath string) {
+	paths, err := filepath.Glob(filepath.Join(nodeDirectory, "store", "engine", "*.sst"))
+	require.NoError(t, err)
+	var largest []byte
+	for _, path := range paths {
+		table, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if len(table) > len(largest) && int(readTableSpace(t, table)) == shard+1 {
+			damagedPath, largest = path, table
+		}
+	}
+	require.NotEmpty(t, largest, "%s has no table of shard %d", nodeDirectory, shard)
+	largest[len(largest)/2] ^= 1
+	require.NoError(t, os.WriteFile(damagedPath, largest, 0o600))
+	return damagedPath
+}
+
+func hashAllEntries(t *testing.T, endpoints []string) uint64 {
+	ctx, hasher := newContext(t), xxh3.New()
+	require.NoError(t, openClient(t, endpoints).View(ctx, func(txn *primakv.Txn) error {
+		hasher.Reset()
+		for entry, err := range txn.Scan(ctx, nil, nil, primakv.ScanOptions{}) {
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(hasher, "%x=%x,", entry.Key, entry.Value)
+		}
+		return nil
+	}))
+	return hasher.Sum64()
+}
+
+func TestFlippedBitOnEveryNodeIsRepaired(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startLoadedCluster(t, 3)
+	expectedHash := hashAllEntries(t, cluster.Endpoints())
+	var damagedPaths []string
+	for index := range 3 {
+		require.NoError(t, cluster.StopNode(index))
+		damagedPaths = append(damagedPaths, flipTableBit(t, cluster.NodeDirectory(index), index+1))
+	}
+	for index := range 3 {
+		require.NoError(t, cluster.Restart(index))
+	}
+	backup := decodeLastLine[backupSummary](t, cli.requireSuccess("backup", filepath.Join(t.TempDir(), "backup.pkv"), "--json"))
+	require.Equal(t, *damageKeyCount, backup.KeyCount)
+	for index, path := range damagedPaths {
+		waitUntil(t, path+" is replaced", func() bool {
+			_, err := os.Stat(path)
+			return err != nil
+		})
+		require.True(t, cluster.IsRunning(index))
+		setAside, err := filepath.Glob(filepath.Join(cluster.NodeDirectory(index), "damaged-*"))
+		require.NoError(t, err)
+		require.Empty(t, setAside)
+	}
+	require.NoError(t, cluster.WaitUntilReady(newContext(t)))
+	require.Equal(t, expectedHash, hashAllEntries(t, cluster.Endpoints()))
+}
+
+func TestOnlyCopyWithFlippedBitIsReportedAndKept(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startLoadedCluster(t, 1)
+	require.NoError(t, cluster.StopNode(0))
+	path := flipTableBit(t, cluster.NodeDirectory(0), 2)
+	require.NoError(t, cluster.Restart(0))
+	waitUntil(t, "the status reports the damage", func() bool {
+		return strings.Contains(cli.run("status").stdout, "shard 2: the replicas on "+cluster.Endpoints()[0]+" have damaged tables, and no replica is intact")
+	})
+	client := openClient(t, cluster.Endpoints())
+	createAccounts(t, client)
+	require.EqualValues(t, bankAccountCount*initialBalance, sumCounters(t, client, "account/"))
+	require.FileExists(t, path)
+}

@@ -1,0 +1,25 @@
+package clusterstatus
+
+import (
+	"fmt"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+func (d diagnoser) diagnoseDamage(group *wire.GroupStatus) diagnosis {
+	var nodeIDs []uint32
+	for _, replica := range group.Replicas {
+		if replica.Damage != "" {
+			nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return diagnosis{}
+	}
+	condition := fmt.Sprintf("the replicas on %s have damaged tables", d.nameNodes(nodeIDs))
+	if len(nodeIDs) >= len(group.NodeIds) {
+		return diagnosis{condition + ", and no replica is intact", "keep the data directories, and restore a backup into a new cluster"}
+	}
+	return diagnosis{condition, "wait while an intact replica repairs them, and check those nodes' disks"}
+}

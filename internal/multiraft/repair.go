@@ -1,0 +1,87 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// A replica whose space has a damaged table closes its state machine, but stays a full member of its
+// group: it appends, votes, and applies configuration changes. It takes no checkpoint, and so keeps its
+// log. It may win an election, since its log may be the longest, and then passes the leadership on. A
+// snapshot from an intact leader replaces its checkpoint and nothing else. See journal/table-damage.md.
+
+// damage tracks a replica whose space is damaged.
+type damage struct {
+	cause       error // nil while the space is intact.
+	closedTicks int   // Since the state machine of an only voter was closed.
+}
+
+// needsRepair reports whether damage has closed the state machine.
+func (r *replica) needsRepair() bool { return r.machine != nil && !r.machine.isOpen() }
+
+// tickDamage may close r.
+func (r *replica) tickDamage() {
+	if r.machine == nil {
+		return
+	}
+	if r.damage.cause == nil {
+		if r.damage.cause = r.worker.config.Engine.GetDamage(r.store.space); r.damage.cause != nil {
+			r.logger.Error("replica is damaged", "error", r.damage.cause)
+		}
+	}
+	r.machine.closeIfInterrupted()
+	switch {
+	case r.damage.cause == nil && !r.needsRepair():
+	case slices.Equal(r.applied.Voters, []uint64{r.id}):
+		r.reopenOnlyCopy()
+	default:
+		r.machine.Close()
+		if r.leadership != nil {
+			r.resign()
+		}
+	}
+}
+
+// reopenOnlyCopy restarts a replica that no peer can repair, so that its undamaged keys stay readable.
+func (r *replica) reopenOnlyCopy() {
+	if !r.needsRepair() {
+		return
+	}
+	r.damage.closedTicks++
+	if r.damage.closedTicks >= r.worker.host.electionTicks && !r.isCheckpointing && !r.lastWrite.isPending() && !r.raft.HasReady() {
+		r.worker.removeReplica(r)
+		r.worker.addReplica(r.store, r.recovery).campaignAtStartup()
+	}
+}
+
+// getRepairIndex returns the lowest index of a snapshot that repairs the replica, or 0 if it needs none.
+func (r *replica) getRepairIndex() uint64 {
+	if r.needsRepair() {
+		return r.store.checkpoint.AppliedIndex
+	}
+	return 0
+}
+
+// repairPeer sends p a snapshot if it has asked for one.
+func (r *replica) repairPeer(p *peer) {
+	switch {
+	case p.repairIndex == 0 || p.silentTicks > maxSilentTicks:
+	case r.store.checkpoint.AppliedIndex >= p.repairIndex:
+		r.startOutgoingSnapshot(p.id)
+	case r.mayCheckpoint():
+		r.startCheckpoint()
+	}
+}
+
+// canReplaceCheckpoint reports whether the replica needs the snapshot with state, and its log continues it.
+func (r *replica) canReplaceCheckpoint(state *wire.ReplicaState) bool {
+	return r.needsRepair() && !r.isCheckpointing && state.AppliedIndex >= r.getRepairIndex() && r.store.termAt(state.AppliedIndex) == state.AppliedTerm
+}
+
+func (r *replica) describeDamage() string {
+	if err := r.worker.config.Engine.GetDamage(r.store.space); err != nil {
+		return err.Error()
+	}
+	return ""
+}
