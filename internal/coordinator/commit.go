@@ -156,8 +156,10 @@ func (m *commit) completePrewrites() {
 //
 // minCommitTS qualifies, and lies between an issued timestamp and the next, so every transaction
 // that begins later starts above it. Once that gap is used up, the oracle issues the timestamp.
+// It also does for a commit that only validates, which must detect every write acknowledged before it.
 func (m *commit) chooseCommitTS() {
-	if m.minCommitTS%keyspace.TimestampStep != 0 {
+	onlyValidates := m.txn.keys.writeCount == 0 && len(m.validations) > 0
+	if m.minCommitTS%keyspace.TimestampStep != 0 && !onlyValidates {
 		m.validate(m.minCommitTS)
 		return
 	}

@@ -132,3 +132,13 @@ func TestReadTokensMakeCommitSerializable(t *testing.T) {
 	_, err = h.commit(&api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{{Key: "a", Operation: &api.Mutation_Add{Add: 1}}}})
 	requireCode(t, connect.CodeFailedPrecondition, err)
 }
+
+func TestCommitWithoutMutationsValidatesReadTokens(t *testing.T) {
+	h := startHarness(t)
+	stale, current := h.read("", "a"), h.read("", "b")
+	h.write(newPut("a", "new"))
+	_, err := h.commit(&api.CommitRequest{Txn: stale.Txn, ReadTokens: [][]byte{stale.ReadToken}})
+	requireCode(t, connect.CodeAborted, err)
+	_, err = h.commit(&api.CommitRequest{Txn: current.Txn, ReadTokens: [][]byte{current.ReadToken}})
+	require.NoError(t, err)
+}
