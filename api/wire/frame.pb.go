@@ -264,6 +264,7 @@ type Request struct {
 	//	*Request_ReleaseTurn
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
+	//	*Request_DelegateCommit
 	//	*Request_GetTimestamps
 	//	*Request_Pin
 	//	*Request_SetRestoreState
@@ -453,6 +454,15 @@ func (x *Request) GetListLocks() *ListLocksRequest {
 	return nil
 }
 
+func (x *Request) GetDelegateCommit() *DelegateCommitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DelegateCommit); ok {
+			return x.DelegateCommit
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetTimestamps() *GetTimestampsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetTimestamps); ok {
@@ -577,8 +587,13 @@ type Request_ListLocks struct {
 	ListLocks *ListLocksRequest `protobuf:"bytes,17,opt,name=list_locks,json=listLocks,proto3,oneof"`
 }
 
+type Request_DelegateCommit struct {
+	DelegateCommit *DelegateCommitRequest `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
+}
+
 type Request_GetTimestamps struct {
-	// Served by the metadata group's leader.
+	// Served by the metadata group's leader. A shard's leader relays a get_timestamps with count 1, or
+	// sends an empty response if it cannot reach the oracle.
 	GetTimestamps *GetTimestampsRequest `protobuf:"bytes,15,opt,name=get_timestamps,json=getTimestamps,proto3,oneof"`
 }
 
@@ -637,6 +652,8 @@ func (*Request_ReleaseTurn) isRequest_Body() {}
 func (*Request_ReleaseReservations) isRequest_Body() {}
 
 func (*Request_ListLocks) isRequest_Body() {}
+
+func (*Request_DelegateCommit) isRequest_Body() {}
 
 func (*Request_GetTimestamps) isRequest_Body() {}
 
@@ -709,6 +726,7 @@ type Response struct {
 	//	*Response_ClusterMap
 	//	*Response_Admin
 	//	*Response_Term
+	//	*Response_DelegateCommit
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -844,6 +862,15 @@ func (x *Response) GetTerm() *ReplicaTerm {
 	return nil
 }
 
+func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_DelegateCommit); ok {
+			return x.DelegateCommit
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -880,6 +907,10 @@ type Response_Term struct {
 	Term *ReplicaTerm `protobuf:"bytes,10,opt,name=term,proto3,oneof"`
 }
 
+type Response_DelegateCommit struct {
+	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
+}
+
 func (*Response_Read) isResponse_Body() {}
 
 func (*Response_Scan) isResponse_Body() {}
@@ -896,6 +927,87 @@ func (*Response_Admin) isResponse_Body() {}
 
 func (*Response_Term) isResponse_Body() {}
 
+func (*Response_DelegateCommit) isResponse_Body() {}
+
+type DelegateCommitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// COMMITTED, ABORTED, or NONE if the sender must continue the commit, which the node may still run.
+	State    TxnState `protobuf:"varint,1,opt,name=state,proto3,enum=primakv.wire.TxnState" json:"state,omitempty"`
+	CommitTs uint64   `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// With ABORTED: the failure that caused the abort, if the node knows it, and the group that sent it.
+	Cause      *Error `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	CauseGroup uint32 `protobuf:"varint,4,opt,name=cause_group,json=causeGroup,proto3" json:"cause_group,omitempty"`
+	// A timestamp that the sender may give to a later transaction, or 0.
+	UnusedTs      uint64 `protobuf:"varint,5,opt,name=unused_ts,json=unusedTs,proto3" json:"unused_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateCommitResponse) Reset() {
+	*x = DelegateCommitResponse{}
+	mi := &file_wire_frame_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateCommitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateCommitResponse) ProtoMessage() {}
+
+func (x *DelegateCommitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_frame_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateCommitResponse.ProtoReflect.Descriptor instead.
+func (*DelegateCommitResponse) Descriptor() ([]byte, []int) {
+	return file_wire_frame_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DelegateCommitResponse) GetState() TxnState {
+	if x != nil {
+		return x.State
+	}
+	return TxnState_NONE
+}
+
+func (x *DelegateCommitResponse) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *DelegateCommitResponse) GetCause() *Error {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *DelegateCommitResponse) GetCauseGroup() uint32 {
+	if x != nil {
+		return x.CauseGroup
+	}
+	return 0
+}
+
+func (x *DelegateCommitResponse) GetUnusedTs() uint64 {
+	if x != nil {
+		return x.UnusedTs
+	}
+	return 0
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=primakv.wire.ErrorCode" json:"code,omitempty"`
@@ -910,7 +1022,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_wire_frame_proto_msgTypes[5]
+	mi := &file_wire_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1034,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[5]
+	mi := &file_wire_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1047,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{5}
+	return file_wire_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -970,7 +1082,7 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\"\xe6\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
@@ -978,8 +1090,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xe4\n" +
-	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb4\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12/\n" +
@@ -999,7 +1110,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\frelease_turn\x18\x0e \x01(\v2 .primakv.wire.ReleaseTurnRequestH\x00R\vreleaseTurn\x12]\n" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
-	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12K\n" +
+	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12N\n" +
+	"\x0fdelegate_commit\x18( \x01(\v2#.primakv.wire.DelegateCommitRequestH\x00R\x0edelegateCommit\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
 	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12H\n" +
 	"\x11set_restore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\x0fsetRestoreState\x12/\n" +
@@ -1008,7 +1120,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xad\x04\n" +
+	"\vPingRequest\"\xfe\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1024,8 +1136,16 @@ const file_wire_frame_proto_rawDesc = "" +
 	"clusterMap\x123\n" +
 	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x12/\n" +
 	"\x04term\x18\n" +
-	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04termB\x06\n" +
-	"\x04body\"\x87\x01\n" +
+	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x12O\n" +
+	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommitB\x06\n" +
+	"\x04body\"\xcc\x01\n" +
+	"\x16DelegateCommitResponse\x12,\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
+	"\x05cause\x18\x03 \x01(\v2\x13.primakv.wire.ErrorR\x05cause\x12\x1f\n" +
+	"\vcause_group\x18\x04 \x01(\rR\n" +
+	"causeGroup\x12\x1b\n" +
+	"\tunused_ts\x18\x05 \x01(\x04R\bunusedTs\"\x87\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -1070,7 +1190,7 @@ func file_wire_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_frame_proto_goTypes = []any{
 	(ErrorCode)(0),                     // 0: primakv.wire.ErrorCode
 	(*Frame)(nil),                      // 1: primakv.wire.Frame
@@ -1078,78 +1198,85 @@ var file_wire_frame_proto_goTypes = []any{
 	(*Request)(nil),                    // 3: primakv.wire.Request
 	(*PingRequest)(nil),                // 4: primakv.wire.PingRequest
 	(*Response)(nil),                   // 5: primakv.wire.Response
-	(*Error)(nil),                      // 6: primakv.wire.Error
-	(*RaftMessage)(nil),                // 7: primakv.wire.RaftMessage
-	(*ReadRequest)(nil),                // 8: primakv.wire.ReadRequest
-	(*ScanRequest)(nil),                // 9: primakv.wire.ScanRequest
-	(*PrewriteRequest)(nil),            // 10: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 11: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 12: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil),            // 13: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),               // 14: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 15: primakv.wire.GetStatusRequest
-	(*InspectLockRequest)(nil),         // 16: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 17: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 18: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 19: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 20: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 21: primakv.wire.ListLocksRequest
-	(*GetTimestampsRequest)(nil),       // 22: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 23: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 24: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 25: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 26: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 27: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 28: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 29: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 30: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 31: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 32: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 33: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 34: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 35: primakv.wire.ReplicaTerm
+	(*DelegateCommitResponse)(nil),     // 6: primakv.wire.DelegateCommitResponse
+	(*Error)(nil),                      // 7: primakv.wire.Error
+	(*RaftMessage)(nil),                // 8: primakv.wire.RaftMessage
+	(*ReadRequest)(nil),                // 9: primakv.wire.ReadRequest
+	(*ScanRequest)(nil),                // 10: primakv.wire.ScanRequest
+	(*PrewriteRequest)(nil),            // 11: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 12: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 13: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil),            // 14: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),               // 15: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 16: primakv.wire.GetStatusRequest
+	(*InspectLockRequest)(nil),         // 17: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 18: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 19: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 20: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 21: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 22: primakv.wire.ListLocksRequest
+	(*DelegateCommitRequest)(nil),      // 23: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 24: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 25: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 26: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 27: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 28: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 29: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 30: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 31: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 32: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 33: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 34: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 35: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 36: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 37: primakv.wire.ReplicaTerm
+	(TxnState)(0),                      // 38: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
 	5,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
-	7,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
+	8,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
 	2,  // 3: primakv.wire.Frame.sender:type_name -> primakv.wire.SenderIdentity
-	8,  // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
-	9,  // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
-	10, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
-	11, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
-	12, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
-	13, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
-	14, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
-	15, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
-	16, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
-	17, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	18, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
-	19, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	20, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	21, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	22, // 18: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	23, // 19: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	24, // 20: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 21: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	25, // 22: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	26, // 23: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	27, // 24: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	6,  // 25: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	28, // 26: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	29, // 27: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	30, // 28: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	31, // 29: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	32, // 30: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	33, // 31: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	34, // 32: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	35, // 33: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	0,  // 34: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	9,  // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
+	10, // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
+	11, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
+	12, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
+	13, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
+	14, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
+	15, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
+	16, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
+	17, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
+	18, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
+	19, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
+	20, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
+	21, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	22, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	23, // 18: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	24, // 19: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	25, // 20: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	26, // 21: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 22: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	27, // 23: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	28, // 24: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	29, // 25: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	7,  // 26: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	30, // 27: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	31, // 28: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	32, // 29: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	33, // 30: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	34, // 31: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	35, // 32: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	36, // 33: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	37, // 34: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	6,  // 35: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	38, // 36: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	7,  // 37: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 38: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1158,6 +1285,7 @@ func file_wire_frame_proto_init() {
 		return
 	}
 	file_wire_cluster_proto_init()
+	file_wire_delegation_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_txn_proto_init()
 	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
@@ -1175,6 +1303,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ReleaseTurn)(nil),
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
+		(*Request_DelegateCommit)(nil),
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
 		(*Request_SetRestoreState)(nil),
@@ -1192,6 +1321,7 @@ func file_wire_frame_proto_init() {
 		(*Response_ClusterMap)(nil),
 		(*Response_Admin)(nil),
 		(*Response_Term)(nil),
+		(*Response_DelegateCommit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1199,7 +1329,7 @@ func file_wire_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_frame_proto_rawDesc), len(file_wire_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
