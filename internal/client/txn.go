@@ -98,6 +98,9 @@ func (t *Txn) Scan(ctx context.Context, keyRange coordinator.KeyRange, options c
 		for err == nil {
 			var entry coordinator.KeyValue
 			if entry, err = t.readNext(ctx, scan); err == nil && (entry.Key == nil || !yield(entry, nil)) {
+				t.mutex.Lock()
+				defer t.mutex.Unlock()
+				scan.Close()
 				return
 			}
 		}

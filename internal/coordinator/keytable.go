@@ -88,6 +88,7 @@ func (t *Txn) write(operation wire.Operation, key, value []byte) error {
 	if err := t.keys.addMutation(mutation); err != nil {
 		return err
 	}
+	t.queueScans.recordMutation(mutation)
 	if t.id.Primary == nil {
 		t.id.Primary = mutation.Key
 	}

@@ -21,10 +21,20 @@ func (t *Txn) forgetWrittenReservations() {
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return t.keys.get(key).mutation != nil })
 }
 
-// releaseReservations sends one request per run of keys on a shard. A page is such a run.
 func (t *Txn) releaseReservations() {
+	t.sendReleases(t.reservedKeys)
+	t.reservedKeys = nil
+}
+
+func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
+	t.sendReleases(slices.DeleteFunc(slices.Clone(t.reservedKeys), func(key []byte) bool { return !isReleased[string(key)] }))
+	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return isReleased[string(key)] })
+}
+
+// sendReleases sends one request per run of keys on a shard. A page is such a run.
+func (t *Txn) sendReleases(keys [][]byte) {
 	c := t.coordinator
-	for keys := t.reservedKeys; len(keys) > 0; {
+	for len(keys) > 0 {
 		shard, count := c.locateKey(keys[0]), 1
 		for count < min(len(keys), maxRequestKeyCount) && c.locateKey(keys[count]) == shard {
 			count++
@@ -33,5 +43,4 @@ func (t *Txn) releaseReservations() {
 		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
 		keys = keys[count:]
 	}
-	t.reservedKeys = nil
 }

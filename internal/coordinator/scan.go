@@ -58,6 +58,8 @@ type Scan struct {
 	stored        shardMerger
 	buffered      bufferCursor
 	returnedCount int
+	hiddenCount   int           // The stored entries that buffered deletions have hidden.
+	returnedKeys  [][]byte      // Only with SkipLocked.
 	consumed      *scannedRange // In txn.ranges. Nil until the scan has a result.
 }
 
@@ -70,7 +72,10 @@ func (t *Txn) NewScan(keyRange KeyRange, options ScanOptions) (*Scan, error) {
 		return nil, fmt.Errorf("%w: scan limit is %d, expected 0 or more", ErrInvalidArgument, options.Limit)
 	}
 	s := &Scan{txn: t, options: options, keyRange: keyRange.clone()}
-	if !keyRange.isEmpty() {
+	if options.SkipLocked {
+		t.queueScans.startScan(s, &t.keys)
+	}
+	if !s.keyRange.isEmpty() {
 		s.stored.open(t, s.keyRange, options)
 		s.buffered.open(&t.keys, s.keyRange, options.Reverse)
 	}
@@ -87,12 +92,39 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) 
 	return scan, err
 }
 
-// Fetch reads the next page of each shard whose entries are used up, or nearly.
-func (s *Scan) Fetch(done func(error)) { s.stored.fetch(max(s.options.Limit-s.returnedCount, 0), done) }
+// Fetch reads the next page of each shard whose entries are used up, or nearly. Pages grow with the
+// hidden entries, so that crossing n of them takes O(log n) round trips.
+func (s *Scan) Fetch(done func(error)) {
+	if s.options.Limit == 0 {
+		s.stored.fetch(0, done)
+	} else {
+		s.stored.fetch(max(s.options.Limit-s.returnedCount, s.hiddenCount), done)
+	}
+}
+
+// Close releases the reservations of the entries that a SkipLocked scan has fetched but not returned.
+// Next does so at the limit. It must not follow a Fetch that is pending or has failed.
+func (s *Scan) Close() {
+	if !s.options.SkipLocked || len(s.stored.ready) == 0 || s.txn.state != stateOpen {
+		return
+	}
+	unreturned := map[string]bool{}
+	for _, cursor := range s.stored.ready {
+		for _, entry := range cursor.entries {
+			if !s.txn.keys.get(entry.Key).isRead { // Otherwise an earlier scan may have returned it.
+				unreturned[aliasString(entry.Key)] = true
+			}
+		}
+	}
+	if s.stored.ready = nil; len(unreturned) > 0 {
+		s.txn.coordinator.loop.Post(func() { s.txn.releaseSomeReservations(unreturned) })
+	}
+}
 
 // Next returns a copy of the next entry and extends the read set through it.
 func (s *Scan) Next() (KeyValue, Progress, error) {
 	if s.keyRange.isEmpty() || (s.options.Limit > 0 && s.returnedCount == s.options.Limit) {
+		s.Close()
 		return KeyValue{}, Exhausted, nil
 	}
 	if err := s.txn.checkOpen(); err != nil {
@@ -106,6 +138,9 @@ func (s *Scan) Next() (KeyValue, Progress, error) {
 		}
 		value, exists, err := s.combine(stored, mutation)
 		if err == nil && !exists {
+			if stored != nil {
+				s.hiddenCount++
+			}
 			continue
 		}
 		s.recordRead(key, mutation)
@@ -157,6 +192,9 @@ func (s *Scan) combine(stored *wire.KeyValue, mutation *wire.Mutation) (value []
 
 func (s *Scan) recordRead(key []byte, mutation *wire.Mutation) {
 	s.recordConsumed(key)
+	if s.options.SkipLocked {
+		s.returnedKeys = append(s.returnedKeys, key)
+	}
 	if s.options.SkipLocked && !s.txn.options.ReadOnly && !(keyUse{mutation: mutation}).isOverwritten() {
 		use := s.txn.keys.get(key)
 		use.isRead = true

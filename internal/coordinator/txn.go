@@ -52,13 +52,14 @@ type Txn struct {
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.
 
-	id       TxnID
-	state    txnState
-	failure  error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
-	prepared PreparedTxn // CommitTS is 0 until the transaction is validated.
-	keys     keyTable    // Invariant: immutable once the state is not stateOpen.
-	ranges   []*scannedRange
-	ticket   keyspace.Timestamp // The StartTS of the first attempt that had one.
+	id         TxnID
+	state      txnState
+	failure    error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
+	prepared   PreparedTxn // CommitTS is 0 until the transaction is validated.
+	keys       keyTable    // Invariant: immutable once the state is not stateOpen.
+	ranges     []*scannedRange
+	queueScans queueScanTable
+	ticket     keyspace.Timestamp // The StartTS of the first attempt that had one.
 
 	// These fields belong to the loop.
 

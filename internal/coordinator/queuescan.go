@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// queueScan describes a transaction's SkipLocked scans that have one start key.
+type queueScan struct {
+	whole KeyRange // The union of their ranges.
+	// head is where the next forward scan starts. Invariant: the transaction has deleted every stored
+	// entry before it that a forward scan returned.
+	head []byte
+	// returnedKeys are those that the latest forward scan returned.
+	returnedKeys *[][]byte
+}
+
+// queueScanTable lets a SkipLocked scan start after the entries that the transaction has taken with
+// earlier ones, so that n claims cost O(n). That may omit entries that have become free since, as
+// SkipLocked allows. The zero value is empty.
+type queueScanTable struct {
+	byStart btree.Map[string, *queueScan]
+	// liveKeys holds the keys with a buffered put or add. It is nil until a scan needs it.
+	liveKeys *btree.Set[string]
+}
+
+// recordMutation keeps liveKeys current.
+func (q *queueScanTable) recordMutation(mutation *wire.Mutation) {
+	switch {
+	case q.liveKeys == nil || mutation == nil:
+	case mutation.Operation == wire.Operation_DELETE:
+		q.liveKeys.Delete(aliasString(mutation.Key))
+	default:
+		q.liveKeys.Insert(aliasString(mutation.Key))
+	}
+}
+
+// startScan records the SkipLocked scan s, and narrows its range if it is a forward scan.
+func (q *queueScanTable) startScan(s *Scan, keys *keyTable) {
+	record, exists := q.byStart.Get(aliasString(s.keyRange.Start))
+	if !exists {
+		record = &queueScan{whole: s.keyRange, head: s.keyRange.Start}
+		q.byStart.Set(aliasString(s.keyRange.Start), record)
+	} else if s.keyRange.endsAfter(record.whole) {
+		record.whole = s.keyRange
+	}
+	if s.options.Reverse {
+		return
+	}
+	if record.returnedKeys != nil {
+		record.advanceHead(keys)
+		s.keyRange.Start = q.findLiveKey(keys, record.whole.Start, record.head)
+	}
+	record.returnedKeys = &s.returnedKeys
+}
+
+func (r *queueScan) advanceHead(keys *keyTable) {
+	for _, key := range *r.returnedKeys {
+		if keys.get(key).mutation.GetOperation() != wire.Operation_DELETE {
+			return
+		}
+		if string(key) >= string(r.head) {
+			r.head = keyspace.Successor(key)
+		}
+	}
+}
+
+// findLiveKey returns the first key in [start, end) with a buffered put or add, or else end.
+func (q *queueScanTable) findLiveKey(keys *keyTable, start, end []byte) []byte {
+	if q.liveKeys == nil {
+		q.liveKeys = new(btree.Set[string])
+		for _, use := range keys.iterate {
+			q.recordMutation(use.mutation)
+		}
+	}
+	first := aliasString(end)
+	q.liveKeys.Ascend(aliasString(start), func(key string) bool {
+		first = min(first, key)
+		return false
+	})
+	return aliasBytes(first)
+}
+
+func (r KeyRange) endsAfter(other KeyRange) bool {
+	return len(other.End) > 0 && (len(r.End) == 0 || string(r.End) > string(other.End))
+}
