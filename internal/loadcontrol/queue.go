@@ -55,6 +55,12 @@ func IsUrgent(request *wire.Request) bool {
 	return false
 }
 
+// isFull reports whether responder buffers so many responses that it should get no more.
+func isFull(responder rpc.Responder) bool {
+	buffered, ok := responder.(interface{ IsFull() bool })
+	return ok && buffered.IsFull()
+}
+
 type flowKey struct {
 	responder rpc.Responder
 	group     keyspace.GroupID
@@ -98,7 +104,7 @@ func NewQueue(loop eventloop.Loop, server Server) *Queue {
 func (q *Queue) Add(requests []*wire.Request, responder rpc.Responder) {
 	q.beginBatch()
 	key := flowKey{responder, requests[0].Group}
-	if q.servedCount < maxRequestsPerBatch && (len(q.flows) == 0 || q.flowsByKey[key] == nil) {
+	if q.servedCount < maxRequestsPerBatch && (len(q.flows) == 0 || q.flowsByKey[key] == nil) && !isFull(responder) {
 		count := q.server.Serve(requests, responder)
 		q.servedCount, requests = q.servedCount+count, requests[count:]
 	}
@@ -182,6 +188,10 @@ func (q *Queue) endBatch() {
 func (q *Queue) serveNextFlow() bool {
 	f := q.flows[0]
 	q.flows[0], q.flows = nil, q.flows[1:]
+	if isFull(f.responder) {
+		q.flows = append(q.flows, f)
+		return false
+	}
 	turn := f.requests[:min(len(f.requests), MaxRunLength)]
 	for _, queued := range turn {
 		q.run = append(q.run, queued.request)

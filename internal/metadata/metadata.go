@@ -111,6 +111,9 @@ func (g *Group) TakeProposal() []byte {
 // NeedsCheckpoint implements multiraft.StateMachine. The state does not grow with the log.
 func (g *Group) NeedsCheckpoint() bool { return false }
 
+// CanServe implements multiraft.StateMachine.
+func (g *Group) CanServe(*wire.Request) bool { return true }
+
 // IsFull implements multiraft.StateMachine.
 func (g *Group) IsFull() bool { return false }
 

@@ -1,39 +1,29 @@
 package multiraft
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
-func TestBurstOfCallsYieldsTheLoopAndKeepsItsOrder(t *testing.T) {
-	const callCount = 3*maxCallsPerBatch + 1
-
+func TestDeclinedCallsWaitUntilTheQueueIsFull(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	frame := new(wire.Frame)
-	for id := range uint64(callCount) {
-		frame.Requests = append(frame.Requests, &wire.Request{Id: id + 1, Body: &wire.Request_GetTerm{GetTerm: new(wire.GetTermRequest)}})
+	c.write(0, 1)
+	read := func(keySize int) **wire.Response {
+		return c.call(1, &wire.Request{Body: &wire.Request_Read{Read: &wire.ReadRequest{Keys: [][]byte{make([]byte, keySize)}}}})
 	}
-	var answeredIDs []uint64
-	var countAtNextCallback int
-	host := c.getNode(1).process.host
-	host.HandleFrame(frame, responderFunc(func(response *wire.Response) { answeredIDs = append(answeredIDs, response.Id) }))
-	host.GetLoop(0).Post(func() { countAtNextCallback = len(answeredIDs) })
-	c.Advance(0)
-
-	require.Equal(t, maxCallsPerBatch, countAtNextCallback)
-	require.Len(t, answeredIDs, callCount)
-	require.True(t, slices.IsSorted(answeredIDs))
-}
-
-func TestFullBacklogRefusesCalls(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.getReplica(1, 0).worker.callQueue = callQueue{servedCount: maxCallsPerBatch, queuedCount: maxQueuedCalls}
-	response := c.call(1, c.makeWrite(0, 0))
-	c.Advance(0)
-	require.Equal(t, wire.ErrorCode_UNAVAILABLE, (*response).GetError().GetCode())
+	c.declinesReads = true
+	queued, refused := read(32<<20), read(1)
+	c.Advance(time.Second)
+	require.Nil(t, *queued)
+	require.Equal(t, wire.ErrorCode_OVERLOADED, (*refused).GetError().GetCode())
 	require.EqualValues(t, 1, c.getReplica(1, 0).getStatus().RefusedCalls)
+
+	c.declinesReads = false
+	c.Advance(time.Second)
+	require.Nil(t, (*queued).Error)
+	require.GreaterOrEqual(t, int64((*queued).QueueDelayUs), time.Second.Microseconds())
 }

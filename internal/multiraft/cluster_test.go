@@ -34,11 +34,12 @@ type testCluster struct {
 	// filter may modify a message, and reports whether it is delivered.
 	filter func(*wire.RaftMessage) bool
 
-	histories    [][]uint64 // The values applied anywhere, by group.
-	acknowledged []uint64   // The highest length in any response, by group.
-	lastValue    uint64
-	sentCounts   map[wire.RaftMessageType]int
-	trace        *xxh3.Hasher
+	histories     [][]uint64 // The values applied anywhere, by group.
+	acknowledged  []uint64   // The highest length in any response, by group.
+	declinesReads bool
+	lastValue     uint64
+	sentCounts    map[wire.RaftMessageType]int
+	trace         *xxh3.Hasher
 }
 
 type testNode struct {
@@ -228,9 +229,13 @@ func (c *testCluster) findLeader(group keyspace.GroupID) (id uint32) {
 	return id
 }
 
-type responderFunc func(*wire.Response)
+type callbackResponder struct{ callback func(*wire.Response) }
 
-func (f responderFunc) Respond(response *wire.Response) { f(response) }
+func newResponder(callback func(*wire.Response)) *callbackResponder {
+	return &callbackResponder{callback}
+}
+
+func (r *callbackResponder) Respond(response *wire.Response) { r.callback(response) }
 
 // call sends request to a node, checks that a successful response is linearizable, and returns the
 // variable that will hold the response.
@@ -238,8 +243,8 @@ func (c *testCluster) call(id uint32, request *wire.Request) **wire.Response {
 	result := new(*wire.Response)
 	request.Id = 1
 	acknowledged := slices.Clone(c.acknowledged)
-	c.getNode(id).process.host.HandleFrame(&wire.Frame{Requests: []*wire.Request{request}}, responderFunc(func(response *wire.Response) {
-		if *result = response; response.Error == nil {
+	c.getNode(id).process.host.HandleFrame(&wire.Frame{Requests: []*wire.Request{request}}, newResponder(func(response *wire.Response) {
+		if *result = response.CloneVT(); response.Error == nil {
 			length := response.GetTimestamps().First
 			require.GreaterOrEqual(c.t, length, acknowledged[request.Group])
 			c.acknowledged[request.Group] = max(c.acknowledged[request.Group], length)

@@ -76,6 +76,10 @@ func (g *guardedMachine) Prefetch(requests []*wire.Request) {
 	g.run(func() { g.wrapped.Prefetch(requests) })
 }
 
+func (g *guardedMachine) CanServe(request *wire.Request) bool {
+	return !g.isOpen() || g.wrapped.CanServe(request)
+}
+
 func (g *guardedMachine) HandleCall(call rpc.Call) {
 	if !g.run(func() { g.wrapped.HandleCall(call) }) {
 		g.replica.worker.redirect(call, 0)

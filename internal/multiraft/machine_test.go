@@ -128,6 +128,10 @@ func (m *listMachine) NeedsCheckpoint() bool {
 	return m.countUnsaved() >= m.cluster.memoryLimit/2
 }
 
+func (m *listMachine) CanServe(request *wire.Request) bool {
+	return !m.cluster.declinesReads || request.GetRead() == nil
+}
+
 func (m *listMachine) IsFull() bool {
 	m.requireExclusiveUse()
 	return m.isBlocked || m.countUnsaved() >= m.cluster.memoryLimit

@@ -86,7 +86,7 @@ func TestChangeAfterAProposalWithoutAReadyBlocksProposals(t *testing.T) {
 		learner := leader.leadership.getPeer(leader.applied.Learners[0])
 		return learner.isResponsive() && leader.getProgress(learner.id).Match == index-1
 	})
-	leader.machine.HandleCall(rpc.Call{Request: c.makeWrite(0, 0), Responder: responderFunc(func(*wire.Response) {})})
+	leader.machine.HandleCall(rpc.Call{Request: c.makeWrite(0, 0), Responder: newResponder(func(*wire.Response) {})})
 	require.True(t, leader.propose())
 	leader.tick()
 	requireUrgentWriteAwaitsPromotion(t, c, leader, index+1)

@@ -37,8 +37,8 @@ func (d *overloadDetector) recordTick(hasBacklog bool) bool {
 }
 
 // shedLeadership transfers the leadership of the group whose calls are first in the backlog.
-func (w *worker) shedLeadership() {
-	r := w.replicasByGroup[w.callQueue.runs[0].requests[0].Group]
+func (w *worker) shedLeadership(group keyspace.GroupID) {
+	r := w.replicasByGroup[group]
 	if r == nil || !r.isServing() || r.leadership.isTransferring {
 		return
 	}

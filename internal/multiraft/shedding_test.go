@@ -11,11 +11,10 @@ import (
 
 // overloadFirstNode gives the loop of group 0 on node 1 a backlog that lasts for duration.
 func (c *testCluster) overloadFirstNode(duration time.Duration) {
-	w := c.getReplica(1, 0).worker
-	w.callQueue.servedCount = maxCallsPerBatch
-	c.call(1, &wire.Request{Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}})
+	c.declinesReads = true
+	c.call(1, &wire.Request{Body: &wire.Request_Read{Read: new(wire.ReadRequest)}})
 	c.Advance(duration)
-	w.endCallBatch()
+	c.declinesReads = false
 }
 
 func TestOverloadedLeaderYieldsForAWhile(t *testing.T) {

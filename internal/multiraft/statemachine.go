@@ -29,6 +29,9 @@ type StateMachine interface {
 	// Prefetch announces the requests of the next calls of HandleCall, so that the state machine can
 	// overlap their cache misses. It changes nothing, and does not retain requests.
 	Prefetch(requests []*wire.Request)
+	// CanServe reports whether HandleCall may be called with request now. It may return false only for
+	// loadcontrol.IsNewWork, which then waits in the loop's queue.
+	CanServe(request *wire.Request) bool
 	// HandleCall serves a request, between StartLeading and StopLeading only.
 	HandleCall(call rpc.Call)
 	// TakeProposal returns the next entry to replicate, or nil. After Replica.RequestProposal, the

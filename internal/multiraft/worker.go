@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -22,7 +23,8 @@ type worker struct {
 	replicas        []*replica // In a deterministic order, for iteration.
 	replicasByGroup map[keyspace.GroupID]*replica
 	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
-	callQueue       callQueue
+	queue           *loadcontrol.Queue
+	requestBuffer   []*wire.Request // The scratch space of receiveRequests.
 	overload        overloadDetector
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
@@ -34,12 +36,14 @@ type worker struct {
 }
 
 func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *worker {
-	return &worker{
+	w := &worker{
 		host: host, config: &host.config, index: index, loop: loop, topology: topology,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger},
 		removedIDs:      loadTombstones(host.config.Engine),
 	}
+	w.queue = loadcontrol.NewQueue(loop, w)
+	return w
 }
 
 func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(group) == w }
@@ -70,8 +74,8 @@ func (w *worker) tick() {
 	for _, r := range slices.Backward(w.replicas) {
 		r.tick()
 	}
-	if w.overload.recordTick(len(w.callQueue.runs) > 0) {
-		w.shedLeadership()
+	if group, hasBacklog := w.queue.FindBackloggedGroup(); w.overload.recordTick(hasBacklog) {
+		w.shedLeadership(group)
 	}
 	w.maintainLog()
 }

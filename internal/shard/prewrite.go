@@ -12,10 +12,8 @@ import (
 // A leader past one of these limits refuses prewrites. It never refuses a Commit, an Abort or a
 // Finalize, which free resources.
 const (
-	maxQueuedCommandCount = 8 << 10
-	maxQueuedBytes        = 8 << 20
-	maxPreparedTxnCount   = 64 << 10
-	maxLockedBytes        = 64 << 20
+	maxPreparedTxnCount = 64 << 10
+	maxLockedBytes      = 64 << 20
 )
 
 type prewriteResult struct {
@@ -36,8 +34,8 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
-	if resource := l.findExhaustedResource(); resource != "" {
-		l.refuseAsOverloaded(r, resource)
+	if len(l.locks.txns) >= maxPreparedTxnCount || l.locks.byteCount >= maxLockedBytes {
+		l.refuseAsOverloaded(r, "locks")
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
@@ -78,16 +76,6 @@ func (l *leader) isConflictLikely(startTS keyspace.Timestamp, mutation *wire.Mut
 // getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.
 func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timestamp {
 	return max(l.lease.maxTS, prewrite.StartTs) + 1
-}
-
-func (l *leader) findExhaustedResource() string {
-	switch {
-	case l.proposals.queuedCount >= maxQueuedCommandCount || l.proposals.queuedBytes >= maxQueuedBytes:
-		return "queued commands"
-	case len(l.locks.txns) >= maxPreparedTxnCount || l.locks.byteCount >= maxLockedBytes:
-		return "locks"
-	}
-	return ""
 }
 
 func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
