@@ -264,6 +264,7 @@ type Request struct {
 	//	*Request_ReleaseTurn
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
+	//	*Request_Watch
 	//	*Request_DelegateCommit
 	//	*Request_GetTimestamps
 	//	*Request_Pin
@@ -454,6 +455,15 @@ func (x *Request) GetListLocks() *ListLocksRequest {
 	return nil
 }
 
+func (x *Request) GetWatch() *WatchRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDelegateCommit() *DelegateCommitRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_DelegateCommit); ok {
@@ -587,6 +597,10 @@ type Request_ListLocks struct {
 	ListLocks *ListLocksRequest `protobuf:"bytes,17,opt,name=list_locks,json=listLocks,proto3,oneof"`
 }
 
+type Request_Watch struct {
+	Watch *WatchRequest `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
+}
+
 type Request_DelegateCommit struct {
 	DelegateCommit *DelegateCommitRequest `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -652,6 +666,8 @@ func (*Request_ReleaseTurn) isRequest_Body() {}
 func (*Request_ReleaseReservations) isRequest_Body() {}
 
 func (*Request_ListLocks) isRequest_Body() {}
+
+func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_DelegateCommit) isRequest_Body() {}
 
@@ -726,6 +742,7 @@ type Response struct {
 	//	*Response_ClusterMap
 	//	*Response_Admin
 	//	*Response_Term
+	//	*Response_Watch
 	//	*Response_DelegateCommit
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -862,6 +879,15 @@ func (x *Response) GetTerm() *ReplicaTerm {
 	return nil
 }
 
+func (x *Response) GetWatch() *WatchResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_DelegateCommit); ok {
@@ -907,6 +933,10 @@ type Response_Term struct {
 	Term *ReplicaTerm `protobuf:"bytes,10,opt,name=term,proto3,oneof"`
 }
 
+type Response_Watch struct {
+	Watch *WatchResponse `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
+}
+
 type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -926,6 +956,8 @@ func (*Response_ClusterMap) isResponse_Body() {}
 func (*Response_Admin) isResponse_Body() {}
 
 func (*Response_Term) isResponse_Body() {}
+
+func (*Response_Watch) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1082,7 +1114,7 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\"\xe6\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
@@ -1090,7 +1122,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb4\v\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xe8\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12/\n" +
@@ -1110,7 +1142,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\frelease_turn\x18\x0e \x01(\v2 .primakv.wire.ReleaseTurnRequestH\x00R\vreleaseTurn\x12]\n" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
-	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x12N\n" +
+	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
+	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x12N\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2#.primakv.wire.DelegateCommitRequestH\x00R\x0edelegateCommit\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
 	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12H\n" +
@@ -1120,7 +1153,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xfe\x04\n" +
+	"\vPingRequest\"\xb3\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1136,7 +1169,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"clusterMap\x123\n" +
 	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x12/\n" +
 	"\x04term\x18\n" +
-	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x12O\n" +
+	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
+	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommitB\x06\n" +
 	"\x04body\"\xcc\x01\n" +
 	"\x16DelegateCommitResponse\x12,\n" +
@@ -1215,22 +1249,24 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ReleaseTurnRequest)(nil),         // 20: primakv.wire.ReleaseTurnRequest
 	(*ReleaseReservationsRequest)(nil), // 21: primakv.wire.ReleaseReservationsRequest
 	(*ListLocksRequest)(nil),           // 22: primakv.wire.ListLocksRequest
-	(*DelegateCommitRequest)(nil),      // 23: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 24: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 25: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 26: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 27: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 28: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 29: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 30: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 31: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 32: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 33: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 34: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 35: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 36: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 37: primakv.wire.ReplicaTerm
-	(TxnState)(0),                      // 38: primakv.wire.TxnState
+	(*WatchRequest)(nil),               // 23: primakv.wire.WatchRequest
+	(*DelegateCommitRequest)(nil),      // 24: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 25: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 26: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 27: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 28: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 29: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 30: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 31: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 32: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 33: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 34: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 35: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 36: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 37: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 38: primakv.wire.ReplicaTerm
+	(*WatchResponse)(nil),              // 39: primakv.wire.WatchResponse
+	(TxnState)(0),                      // 40: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1251,32 +1287,34 @@ var file_wire_frame_proto_depIdxs = []int32{
 	20, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
 	21, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
 	22, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	23, // 18: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	24, // 19: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	25, // 20: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	26, // 21: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 22: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	27, // 23: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	28, // 24: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	29, // 25: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	7,  // 26: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	30, // 27: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	31, // 28: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	32, // 29: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	33, // 30: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	34, // 31: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	35, // 32: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	36, // 33: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	37, // 34: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	6,  // 35: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	38, // 36: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	7,  // 37: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 38: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 18: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
+	24, // 19: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	25, // 20: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	26, // 21: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	27, // 22: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 23: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	28, // 24: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	29, // 25: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	30, // 26: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	7,  // 27: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	31, // 28: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	32, // 29: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	33, // 30: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	34, // 31: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	35, // 32: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	36, // 33: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	37, // 34: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	38, // 35: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	39, // 36: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	6,  // 37: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	40, // 38: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	7,  // 39: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 40: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1288,6 +1326,7 @@ func file_wire_frame_proto_init() {
 	file_wire_delegation_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_txn_proto_init()
+	file_wire_watch_proto_init()
 	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Scan)(nil),
@@ -1303,6 +1342,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ReleaseTurn)(nil),
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
+		(*Request_Watch)(nil),
 		(*Request_DelegateCommit)(nil),
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
@@ -1321,6 +1361,7 @@ func file_wire_frame_proto_init() {
 		(*Response_ClusterMap)(nil),
 		(*Response_Admin)(nil),
 		(*Response_Term)(nil),
+		(*Response_Watch)(nil),
 		(*Response_DelegateCommit)(nil),
 	}
 	type x struct{}

@@ -34,8 +34,10 @@ func (c *instantCluster) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, don
 	c.timestamps = append(c.timestamps, done)
 }
 
-func (*instantCluster) Send(*wire.Request)                  {}
-func (*instantCluster) Cancel(*wire.Request)                {}
+func (*instantCluster) Send(*wire.Request)                                      {}
+func (*instantCluster) Cancel(*wire.Request)                                    {}
+func (*instantCluster) Poll(*wire.Request, time.Duration, func(*wire.Response)) {}
+
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
 var openWindow = loadcontrol.NewWindow(nil)

@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -28,6 +30,8 @@ type Router interface {
 	rpc.Caller
 	// Cancel ends the Call of request with UNAVAILABLE, unless it has ended.
 	Cancel(request *wire.Request)
+	// Poll sends request once to the presumed leader, which may hold it until shortly before timeout.
+	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
 	// GetWindow returns the window that counts the calls to group.
@@ -68,6 +72,8 @@ type Coordinator struct {
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
 
+	watchSessions btree.Map[keyspace.GroupID, *watchSession]
+
 	finalize  finalizeMessage // Reused for each Finalize that expects no response.
 	pin       pin
 	onDrained func() // Set by Drain until it is called.
@@ -95,6 +101,7 @@ func (c *Coordinator) Drain(done func()) {
 			}
 		}
 		c.releasePin()
+		c.closeWatches()
 		c.onDrained = done
 		c.checkDrained()
 	})

@@ -81,6 +81,10 @@ func (h *harness) Cancel(request *wire.Request) {
 
 func (h *harness) GetWindow(group keyspace.GroupID) *loadcontrol.Window { return h.windows[group] }
 
+func (h *harness) Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	h.Call(request, timeout, done)
+}
+
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 
 func (h *harness) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {

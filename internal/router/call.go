@@ -21,7 +21,8 @@ type call struct {
 	id      uint64
 	request *wire.Request
 	done    func(*wire.Response)
-	route   *route // Nil for CallNode.
+	route   *route // Nil for CallNode and Poll.
+	isPoll  bool
 	address string // The destination of the latest copy. Empty while the call waits for a leader.
 
 	timeout     time.Duration

@@ -123,6 +123,8 @@ func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Durat
 	for call := range r.calls.all {
 		if call.route == route && call.address != address {
 			r.dispatch(call)
+		} else if call.isPoll && call.request.Group == route.group && call.address != address {
+			r.Cancel(call.request)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type leader struct {
 	intents      intentTable
 	turns        turnTable
 	reservations reservationTable
+	watches      watchTable
 	contention   contentionSummary
 	// deciding has a key for each transaction that has no record but an unapplied Commit, Abort or
 	// Finalize. The value holds the later ones, which the first one's result answers.
@@ -42,7 +43,7 @@ type leader struct {
 
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
-	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}}
+	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable()}
 	s.leader = l
 	for _, txn := range s.locks.txns {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
@@ -58,7 +59,7 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys = nil, nil, nil
-	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed)
+	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed, l.watches.listPolls())
 	for _, entry := range l.proposals.entries {
 		unanswered = append(unanswered, entry.origins...)
 	}
@@ -123,6 +124,8 @@ func (l *leader) dispatch(r request) {
 		l.handleReleaseTurn(r, body.ReleaseTurn)
 	case *wire.Request_ReleaseReservations:
 		l.handleReleaseReservations(r, body.ReleaseReservations)
+	case *wire.Request_Watch:
+		l.handleWatch(r, body.Watch)
 	case *wire.Request_Ping:
 		r.Reply(new(wire.Response))
 	default:

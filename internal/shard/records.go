@@ -68,6 +68,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		if isCommitted && isPrimary {
 			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)
 		}
+		s.leader.notifyDecision(txn, record.CommitTS)
 		s.leader.wakeWaiters(txn)
 	}
 }

@@ -55,20 +55,27 @@ func (l *leader) reserveEntries(entries []*wire.KeyValue, owner keyspace.Timesta
 
 func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReservationsRequest) {
 	for _, key := range release.Keys {
-		l.reservations.release(aliasKey(key), release.StartTs)
+		l.releaseReservation(aliasKey(key), release.StartTs)
 	}
 	r.Reply(new(wire.Response))
 }
 
-func (t *reservationTable) release(key string, owner keyspace.Timestamp) {
-	if len(t.owners) > 0 && t.owners[key] == owner {
-		delete(t.owners, key)
+// releaseReservation ends a reservation that no lock has replaced.
+func (l *leader) releaseReservation(key string, owner keyspace.Timestamp) {
+	if l.reservations.release(key, owner) {
+		l.notifyWatches(key, 0)
 	}
 }
 
-func (t *reservationTable) expire(now time.Duration) {
-	for len(t.byExpiry) > 0 && t.byExpiry[0].expiresAt <= now {
-		t.release(t.byExpiry[0].key, t.byExpiry[0].owner)
-		t.byExpiry = t.byExpiry[1:]
+func (t *reservationTable) release(key string, owner keyspace.Timestamp) (wasReserved bool) {
+	if wasReserved = len(t.owners) > 0 && t.owners[key] == owner; wasReserved {
+		delete(t.owners, key)
+	}
+	return wasReserved
+}
+
+func (l *leader) expireReservations() {
+	for t := &l.reservations; len(t.byExpiry) > 0 && t.byExpiry[0].expiresAt <= l.config.Loop.Now(); t.byExpiry = t.byExpiry[1:] {
+		l.releaseReservation(t.byExpiry[0].key, t.byExpiry[0].owner)
 	}
 }

@@ -67,7 +67,7 @@ func (l *leader) sweep() {
 	l.expireWaiters(&l.oracle.arrived)
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
-	l.reservations.expire(l.config.Loop.Now())
+	l.expireReservations()
 	if l.proposals.queuedCount > 0 {
 		l.config.Replica.RequestProposal()
 	}

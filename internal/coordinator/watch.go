@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// WatchCondition is a state of a key range that a caller waits for.
+type WatchCondition struct {
+	Range KeyRange
+	// AfterTS waits for a commit above that timestamp to write in Range. If it is 0, the condition is
+	// instead an entry that a SkipLocked scan would return. Such an entry satisfies one waiter at a time.
+	AfterTS keyspace.Timestamp
+	// Now, unless it is 0, is the caller's time in Unix nanoseconds, and counts only the entries that are
+	// due as it advances. Range is then that of a prefix, which each key follows with its time in 8
+	// big-endian bytes.
+	Now int64
+}
+
+// NewPrefixCondition waits for an entry under prefix. now is as WatchCondition.Now.
+func NewPrefixCondition(prefix []byte, now int64) WatchCondition {
+	return WatchCondition{Range: KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)}, Now: now}
+}
+
+func (w WatchCondition) check() error {
+	if w.Range.isEmpty() {
+		return fmt.Errorf("%w: the watched range [%q, %q) is empty", ErrInvalidArgument, w.Range.Start, w.Range.End)
+	}
+	if w.Now != 0 && (w.AfterTS != 0 || string(w.Range.End) != string(keyspace.PrefixEnd(w.Range.Start))) {
+		return fmt.Errorf("%w: a wait for a due entry needs the range of a prefix and no timestamp", ErrInvalidArgument)
+	}
+	return w.Range.check()
+}
+
+// watchTask is one call of Wait.
+type watchTask struct {
+	*Coordinator
+	watches []*shardWatch
+	done    func(index int, err error) // Nil once called.
+}
+
+// shardWatch is one shard's part of a condition.
+type shardWatch struct {
+	watch   wire.Watch
+	task    *watchTask
+	index   int // Of the condition.
+	session *watchSession
+}
+
+// Wait calls done with the index of one of conditions that holds or did hold, or spuriously. It lasts
+// through leader changes and outages, and copies conditions.
+func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err error)) Task {
+	var err error
+	if len(conditions) == 0 {
+		err = fmt.Errorf("%w: there is no range to wait for", ErrInvalidArgument)
+	}
+	copies := make([]WatchCondition, len(conditions))
+	for index, condition := range conditions {
+		err = cmp.Or(err, condition.check())
+		copies[index] = WatchCondition{condition.Range.clone(), condition.AfterTS, condition.Now}
+	}
+	if err != nil {
+		done(0, err)
+		return finishedTask{}
+	}
+	task := &watchTask{Coordinator: c, done: done}
+	c.loop.Post(func() {
+		if c.isClosed {
+			task.finish(0, ErrClosed)
+			return
+		}
+		for index, condition := range copies {
+			task.addCondition(index, condition)
+		}
+	})
+	return task
+}
+
+func (t *watchTask) addCondition(index int, condition WatchCondition) {
+	kind, clockOrigin := wire.WatchKind_WATCH_ENTRY, time.Duration(0)
+	if condition.AfterTS != 0 {
+		kind = wire.WatchKind_WATCH_CHANGE
+	} else if condition.Now != 0 {
+		kind, clockOrigin = wire.WatchKind_WATCH_DUE_ENTRY, time.Duration(condition.Now)-t.loop.Now()
+	}
+	keyRange := &wire.KeyRange{Start: condition.Range.Start, End: condition.Range.End}
+	for shard, last := t.locateRange(condition.Range); shard <= last; shard++ {
+		added := &shardWatch{
+			watch: wire.Watch{Kind: kind, Range: keyRange, AfterTs: condition.AfterTS, ClockOrigin: int64(clockOrigin)},
+			task:  t, index: index, session: t.getWatchSession(shard),
+		}
+		t.watches = append(t.watches, added)
+		added.session.addWatch(added)
+	}
+}
+
+// Cancel implements Task.
+func (t *watchTask) Cancel(cause error) { t.loop.Post(func() { t.finish(0, cause) }) }
+
+func (t *watchTask) finish(index int, err error) {
+	if done := t.done; done != nil {
+		t.done = nil
+		for _, w := range t.watches {
+			w.session.removeWatch(w.watch.Id)
+		}
+		done(index, err)
+	}
+}
+
+// WatchConditions returns conditions that cover what the transaction has not seen of keyRange: the
+// commits that its snapshot lacks, and the entries that its SkipLocked scans so far may have omitted.
+// The transaction must have its StartTS.
+func (t *Txn) WatchConditions(keyRange KeyRange) []WatchCondition {
+	conditions := []WatchCondition{{Range: keyRange, AfterTS: t.id.StartTS}}
+	t.queueScans.byStart.Scan(func(_ string, scan *queueScan) bool {
+		if overlap := keyRange.intersect(scan.whole); !overlap.isEmpty() {
+			conditions = append(conditions, WatchCondition{Range: overlap})
+		}
+		return true
+	})
+	return conditions
+}
+
+func (r KeyRange) intersect(other KeyRange) KeyRange {
+	if string(other.Start) > string(r.Start) {
+		r.Start = other.Start
+	}
+	if r.endsAfter(other) {
+		r.End = other.End
+	}
+	return r
+}

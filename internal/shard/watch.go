@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"container/list"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/rdleal/intervalst/interval"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// maxWatchBytes bounds the memory of one leader's watches: to about 120,000 with short bounds.
+	maxWatchBytes = 64 << 20
+	// watchOverhead is about the size of a watch and its range, without the bounds.
+	watchOverhead = 512
+)
+
+// unboundedEnd is above every key and range bound.
+var unboundedEnd = strings.Repeat("\xff", keyspace.MaxKeySize+2)
+
+// watchTable holds the watches of one leader. See wire.WatchKind for their conditions.
+type watchTable struct {
+	sessions  map[uint64]*watchSession
+	ranges    *interval.SearchTree[*watchedRange, string] // Invariant: each has a waiting watch.
+	offers    map[string]*watch                           // The entries that have just fired a watch.
+	byteCount int                                         // Of the watches in all sessions.
+}
+
+func newWatchTable() watchTable {
+	return watchTable{sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare), offers: map[string]*watch{}}
+}
+
+// watchedRange holds the waiting watches of the range [start, end).
+type watchedRange struct {
+	start, end      string
+	waiting         [wire.WatchKind_WATCH_DUE_ENTRY + 1]list.List // Of *watch, per kind and oldest first.
+	waitingCount    int
+	isOfferDeferred bool
+	nextDueCheckAt  time.Duration // The time of the earliest pending timer, or 0.
+}
+
+// watch stays in its session while it waits, and then while its offer lasts.
+type watch struct {
+	id          uint64
+	kind        wire.WatchKind
+	afterTS     keyspace.Timestamp
+	clockOrigin time.Duration
+	session     *watchSession
+	watched     *watchedRange
+	element     *list.Element // In watched.waiting. Nil once the watch has fired.
+	offeredKey  string
+}
+
+func checkWatches(added []*wire.Watch) *wire.Error {
+	for _, w := range added {
+		switch start, end := w.Range.GetStart(), w.Range.GetEnd(); {
+		case max(len(start), len(end)) > keyspace.MaxKeySize+1:
+			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "a bound of watch %d has more than %d bytes", w.Id, keyspace.MaxKeySize+1)
+		case len(end) > 0 && bytes.Compare(start, end) >= 0, w.Kind < 0, w.Kind > wire.WatchKind_WATCH_DUE_ENTRY,
+			w.Kind == wire.WatchKind_WATCH_DUE_ENTRY && !bytes.Equal(end, keyspace.PrefixEnd(start)):
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "watch %d of kind %v cannot have the range [%q, %q)", w.Id, w.Kind, start, end)
+		}
+	}
+	return nil
+}
+
+func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
+	l.removeWatch(session.watches[added.Id])
+	if l.watches.byteCount >= maxWatchBytes {
+		l.counters.Overloads++
+		session.events.RefusedIds = append(session.events.RefusedIds, added.Id)
+		return
+	}
+	watched := l.watches.findOrAddRange(string(added.Range.GetStart()), cmp.Or(string(added.Range.GetEnd()), unboundedEnd))
+	w := &watch{id: added.Id, kind: added.Kind, afterTS: added.AfterTs, clockOrigin: time.Duration(added.ClockOrigin), session: session, watched: watched}
+	w.element, session.watches[w.id] = watched.waiting[w.kind].PushBack(w), w
+	watched.waitingCount++
+	l.watches.byteCount += w.getSize()
+	if w.kind != wire.WatchKind_WATCH_CHANGE {
+		l.deferOffers(watched)
+	} else if l.mayHaveChanged(added.Range, w.afterTS) {
+		l.fireWatch(w)
+		l.removeWatch(w)
+	}
+}
+
+func (w *watch) getSize() int { return watchOverhead + len(w.watched.start) + len(w.watched.end) }
+
+func (t *watchTable) findOrAddRange(start, end string) *watchedRange {
+	watched, exists := t.ranges.Find(start, end)
+	if !exists {
+		watched = &watchedRange{start: start, end: end}
+		_ = t.ranges.Insert(start, end, watched) // Fails only for an empty range, which checkWatches refuses.
+	}
+	return watched
+}
+
+// mayHaveChanged returns false only if no applied commit above ts has written in keyRange. Below the
+// safe point, a deletion may have left no trace.
+func (l *leader) mayHaveChanged(keyRange *wire.KeyRange, ts keyspace.Timestamp) bool {
+	if ts < l.watermarks.SafePoint {
+		return true
+	}
+	_, isChanged := l.store.FindChange(keyRange.GetStart(), keyRange.GetEnd(), ts)
+	return isChanged
+}
+
+func (l *leader) fireWatch(w *watch) {
+	l.watches.stopWaiting(w)
+	if !w.session.hasEvents() {
+		l.deferEvents(w.session)
+	}
+	w.session.events.FiredIds = append(w.session.events.FiredIds, w.id)
+}
+
+func (t *watchTable) stopWaiting(w *watch) {
+	w.watched.waiting[w.kind].Remove(w.element)
+	w.element = nil
+	if w.watched.waitingCount--; w.watched.waitingCount == 0 {
+		_ = t.ranges.Delete(w.watched.start, w.watched.end) // Fails only as Insert does.
+	}
+}
+
+// removeWatch ends w, which may be nil, and passes on the entry that it was offered.
+func (l *leader) removeWatch(w *watch) {
+	if w == nil {
+		return
+	}
+	delete(w.session.watches, w.id)
+	l.watches.byteCount -= w.getSize()
+	if w.element != nil {
+		l.watches.stopWaiting(w)
+	} else if w.offeredKey != "" {
+		delete(l.watches.offers, w.offeredKey)
+		l.notifyWatches(w.offeredKey, 0)
+	}
+}
+
+// notifyDecision reports the outcome of txn to the watches of its keys. commitTS is 0 after an abort.
+// It returns whether there are any.
+func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) (isWatched bool) {
+	if l.watches.byteCount == 0 {
+		return false
+	}
+	for _, mutation := range txn.prewrite.Mutations {
+		key := aliasKey(mutation.Key)
+		if commitTS != 0 && mutation.Operation == wire.Operation_DELETE {
+			l.removeWatch(l.watches.offers[key])
+		}
+		isWatched = l.notifyWatches(key, commitTS) || isWatched
+	}
+	return isWatched
+}
+
+// notifyWatches reports that key may have become free, and was written at commitTS unless that is 0.
+// It returns whether key is watched.
+func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) (isWatched bool) {
+	if l.watches.byteCount == 0 {
+		return false
+	}
+	ranges, _ := l.watches.ranges.AllIntersections(key, key)
+	for _, watched := range ranges {
+		if key == watched.end { // The tree's intervals are closed.
+			continue
+		}
+		isWatched = true
+		l.deferOffers(watched)
+		for w := range watched.iterateWaiting(wire.WatchKind_WATCH_CHANGE) {
+			if commitTS > w.afterTS {
+				l.fireWatch(w)
+				l.removeWatch(w)
+			}
+		}
+	}
+	return isWatched
+}
+
+// iterateWaiting yields the watches of kind, oldest first. The consumer may remove the current one.
+func (r *watchedRange) iterateWaiting(kind wire.WatchKind) iter.Seq[*watch] {
+	return func(yield func(*watch) bool) {
+		for element := r.waiting[kind].Front(); element != nil; {
+			current := element.Value.(*watch)
+			if element = element.Next(); !yield(current) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/mvcc"
+)
+
+// This file serves the watches that wait for a free entry. The leader offers each entry to one watch,
+// and to the next if it is still free after reservationTimeout. An offer hides nothing from scans, so
+// a worker may claim another entry than the one that woke it.
+
+// maxDueCheckDelay bounds the lifetime of a timer, which cannot be cancelled.
+const maxDueCheckDelay = time.Minute
+
+// deferOffers examines watched once at the end of the batch, however many of its keys change.
+func (l *leader) deferOffers(watched *watchedRange) {
+	if watched.isOfferDeferred || !watched.awaitsEntry() {
+		return
+	}
+	watched.isOfferDeferred = true
+	l.config.Loop.Defer(func() {
+		if watched.isOfferDeferred = false; l.isCurrent() && watched.awaitsEntry() {
+			l.offerEntries(watched)
+		}
+	})
+}
+
+func (r *watchedRange) awaitsEntry() bool {
+	return r.waitingCount > r.waiting[wire.WatchKind_WATCH_CHANGE].Len()
+}
+
+func (l *leader) offerEntries(watched *watchedRange) {
+	start, end := []byte(watched.start), []byte(watched.end)
+	options := mvcc.ScanOptions{Start: start, End: end, TS: math.MaxUint64}
+	for isPaused := true; isPaused; isPaused = options.Start != nil {
+		options.Start = l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0) || l.offerEntry(watched, key) })
+	}
+	// A put whose Finalize has arrived is applied while the woken client obtains its timestamp.
+	for held := range l.locks.iterateReleasedPuts(start, end) {
+		if held.txn.release.State == wire.TxnState_COMMITTED && !l.offerEntry(watched, held.mutation.Key) {
+			return
+		}
+	}
+}
+
+// offerEntry fires a watch for the free entry at key, unless one has just fired. It returns false if
+// no watch accepts the entry, and therefore no later one.
+func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
+	if l.watches.offers[string(key)] != nil {
+		return true
+	}
+	w := l.findAcceptingWatch(watched, key)
+	if w == nil {
+		return false
+	}
+	l.fireWatch(w)
+	w.offeredKey = string(key)
+	l.watches.offers[w.offeredKey] = w
+	l.config.Loop.After(reservationTimeout, func() {
+		if l.isCurrent() && l.watches.offers[w.offeredKey] == w {
+			l.removeWatch(w)
+		}
+	})
+	return watched.awaitsEntry()
+}
+
+// findAcceptingWatch returns the oldest watch for which the entry at key is due. If there is none, it
+// returns nil and schedules the next check.
+func (l *leader) findAcceptingWatch(watched *watchedRange, key []byte) *watch {
+	for w := range watched.iterateWaiting(wire.WatchKind_WATCH_ENTRY) {
+		return w
+	}
+	if !watched.awaitsEntry() {
+		return nil
+	}
+	var encodedTime [8]byte
+	copy(encodedTime[:], key[len(watched.start):])
+	dueAt := time.Duration(min(binary.BigEndian.Uint64(encodedTime[:]), math.MaxInt64))
+	now, delay := l.config.Loop.Now(), maxDueCheckDelay
+	for w := range watched.iterateWaiting(wire.WatchKind_WATCH_DUE_ENTRY) {
+		if delay = min(delay, dueAt-max(0, w.clockOrigin+w.session.clockOffset+now)); delay <= 0 {
+			return w
+		}
+	}
+	l.scheduleDueCheck(watched, delay)
+	return nil
+}
+
+func (l *leader) scheduleDueCheck(watched *watchedRange, delay time.Duration) {
+	checkAt := l.config.Loop.Now() + delay
+	if watched.nextDueCheckAt != 0 && watched.nextDueCheckAt <= checkAt {
+		return
+	}
+	watched.nextDueCheckAt = checkAt
+	l.config.Loop.After(delay, func() {
+		if watched.nextDueCheckAt == checkAt {
+			watched.nextDueCheckAt = 0
+			l.deferOffers(watched)
+		}
+	})
+}
