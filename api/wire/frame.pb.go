@@ -248,6 +248,8 @@ type Request struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The Raft group: 0 for metadata, 1 to the shard count for shards.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The receiving node passes the request to the group's leader. Refused with only a client certificate.
+	Relay bool `protobuf:"varint,60,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Read
@@ -320,6 +322,13 @@ func (x *Request) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *Request) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1122,10 +1131,11 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xe8\v\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xfe\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\x12/\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
+	"\x05relay\x18< \x01(\bR\x05relay\x12/\n" +
 	"\x04read\x18\x03 \x01(\v2\x19.primakv.wire.ReadRequestH\x00R\x04read\x12/\n" +
 	"\x04scan\x18\x04 \x01(\v2\x19.primakv.wire.ScanRequestH\x00R\x04scan\x12;\n" +
 	"\bprewrite\x18\x05 \x01(\v2\x1d.primakv.wire.PrewriteRequestH\x00R\bprewrite\x12;\n" +

@@ -68,6 +68,7 @@ func (r *Router) dispatch(call *call) {
 		r.startSearch(route)
 		return
 	}
+	r.markIfRelayed(route, call.request)
 	r.transmit(call, route.leader)
 	route.expectAnswer(call.sentAt)
 }

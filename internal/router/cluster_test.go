@@ -93,7 +93,7 @@ func (c *fakeCluster) transmit(deliver func()) {
 func (c *fakeCluster) SendRaft(string, *wire.RaftMessage) { panic("a router sends no Raft messages") }
 
 func (c *fakeCluster) SendRequest(address string, original *wire.Request) {
-	request := &wire.Request{Id: original.Id, Group: original.Group, Body: original.Body}
+	request := &wire.Request{Id: original.Id, Group: original.Group, Body: original.Body, Relay: original.Relay}
 	c.sent = append(c.sent, sentRequest{address, request})
 	c.transmit(func() { c.serve(address, rpc.Call{Request: request, Responder: responder{c, address}}) })
 }
@@ -107,7 +107,7 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 		call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
 	case isTermRequest(call.Request):
 		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term}}})
-	case node.leader != address:
+	case node.leader != address && !call.Request.Relay:
 		call.Fail(&wire.Error{Code: wire.ErrorCode_NOT_LEADER, LeaderAddress: node.leader})
 	case call.Request.GetGetTimestamps() != nil:
 		body := call.Request.GetGetTimestamps()

@@ -36,7 +36,10 @@ type route struct {
 	pingCount   int    // The rounds of the current search.
 	nextAddress int    // An index in addresses, modulo its length.
 	nextPingAt  time.Duration
-	repingTimes map[string]time.Duration // By the address of a node with an unanswered ping.
+
+	relay            string // While it equals leader, that node only passes requests on.
+	nextDirectPingAt time.Duration
+	repingTimes      map[string]time.Duration // By the address of a node with an unanswered ping.
 }
 
 // IsUnreachable reports whether no leader of group has answered for a second despite attempts.

@@ -29,15 +29,18 @@ type Config struct {
 	Seeds []string
 	// IDPrefix is the top byte of every request ID, so that several routers can share one Sender.
 	IDPrefix uint8
+	// UsesRelays lets the router reach a leader through another replica, which needs the rights of a node.
+	UsesRelays bool
 	// IgnoresRestore obtains timestamps while a restore is unfinished, which applications must not.
 	IgnoresRestore bool
 }
 
 // Router implements rpc.Caller.
 type Router struct {
-	loop   eventloop.Loop
-	sender rpc.Sender
-	seeds  []string
+	loop       eventloop.Loop
+	sender     rpc.Sender
+	seeds      []string
+	usesRelays bool
 
 	calls      callTable
 	routes     []*route // Indexed by group; grown on demand.
@@ -54,6 +57,7 @@ func New(config Config) *Router {
 		loop:       config.Loop,
 		sender:     config.Sender,
 		seeds:      config.Seeds,
+		usesRelays: config.UsesRelays,
 		calls:      callTable{prefix: config.IDPrefix},
 		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore},
 	}
@@ -98,6 +102,7 @@ func (r *Router) Send(request *wire.Request) {
 		return
 	}
 	request.Id = 0
+	r.markIfRelayed(route, request)
 	r.sender.SendRequest(route.leader, request)
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +35,6 @@ func (r *Router) checkRoutes(now time.Duration) (isAwaited bool) {
 		case route.isSearching:
 			r.runSearchRound(route)
 		case route.isAwaited && now-route.silentSince >= suspectAfter:
-			route.redirect = route.leader
 			r.startSearch(route)
 		}
 		isAwaited = isAwaited || route.isAwaited
@@ -53,7 +53,7 @@ func (r *Router) startSearch(route *route) {
 	r.runSearchRound(route)
 }
 
-// runSearchRound pings one node, if a round is due. route.nextPingAt outlives the search, so a node
+// runSearchRound pings one or two nodes, if a round is due. route.nextPingAt outlives the search, so a node
 // that answers pings but refuses requests does not cause a busy loop.
 func (r *Router) runSearchRound(route *route) {
 	now := r.loop.Now()
@@ -69,13 +69,24 @@ func (r *Router) runSearchRound(route *route) {
 	if r.maps.current == nil || route.pingCount > len(route.addresses) {
 		r.refreshMap()
 	}
-	// Alternate, so that a stale redirect does not exclude the group's other nodes.
-	if route.redirect != "" && (route.pingCount%2 == 1 || len(route.addresses) == 0) {
+	route.redirect = cmp.Or(route.redirect, route.leader)
+	// Alternate, so that a stale redirect does not exclude the group's other nodes. Only those can name the
+	// successor of a suspected leader, so one of them is then asked in every round.
+	followsRedirect := route.redirect != "" && (route.pingCount%2 == 1 || len(route.addresses) == 0)
+	if followsRedirect {
 		r.pingRedirect(route, true)
-	} else if len(route.addresses) > 0 {
-		route.nextAddress++
-		r.ping(route, route.addresses[route.nextAddress%len(route.addresses)], true)
 	}
+	if len(route.addresses) > 0 && (!followsRedirect || route.leader != "") {
+		r.ping(route, route.takeNextAddress(), true)
+	}
+}
+
+// takeNextAddress returns the group's nodes in turn, but the suspected leader only if there is no other.
+func (rt *route) takeNextAddress() string {
+	if rt.nextAddress++; rt.addresses[rt.nextAddress%len(rt.addresses)] == rt.leader {
+		rt.nextAddress++
+	}
+	return rt.addresses[rt.nextAddress%len(rt.addresses)]
 }
 
 func (r *Router) pingRedirect(route *route, mayFollow bool) {
@@ -92,15 +103,18 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 		return
 	}
 	route.repingTimes[address] = sentAt + repingDelay
-	request := &wire.Request{Group: route.group, Body: &wire.Request_Ping{Ping: &wire.PingRequest{}}}
-	r.CallNode(address, request, pingTimeout, func(response *wire.Response) {
+	r.CallNode(address, newPing(route), pingTimeout, func(response *wire.Response) {
 		delete(route.repingTimes, address)
 		switch {
 		case !route.isSearching:
 		case isFromLeader(response):
+			route.relay = ""
 			r.adoptLeader(route, address, sentAt)
 		default:
 			route.recordRefusal(address, response.Error)
+			if response.Error.LeaderAddress != "" {
+				r.pingThroughRelay(route, address)
+			}
 			if mayFollow && route.redirect != "" && route.redirect != route.leader {
 				r.pingRedirect(route, false)
 			}
@@ -110,11 +124,16 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 
 // adoptLeader ends the search and sends address the group's calls that it does not have yet.
 func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Duration) {
-	hasChanged := route.leader != address
+	previous := route.leader
 	route.leader = address
 	route.recordAnswer(address, pingSentAt, r.loop.Now())
-	if !hasChanged {
+	if previous == address {
 		return
+	}
+	for _, other := range r.routes {
+		if previous != "" && other.leader == previous {
+			r.startSearch(other) // The node did not redirect, so its other groups may have replaced it too.
+		}
 	}
 	route.window.Reset()
 	if r.maps.current != nil && !slices.Contains(r.maps.nodeAddresses, address) {

@@ -43,6 +43,9 @@ func authorizeFrame(frame *wire.Frame, role security.Role, responder rpc.Respond
 }
 
 func authorizeClientRequest(request *wire.Request) *wire.Error {
+	if request.Relay {
+		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "a relayed request needs an admin or node certificate, but the role is client")
+	}
 	switch body := request.Body.(type) {
 	case *wire.Request_Admin:
 		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "administrative requests need an admin or node certificate, but the role is client")

@@ -52,7 +52,7 @@ func TestRolesAreEnforced(t *testing.T) {
 				require.Nil(t, client.call(t, server.address, request).Error)
 				receive(t, frames)
 			}
-			for _, request := range []*wire.Request{{Id: 1, Body: &wire.Request_Admin{Admin: &wire.AdminRequest{}}}, newTimestampRequest(256)} {
+			for _, request := range []*wire.Request{{Id: 1, Body: &wire.Request_Admin{Admin: &wire.AdminRequest{}}}, newTimestampRequest(256), {Id: 1, Relay: true}} {
 				failure := client.call(t, server.address, request).Error
 				require.Equal(t, test.expectedAdminCode, failure.GetCode())
 				if failure == nil {
