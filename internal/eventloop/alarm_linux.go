@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,7 +14,7 @@ type descriptorTimer struct {
 	file       *os.File
 }
 
-// NewPreciseTimer returns a timer whose expiry wakes one thread, within about 50 µs. Without a free
+// NewPreciseTimer returns a timer that is precise to about 50 µs. Without a free
 // descriptor, it returns a timer of the Go runtime.
 func NewPreciseTimer(callback func()) Timer {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
@@ -23,24 +22,17 @@ func NewPreciseTimer(callback func()) Timer {
 		return newRuntimeTimer(callback)
 	}
 	file := os.NewFile(uintptr(descriptor), "timerfd")
-	raw, err := file.SyscallConn()
-	if err != nil {
-		file.Close()
-		return newRuntimeTimer(callback)
-	}
 	go func() {
-		for raw.Read(consumeExpiry) == nil {
+		// An ordinary system call wakes the runtime's monitor thread, which must preempt any work that callback starts.
+		var expiryCount [8]byte
+		for {
+			if _, err := file.Read(expiryCount[:]); err != nil {
+				return
+			}
 			callback()
 		}
 	}()
 	return descriptorTimer{descriptor, file}
-}
-
-// consumeExpiry bypasses the Go scheduler, which would wake its monitor thread for the system call.
-func consumeExpiry(descriptor uintptr) (hasExpired bool) {
-	var expiryCount uint64
-	_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
-	return errno == 0
 }
 
 func (t descriptorTimer) Reset(delay time.Duration) {

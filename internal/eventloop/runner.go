@@ -73,8 +73,7 @@ type Runner struct {
 // StartRunner starts a loop that runs until Stop.
 func StartRunner(observers ...BatchObserver) *Runner { return startRunner(newRuntimeTimer, observers) }
 
-// StartPreciseRunner is StartRunner with NewPreciseTimer, which costs an idle process less CPU. It
-// does not suit a library: the Go monitor thread, which preempts goroutines, may stay asleep.
+// StartPreciseRunner is StartRunner with NewPreciseTimer, which uses a file descriptor.
 func StartPreciseRunner(observers ...BatchObserver) *Runner {
 	return startRunner(NewPreciseTimer, observers)
 }

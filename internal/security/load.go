@@ -55,8 +55,22 @@ func loadRoleKeyPair(directory string, role Role, roots *x509.CertPool) (tls.Cer
 	if actual := parseRole(pair.Leaf); actual != role {
 		return pair, fmt.Errorf("%s has role %q, expected %q", path, actual, role)
 	}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	if err := verifyChain(pair, x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return pair, fmt.Errorf("verify %s against ca.crt: %w", path, err)
 	}
 	return pair, nil
+}
+
+// verifyChain verifies the leaf of pair, with the certificates that follow it as intermediate CAs.
+func verifyChain(pair tls.Certificate, options x509.VerifyOptions) error {
+	options.Intermediates = x509.NewCertPool()
+	for _, encoded := range pair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := pair.Leaf.Verify(options)
+	return err
 }

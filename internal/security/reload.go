@@ -33,7 +33,7 @@ func (r *Reloader) Reload(host string) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: r.roots, DNSName: host}); err != nil {
+	if err := verifyChain(pair, x509.VerifyOptions{Roots: r.roots, DNSName: host}); err != nil {
 		return nil, fmt.Errorf("verify %s for host %s: %w", getCertificatePath(r.directory, string(RoleNode)), host, err)
 	}
 	r.current.Store(&pair)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/primakv/primakv/internal/transport"
 )
+
+const profilerPath = "/debug/pprof"
 
 // originGuard refuses the requests that a browser sends for another site's page. Such a page could
 // otherwise use a loopback listener, or the browser's client certificate.
@@ -49,6 +52,9 @@ func (g *originGuard) checkRequest(request *http.Request) error {
 	if err := g.protection.Check(&asPost); err != nil {
 		return fmt.Errorf("requests from another site's page are refused: %w", err)
 	}
+	if strings.HasPrefix(request.URL.Path, profilerPath) && mayBeUnmarkedCrossSite(request) {
+		return errors.New("a browser may open a profile at this address only through a link on the status page")
+	}
 	// A page cannot send the transport's Upgrade header, so clients may dial any name.
 	if g.hostNames == nil || request.URL.Path == transport.Path {
 		return nil
@@ -59,4 +65,15 @@ func (g *originGuard) checkRequest(request *http.Request) error {
 		return fmt.Errorf("host %q is refused to prevent DNS rebinding: use localhost, an IP address or the advertised name", request.Host)
 	}
 	return nil
+}
+
+// mayBeUnmarkedCrossSite reports whether request comes from a browser and may stem from another site's page.
+// Browsers send Sec-Fetch-Site only to HTTPS and loopback URLs, not to http://0.0.0.0 for example, and no Origin
+// for an image. A page can suppress Referer, but cannot forge it, or User-Agent in such a request.
+func mayBeUnmarkedCrossSite(request *http.Request) bool {
+	if request.Header.Get("Sec-Fetch-Site") != "" || !strings.HasPrefix(request.UserAgent(), "Mozilla/") {
+		return false
+	}
+	referrer, err := url.Parse(request.Referer())
+	return err != nil || referrer.Host != request.Host
 }
