@@ -48,8 +48,9 @@ func (c *Caller) CallLeader(ctx context.Context, request *wire.Request, timeout 
 	return c.awaitResponse(ctx, func(done func(*wire.Response)) { c.Router.Call(request, timeout, done) })
 }
 
-// CallNode is the blocking form of router.Router.CallNode.
+// CallNode is the blocking form of router.Router.CallNode. timeout does not include the lookup of address.
 func (c *Caller) CallNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
+	c.pool.WaitForLookup(ctx, address)
 	return c.awaitResponse(ctx, func(done func(*wire.Response)) { c.Router.CallNode(address, request, timeout, done) })
 }
 

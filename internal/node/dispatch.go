@@ -99,7 +99,8 @@ func (n *Node) ReceiveDisconnect(address string, cause error) {
 	for _, w := range n.workers {
 		w.loop.Post(func() { w.router.HandleDisconnect(address, cause) })
 	}
-	if host := n.host.Load(); host != nil {
+	// The peer of a stalled connection is alive, so its followers need no election.
+	if host := n.host.Load(); host != nil && !errors.Is(cause, rpc.ErrConnectionStalled) {
 		host.HandleDisconnect(address)
 	}
 	if errors.Is(cause, rpc.ErrClusterMismatch) {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/bufferbudget"
 )
 
 const (
@@ -45,6 +46,11 @@ type connection struct {
 	writerWakeup chan struct{}
 	// isIdentified means that a Pool has queued its wire.SenderIdentity.
 	isIdentified atomic.Bool
+	lookupEnded  chan struct{} // A Pool closes it once it has resolved the peer's name.
+
+	peerID        string // The peer's cluster ID at the time of the handshake.
+	activity      activity
+	receiveBudget *bufferbudget.Budget // Nil on a Pool, which receives only what it has asked for.
 
 	// The remaining fields belong to the holder of the write token.
 	direct       *directSocket  // Nil if only the writer goroutine can write, as with TLS.
@@ -55,7 +61,13 @@ type connection struct {
 
 func newConnection(parent context.Context) *connection {
 	ctx, abort := context.WithCancelCause(parent)
-	return &connection{flusher: ProcessFlusher, ctx: ctx, abort: abort, writerWakeup: make(chan struct{}, 1)}
+	return &connection{flusher: ProcessFlusher, ctx: ctx, abort: abort, writerWakeup: make(chan struct{}, 1), lookupEnded: make(chan struct{})}
+}
+
+// newReader returns the reader of socket that run needs.
+func (c *connection) newReader(socket net.Conn) *bufio.Reader {
+	c.activity.socket = socket
+	return bufio.NewReaderSize(&c.activity, readBufferSize)
 }
 
 // send queues body, and aborts the connection if the queue is full. It fails only with errTooLarge.
@@ -126,7 +138,7 @@ func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func
 
 func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
 	for c.ctx.Err() == nil {
-		frame, err := readFrame(reader)
+		frame, err := c.readFrame(reader)
 		if errors.Is(err, io.EOF) {
 			return errors.New("the peer closed the connection")
 		}
@@ -166,12 +178,14 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	c.unsent, isClosed = c.queue.take(c.unsent)
 	byteCount := 0
 	for index, frame := range c.unsent {
+		c.activity.hasWritten.Store(true)
 		count, err := write(frame.bytes[c.unsentOffset:])
 		if err != nil {
 			c.unsent, c.unsentOffset = slices.Delete(c.unsent, 0, index), c.unsentOffset+count
 			return isClosed, err
 		}
 		byteCount, c.unsentOffset = byteCount+count, 0
+		c.queue.unsentSize.Add(int64(frameHeaderSize - len(frame.bytes)))
 		frame.release()
 	}
 	clear(c.unsent)

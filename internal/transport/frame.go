@@ -46,8 +46,9 @@ const (
 )
 
 var (
-	errProtocol = errors.New("protocol violation")
-	errTooLarge = errors.New("message too large")
+	errProtocol     = errors.New("protocol violation")
+	errStalledFrame = errors.New("the peer has stopped within a frame whose memory other connections need")
+	errTooLarge     = errors.New("message too large")
 )
 
 // message is the value, or an element, of a field of wire.Frame.
@@ -76,7 +77,7 @@ func updateHeader(frame []byte) []byte {
 
 // readFrame decodes one frame into a new buffer, which the messages alias. It returns io.EOF only
 // at a frame boundary.
-func readFrame(reader io.Reader) (*wire.Frame, error) {
+func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
@@ -85,8 +86,8 @@ func readFrame(reader io.Reader) (*wire.Frame, error) {
 	if size > MaxFrameSize {
 		return nil, fmt.Errorf("%w: frame has %d bytes, the limit is %d", errProtocol, size, MaxFrameSize)
 	}
-	buffer := make([]byte, size)
-	if _, err := io.ReadFull(reader, buffer); err != nil {
+	buffer, err := c.readBody(reader, int(size))
+	if err != nil {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}

@@ -16,7 +16,7 @@ import (
 func encodeAndReadFrame(t *testing.T, frame *wire.Frame) error {
 	encoded, err := frame.MarshalVT()
 	require.NoError(t, err)
-	_, err = readFrame(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)))
+	_, err = new(connection).readFrame(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)))
 	return err
 }
 

@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,12 +17,10 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-const (
-	// dialTimeout allows one retransmission of the SYN, before the kernel's backoff grows long.
-	dialTimeout = 2 * time.Second
-	// redialDelay is the least time between the starts of two dials. Jitter doubles it at most.
-	redialDelay = 100 * time.Millisecond
-)
+// Resolver returns the IP addresses of a host, like net.Resolver.
+type Resolver interface {
+	LookupHost(ctx context.Context, host string) ([]string, error)
+}
 
 // PoolConfig configures a Pool.
 type PoolConfig struct {
@@ -40,6 +36,10 @@ type PoolConfig struct {
 	Started <-chan struct{}
 	// Logger reports the oversized messages that no response can report. It defaults to slog.Default.
 	Logger *slog.Logger
+	// Resolver defaults to net.DefaultResolver.
+	Resolver Resolver
+	// MaxRedialDelay bounds the backoff after failed handshakes, before jitter. The default is 1 s.
+	MaxRedialDelay time.Duration
 }
 
 // connectionMap is keyed by address.
@@ -57,9 +57,9 @@ type Pool struct {
 	// connections is replaced under mutex and never modified, so that senders share no written memory.
 	connections atomic.Pointer[connectionMap]
 
-	mutex      sync.Mutex
-	nextDialAt map[string]time.Time // For the addresses whose latest connection has ended.
-	isClosed   bool
+	mutex    sync.Mutex
+	backoffs map[string]redialBackoff // For the addresses whose latest connection has ended.
+	isClosed bool
 }
 
 var _ rpc.Sender = (*Pool)(nil)
@@ -68,8 +68,10 @@ var _ rpc.Sender = (*Pool)(nil)
 func NewPool(config PoolConfig) *Pool {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Resolver = cmp.Or[Resolver](config.Resolver, net.DefaultResolver)
+	config.MaxRedialDelay = cmp.Or(config.MaxRedialDelay, defaultMaxRedialDelay)
 	ctx, abortAll := context.WithCancelCause(context.Background())
-	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, nextDialAt: map[string]time.Time{}}
+	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, backoffs: map[string]redialBackoff{}}
 	p.connections.Store(&connectionMap{})
 	return p
 }
@@ -158,11 +160,11 @@ func (p *Pool) getConnection(address string) *connection {
 	if existing := (*p.connections.Load())[address]; existing != nil || p.isClosed {
 		return existing
 	}
-	started, delay := newConnection(p.ctx), max(time.Until(p.nextDialAt[address]), 0)
+	started, backoff := newConnection(p.ctx), p.backoffs[address]
 	started.pacing.minLinger = &p.minLinger
 	p.updateConnections(func(connections connectionMap) { connections[address] = started })
-	delete(p.nextDialAt, address)
-	p.goroutines.Go(func() { p.runConnection(started, address, delay) })
+	delete(p.backoffs, address)
+	p.goroutines.Go(func() { p.runConnection(started, address, backoff) })
 	return started
 }
 
@@ -173,14 +175,17 @@ func (p *Pool) updateConnections(update func(connectionMap)) {
 	p.connections.Store(&connections)
 }
 
-func (p *Pool) runConnection(connection *connection, address string, delay time.Duration) {
-	time.Sleep(delay)
-	nextDialAt := time.Now().Add(redialDelay + rand.N(redialDelay))
+func (p *Pool) runConnection(connection *connection, address string, backoff redialBackoff) {
+	select {
+	case <-time.After(time.Until(backoff.nextDialAt)):
+	case <-connection.ctx.Done(): // The dial fails at once.
+	}
+	start := time.Now()
 	connection.abort(p.dialAndRun(connection, address))
 
 	p.mutex.Lock()
 	p.updateConnections(func(connections connectionMap) { delete(connections, address) })
-	p.nextDialAt[address] = nextDialAt
+	p.backoffs[address] = backoff.advance(start, time.Now(), context.Cause(connection.ctx), p.config.MaxRedialDelay)
 	isClosed := p.isClosed
 	p.mutex.Unlock()
 	if !isClosed {
@@ -196,38 +201,18 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 		case <-connection.ctx.Done(): // The dial fails at once.
 		}
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(connection.ctx, "tcp", address)
+	opened, err := p.openSocket(connection, address)
 	if err != nil {
 		return err
 	}
-	if err := connection.attach(socket); err != nil {
-		return err
-	}
-	socket = wrapSocket(socket)
-	if p.config.TLS != nil {
-		socket = tls.Client(socket, p.newTLSConfig(address))
-	}
-	reader := bufio.NewReaderSize(socket, readBufferSize)
-	peerID, err := requestUpgrade(socket, reader, address, p.config.Name, p.config.ClusterID())
-	if err != nil {
-		return fmt.Errorf("handshake: %w", err)
-	}
-	return connection.run(socket, reader, guardClusterID(p.config.ClusterID, peerID, func(frame *wire.Frame) error {
+	p.goroutines.Go(func() { p.watchConnection(connection, address, opened.handshakeTime) })
+	return connection.run(opened.socket, opened.reader, guardClusterID(p.config.ClusterID, connection.peerID, func(frame *wire.Frame) error {
 		if count := len(frame.Requests) + len(frame.RaftMessages); count > 0 {
 			return fmt.Errorf("%w: received %d messages that are not responses", errProtocol, count)
 		}
-		p.config.Receiver.ReceiveResponses(address, frame.Responses)
+		if len(frame.Responses) > 0 {
+			p.config.Receiver.ReceiveResponses(address, frame.Responses)
+		}
 		return nil
 	}))
-}
-
-func (p *Pool) newTLSConfig(address string) *tls.Config {
-	config := p.config.TLS.Clone()
-	config.NextProtos = nil // HTTP/2 has no Upgrade.
-	config.DynamicRecordSizingDisabled = true
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has already parsed address.
-	}
-	return config
 }

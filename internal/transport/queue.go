@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -39,6 +40,8 @@ type sendQueue struct {
 	queuedBytes int
 	hasToken    bool // The queue holds the write token. Invariant: false if frames is not empty or isClosed.
 	isClosed    bool
+	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
+	unsentSize atomic.Int64
 }
 
 // add encodes body as field of a frame, and reports whether the caller has acquired the write token.
@@ -90,6 +93,7 @@ func (q *sendQueue) reserve(size int) (bool, error) {
 		return false, fmt.Errorf("%w: %d bytes are queued, the limit is %d", errQueueFull, q.queuedBytes, maxQueuedBytes)
 	}
 	q.queuedBytes += size
+	q.unsentSize.Add(int64(size))
 	return true, nil
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -10,9 +9,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
 )
@@ -28,6 +29,9 @@ type ServerConfig struct {
 	ClusterID func() string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// BufferLimit bounds the bytes of unsent responses, and separately those of incomplete frames, which get
+	// at least 64 MiB. The default is 64 MiB.
+	BufferLimit int64
 }
 
 // Server accepts the connections of pools. It is the http.Handler for Path.
@@ -37,8 +41,11 @@ type Server struct {
 	abortAll   context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
+	receiveBudget *bufferbudget.Budget
+	sendShare     atomic.Int64 // The unsent bytes at which a connection is full.
+
 	mutex            sync.Mutex
-	connections      map[*connection]struct{}
+	connections      map[*acceptedConnection]struct{}
 	nextRefusalLogAt time.Time
 	isClosed         bool
 }
@@ -47,8 +54,24 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.BufferLimit = cmp.Or(config.BufferLimit, minReceiveBudget)
 	ctx, abortAll := context.WithCancelCause(context.Background())
-	return &Server{config: config, ctx: ctx, abortAll: abortAll, connections: map[*connection]struct{}{}}
+	s := &Server{
+		config: config, ctx: ctx, abortAll: abortAll, connections: map[*acceptedConnection]struct{}{},
+		receiveBudget: bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
+	}
+	s.tick()
+	go runTicker(ctx, s.tick)
+	return s
+}
+
+func (s *Server) tick() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.divideSendMemory()
+	for accepted := range s.connections {
+		accepted.sendAcknowledgement()
+	}
 }
 
 // ServeHTTP takes over the request's connection, or refuses it with a reason in the response body.
@@ -67,7 +90,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.refuse(writer, request, http.StatusHTTPVersionNotSupported, fmt.Errorf("the upgrade needs HTTP/1.1: %w", err))
 		return
 	}
-	accepted := &acceptedConnection{connection: newConnection(s.ctx), role: role, peerID: request.Header.Get(clusterIDHeader)}
+	accepted := &acceptedConnection{connection: newConnection(s.ctx), role: role, sendShare: &s.sendShare}
+	accepted.peerID, accepted.receiveBudget = request.Header.Get(clusterIDHeader), s.receiveBudget
 	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
 		accepted.abort(err)
 		s.logDisconnect(socket, err)
@@ -96,15 +120,15 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 		accepted.abort(errClosed)
 		return
 	}
-	s.connections[accepted.connection] = struct{}{}
+	s.connections[accepted] = struct{}{}
 	s.goroutines.Go(func() {
 		handleFrame := guardClusterID(s.config.ClusterID, accepted.peerID, func(frame *wire.Frame) error {
 			return s.handleFrame(frame, accepted)
 		})
-		s.logDisconnect(socket, accepted.run(socket, bufio.NewReaderSize(socket, readBufferSize), handleFrame))
+		s.logDisconnect(socket, accepted.run(socket, accepted.newReader(socket), handleFrame))
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.connections, accepted.connection)
+		delete(s.connections, accepted)
 	})
 }
 
@@ -137,7 +161,7 @@ func (s *Server) refuse(writer http.ResponseWriter, request *http.Request, statu
 
 func (s *Server) logDisconnect(socket net.Conn, cause error) {
 	level := slog.LevelDebug
-	if errors.Is(cause, errProtocol) || errors.Is(cause, errQueueFull) {
+	if errors.Is(cause, errProtocol) || errors.Is(cause, errQueueFull) || errors.Is(cause, errStalledFrame) {
 		level = slog.LevelWarn
 	}
 	s.config.Logger.Log(context.Background(), level, "closed a connection", "peer", socket.RemoteAddr().String(), "cause", cause)
@@ -146,12 +170,15 @@ func (s *Server) logDisconnect(socket net.Conn, cause error) {
 // acceptedConnection implements rpc.Responder.
 type acceptedConnection struct {
 	*connection
-	role   security.Role
-	peerID string // The peer's cluster ID at the time of the handshake.
+	role      security.Role
+	sendShare *atomic.Int64
 }
 
 // Respond replaces a response above MaxFrameSize with TOO_LARGE.
 func (c *acceptedConnection) Respond(response *wire.Response) {
+	if c.mustDefer(response) {
+		response = &wire.Response{Id: response.Id, Error: rpc.Errorf(wire.ErrorCode_BLOCKED, "the connection has too many unsent responses")}
+	}
 	if err := c.send(responseField, response); err != nil {
 		c.Respond(&wire.Response{Id: response.Id, Error: rpc.Errorf(wire.ErrorCode_TOO_LARGE, "send response: %v", err)})
 	}

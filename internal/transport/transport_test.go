@@ -83,8 +83,8 @@ func TestInvalidFrameClosesOnlyItsConnection(t *testing.T) {
 		_, err := socket.Write(input)
 		require.NoError(t, err)
 		require.Contains(t, receive(t, server.warnings), expected)
-		_, err = socket.Read(make([]byte, 1))
-		require.ErrorIs(t, err, io.EOF)
+		_, err = io.Copy(io.Discard, socket) // It skips acknowledgements.
+		require.NoError(t, err)
 	}
 	require.Nil(t, client.call(t, server.address, newRead(1, nil)).Error)
 	require.Empty(t, client.disconnects)
@@ -228,8 +228,8 @@ func TestCloseDoesNotWaitForAnUnresponsivePeer(t *testing.T) {
 	server := startServer(t, nil, "", echoKeys)
 	socket := dialRaw(t, server.address)
 	server.Close()
-	_, err := socket.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
+	_, err := io.Copy(io.Discard, socket) // It skips acknowledgements.
+	require.NoError(t, err)
 }
 
 // FuzzReadFrame checks that no input panics, and that decoded requests survive another round trip.
@@ -240,7 +240,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Add([]byte{0, 0, 0, 4, 0x12, 0, 0x1a, 0})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		frame, err := readFrame(bytes.NewReader(input))
+		frame, err := new(connection).readFrame(bytes.NewReader(input))
 		if err != nil {
 			return
 		}
@@ -248,7 +248,7 @@ func FuzzReadFrame(f *testing.F) {
 		for _, request := range frame.Requests {
 			encoded = appendMessage(encoded, requestField, request, request.SizeVT())
 		}
-		decoded, err := readFrame(bytes.NewReader(encoded))
+		decoded, err := new(connection).readFrame(bytes.NewReader(encoded))
 		require.NoError(t, err)
 		require.Len(t, decoded.Requests, len(frame.Requests))
 		for index, request := range decoded.Requests {

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/transport"
 )
@@ -36,8 +37,9 @@ type Network struct {
 }
 
 type connection struct {
-	link  Link // From the process that dialed.
-	reset context.CancelFunc
+	link         Link // From the process that dialed.
+	reset        context.CancelFunc
+	isDiscarding atomic.Bool
 }
 
 // NewNetwork returns a network without proxies. The caller must call Close.
@@ -89,6 +91,31 @@ func (n *Network) Reset(links []Link) {
 	}
 }
 
+// DiscardOpenConnections makes the proxies acknowledge and discard all further data of the open connections
+// from and to the process with name. New connections work.
+func (n *Network) DiscardOpenConnections(name string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for open := range n.connections {
+		if open.link.From == name || open.link.To == name {
+			open.isDiscarding.Store(true)
+		}
+	}
+}
+
+// discardingWriter writes to socket until its connection discards data.
+type discardingWriter struct {
+	open   *connection
+	socket io.Writer
+}
+
+func (w discardingWriter) Write(data []byte) (int, error) {
+	if w.open.isDiscarding.Load() {
+		return len(data), nil
+	}
+	return w.socket.Write(data)
+}
+
 func (n *Network) addBlocks(links []Link, delta int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -124,9 +151,9 @@ func (n *Network) serveConnection(accepted net.Conn, name, target string) {
 	})
 	go func() {
 		defer reset()
-		n.forward(ctx, open.link.Reverse(), dialed, accepted)
+		n.forward(ctx, open.link.Reverse(), dialed, discardingWriter{open, accepted})
 	}()
-	n.forward(ctx, open.link, io.MultiReader(&consumed, accepted), dialed)
+	n.forward(ctx, open.link, io.MultiReader(&consumed, accepted), discardingWriter{open, dialed})
 }
 
 // forward copies source to destination. A blocked link also delays the end of the stream.

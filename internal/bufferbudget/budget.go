@@ -1,0 +1,181 @@
+// Package bufferbudget bounds the memory of messages that are being received from or sent to peers.
+//
+// A peer that stops in the middle of a message keeps its memory only while nobody else waits for it.
+package bufferbudget
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A transfer is stalled once it has taken stallTimeout for progressSize bytes.
+const (
+	stallTimeout  = 500 * time.Millisecond
+	progressSize  = 32 << 10
+	sweepInterval = stallTimeout / 5
+)
+
+// Budget is a number of bytes that reservations share. It is safe for concurrent use.
+type Budget struct {
+	mutex       sync.Mutex
+	freeSize    int64
+	holders     map[*Reservation]struct{} // Those that have memory and have not been aborted.
+	waiters     []*waiter                 // In order of arrival.
+	nextSweepAt time.Time
+}
+
+type waiter struct {
+	reservation *Reservation
+	size        int64
+	granted     chan struct{}
+}
+
+// Reservation is the memory of one transfer. One goroutine at a time may use it.
+type Reservation struct {
+	budget *Budget
+	abort  func()
+	size   int64 // Guarded by budget.mutex.
+	// stalledAt is the time at which the transfer counts as stalled, or nil while it does not depend on its peer.
+	stalledAt atomic.Pointer[time.Time]
+}
+
+// New returns a budget of size bytes.
+func New(size int64) *Budget { return &Budget{freeSize: size, holders: map[*Reservation]struct{}{}} }
+
+// NewReservation returns an empty reservation. abort makes its transfer fail and must not block. It is
+// called from another goroutine, and never after Release.
+func (b *Budget) NewReservation(abort func()) *Reservation {
+	return &Reservation{budget: b, abort: abort}
+}
+
+// Grow waits until size more bytes are reserved, or until ctx ends. It takes at most half of the free memory,
+// so that large messages leave room for smaller ones, and size must not exceed half of the budget.
+func (r *Reservation) Grow(ctx context.Context, size int64) error {
+	b, w := r.budget, r.budget.growOrEnqueue(r, size)
+	if w == nil {
+		return nil
+	}
+	if r.stalledAt.Swap(nil) != nil {
+		defer r.recordProgress() // The peer does not cause this wait.
+	}
+	for {
+		b.abortStalledTransfers()
+		select {
+		case <-w.granted:
+			return nil
+		case <-time.After(sweepInterval):
+		case <-ctx.Done():
+			b.removeWaiter(w)
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Release returns all memory of the reservation, also after a failed Grow.
+func (r *Reservation) Release() {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.freeSize, r.size = b.freeSize+r.size, 0
+	delete(b.holders, r)
+	b.waiters = slices.DeleteFunc(b.waiters, func(w *waiter) bool {
+		isGranted := b.tryGrant(w.reservation, w.size)
+		if isGranted {
+			close(w.granted)
+		}
+		return isGranted
+	})
+}
+
+// WatchReader returns source, and counts the transfer as dependent on its peer until a read fails or reaches the end.
+func (r *Reservation) WatchReader(source io.Reader) io.Reader {
+	r.recordProgress()
+	return &watchedReader{source: source, reservation: r}
+}
+
+// Write counts data, which is already in memory, until Release, and writes it to destination.
+func (r *Reservation) Write(destination io.Writer, data []byte) (writtenSize int, err error) {
+	r.budget.mutex.Lock()
+	r.budget.grant(r, int64(len(data)))
+	r.budget.mutex.Unlock()
+	defer r.stalledAt.Store(nil)
+	for part := range slices.Chunk(data, progressSize) {
+		r.recordProgress()
+		count, err := destination.Write(part)
+		if writtenSize += count; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+func (r *Reservation) recordProgress() { r.stalledAt.Store(new(time.Now().Add(stallTimeout))) }
+
+type watchedReader struct {
+	source      io.Reader
+	reservation *Reservation
+	recentSize  int // The bytes since the last recorded progress.
+}
+
+func (w *watchedReader) Read(buffer []byte) (int, error) {
+	count, err := w.source.Read(buffer)
+	if w.recentSize += count; err != nil {
+		w.reservation.stalledAt.Store(nil)
+	} else if w.recentSize >= progressSize {
+		w.recentSize = 0
+		w.reservation.recordProgress()
+	}
+	return count, err
+}
+
+// growOrEnqueue returns nil if it has reserved size bytes.
+func (b *Budget) growOrEnqueue(r *Reservation, size int64) *waiter {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.tryGrant(r, size) {
+		return nil
+	}
+	w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
+	b.waiters = append(b.waiters, w)
+	return w
+}
+
+func (b *Budget) removeWaiter(removed *waiter) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiters = slices.DeleteFunc(b.waiters, func(w *waiter) bool { return w == removed })
+}
+
+// tryGrant and grant require b.mutex.
+func (b *Budget) tryGrant(r *Reservation, size int64) bool {
+	if 2*size > b.freeSize {
+		return false
+	}
+	b.grant(r, size)
+	return true
+}
+
+func (b *Budget) grant(r *Reservation, size int64) {
+	b.freeSize, r.size = b.freeSize-size, r.size+size
+	b.holders[r] = struct{}{}
+}
+
+func (b *Budget) abortStalledTransfers() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	if now.Before(b.nextSweepAt) {
+		return
+	}
+	b.nextSweepAt = now.Add(sweepInterval)
+	for holder := range b.holders {
+		if stalledAt := holder.stalledAt.Load(); stalledAt != nil && now.After(*stalledAt) {
+			delete(b.holders, holder)
+			holder.abort()
+		}
+	}
+}

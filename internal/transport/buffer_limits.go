@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"io"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	// minReceiveBudget lets a bufferbudget.Budget grant a frame of the maximum size.
+	minReceiveBudget = 2 * MaxFrameSize
+	// A connection's share of the memory for unsent responses is in this range.
+	minSendShare = 64 << 10
+	maxSendShare = 4 << 20
+	// sendShareOverdraft is the multiple of its share that a connection may use for the reads in progress.
+	sendShareOverdraft = 4
+)
+
+// readBody returns the size bytes after a frame's header. On a Server, a frame that no batch of small
+// messages explains first waits for memory.
+func (c *connection) readBody(reader io.Reader, size int) ([]byte, error) {
+	if c.receiveBudget != nil && size > targetFrameSize {
+		reservation := c.receiveBudget.NewReservation(func() { c.abort(errStalledFrame) })
+		defer reservation.Release()
+		if err := reservation.Grow(c.ctx, int64(size)); err != nil {
+			return nil, err
+		}
+		reader = reservation.WatchReader(reader)
+	}
+	buffer := make([]byte, size)
+	_, err := io.ReadFull(reader, buffer)
+	return buffer, err
+}
+
+// divideSendMemory shares the memory for unsent responses among the connections that have a backlog.
+// It requires s.mutex.
+func (s *Server) divideSendMemory() {
+	backloggedCount := int64(1) // One more may begin before the next call.
+	for c := range s.connections {
+		if c.queue.unsentSize.Load() >= minSendShare {
+			backloggedCount++
+		}
+	}
+	s.sendShare.Store(min(max(s.config.BufferLimit/sendShareOverdraft/backloggedCount, minSendShare), maxSendShare))
+}
+
+// IsFull reports that the connection's reads should wait until its peer has received earlier responses.
+func (c *acceptedConnection) IsFull() bool { return c.queue.unsentSize.Load() >= c.sendShare.Load() }
+
+// mustDefer reports whether response should be replaced with BLOCKED. The peer receives that after its
+// backlog and then repeats the read, so it is slowed to the speed of its link.
+func (c *acceptedConnection) mustDefer(response *wire.Response) bool {
+	return (response.GetRead() != nil || response.GetScan() != nil) && c.queue.unsentSize.Load() >= sendShareOverdraft*c.sendShare.Load()
+}

@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// A proxy or a firewall can acknowledge and discard the data of a connection, which TCP never notices. A Server
+// therefore answers any data within livenessInterval, with an empty frame if it has nothing else. A Pool that
+// misses this answer opens a second connection as a probe. Only if the peer answers the probe, and still not the
+// first connection, is that one closed: a slow peer or link delays both. See journal/connections.md.
+
+const (
+	livenessInterval = 100 * time.Millisecond
+	// maxUnansweredTicks is the number of intervals, beyond the duration of the handshake, before a probe.
+	maxUnansweredTicks = 3
+)
+
+// activity is an io.Reader on a connection's socket that tells other goroutines what the connection waits for.
+type activity struct {
+	socket io.Reader
+	// readPhase rises before and after each read, so it is odd while the reader waits for the socket.
+	readPhase atomic.Uint64
+	// hasWritten means that a write has begun since the last read ended.
+	hasWritten atomic.Bool
+}
+
+func (a *activity) Read(buffer []byte) (int, error) {
+	a.readPhase.Add(1)
+	count, err := a.socket.Read(buffer)
+	a.hasWritten.Store(false)
+	a.readPhase.Add(1)
+	return count, err
+}
+
+// isPeersTurn reports whether the connection has answered all data that arrived, and waits for more.
+func (a *activity) isPeersTurn() bool { return a.readPhase.Load()%2 == 1 && a.hasWritten.Load() }
+
+// runTicker calls tick once per livenessInterval until ctx ends. A stall of the process counts as one interval.
+func runTicker(ctx context.Context, tick func()) {
+	for {
+		// The tickers of a process expire together, which wakes it only once.
+		select {
+		case <-time.After(livenessInterval - time.Duration(time.Now().UnixNano())%livenessInterval):
+			tick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendAcknowledgement tells the Pool that its data has arrived, or that the reader is busy.
+func (c *acceptedConnection) sendAcknowledgement() {
+	if !c.activity.isPeersTurn() && c.queue.unsentSize.Load() == 0 {
+		_ = c.finishSend(c.queue.addFields(nil)) // An empty frame is not too large.
+	}
+}
+
+// watchConnection aborts c, whose handshake took handshakeTime, once its data is being discarded.
+func (p *Pool) watchConnection(c *connection, address string, handshakeTime time.Duration) {
+	var readPhase uint64
+	isUnanswered := func() bool { return c.activity.isPeersTurn() && c.activity.readPhase.Load() == readPhase }
+	firstProbeTick := maxUnansweredTicks + int(handshakeTime/livenessInterval)
+	tickCount, probeTick, abortTick := 0, firstProbeTick, 0
+	runTicker(c.ctx, func() {
+		switch tickCount++; {
+		case !isUnanswered():
+			readPhase, tickCount, probeTick, abortTick = c.activity.readPhase.Load(), 0, firstProbeTick, 0
+		case tickCount == abortTick:
+			c.abort(rpc.ErrConnectionStalled)
+		case tickCount == probeTick:
+			if probeTime, err := p.probePeer(c.ctx, address); err == nil {
+				// A peer that has just resumed answers at its next tick.
+				abortTick = tickCount + maxUnansweredTicks + int(probeTime/livenessInterval)
+			} else {
+				probeTick += 1 + int(addJitter(p.config.MaxRedialDelay)/livenessInterval)
+			}
+		}
+	})
+}
+
+// probePeer returns the duration of the handshake of a new connection, which it closes.
+func (p *Pool) probePeer(ctx context.Context, address string) (time.Duration, error) {
+	probe := newConnection(ctx)
+	defer probe.abort(errClosed)
+	opened, err := p.openSocket(probe, address)
+	return opened.handshakeTime, err
+}
