@@ -26,7 +26,7 @@ type HealthCondition int32
 
 const (
 	HealthCondition_HEALTH_NORMAL HealthCondition = 0
-	// The node was slow recently.
+	// The node was slow recently, or stalls intermittently.
 	HealthCondition_HEALTH_COOLDOWN HealthCondition = 1
 	HealthCondition_HEALTH_SLOW     HealthCondition = 2
 )
@@ -206,8 +206,9 @@ type HealthProbe struct {
 	// The remaining fields describe the sender. run_id is random, and changes when it restarts.
 	RunId     uint64          `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Condition HealthCondition `protobuf:"varint,4,opt,name=condition,proto3,enum=primakv.wire.HealthCondition" json:"condition,omitempty"`
-	// The longest recent delay, of any cause.
-	PeakDelayNs int64 `protobuf:"varint,5,opt,name=peak_delay_ns,json=peakDelayNs,proto3" json:"peak_delay_ns,omitempty"`
+	// The longest delay of any cause, in the short and in the long window.
+	PeakDelayNs         int64 `protobuf:"varint,5,opt,name=peak_delay_ns,json=peakDelayNs,proto3" json:"peak_delay_ns,omitempty"`
+	LongTermPeakDelayNs int64 `protobuf:"varint,7,opt,name=long_term_peak_delay_ns,json=longTermPeakDelayNs,proto3" json:"long_term_peak_delay_ns,omitempty"`
 	// It has synced its log recently.
 	IsWriting     bool `protobuf:"varint,6,opt,name=is_writing,json=isWriting,proto3" json:"is_writing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -279,6 +280,13 @@ func (x *HealthProbe) GetPeakDelayNs() int64 {
 	return 0
 }
 
+func (x *HealthProbe) GetLongTermPeakDelayNs() int64 {
+	if x != nil {
+		return x.LongTermPeakDelayNs
+	}
+	return 0
+}
+
 func (x *HealthProbe) GetIsWriting() bool {
 	if x != nil {
 		return x.IsWriting
@@ -296,7 +304,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\tcondition\x18\x01 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
-	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\xe3\x01\n" +
+	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\x99\x02\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -304,7 +312,8 @@ const file_wire_health_proto_rawDesc = "" +
 	"sent_at_ns\x18\x02 \x01(\x03R\bsentAtNs\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12;\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12\"\n" +
-	"\rpeak_delay_ns\x18\x05 \x01(\x03R\vpeakDelayNs\x12\x1d\n" +
+	"\rpeak_delay_ns\x18\x05 \x01(\x03R\vpeakDelayNs\x124\n" +
+	"\x17long_term_peak_delay_ns\x18\a \x01(\x03R\x13longTermPeakDelayNs\x12\x1d\n" +
 	"\n" +
 	"is_writing\x18\x06 \x01(\bR\tisWriting*J\n" +
 	"\x0fHealthCondition\x12\x11\n" +

@@ -50,6 +50,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.RunId = m.RunId
 	r.Condition = m.Condition
 	r.PeakDelayNs = m.PeakDelayNs
+	r.LongTermPeakDelayNs = m.LongTermPeakDelayNs
 	r.IsWriting = m.IsWriting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -145,6 +146,11 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LongTermPeakDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongTermPeakDelayNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsWriting {
 		i--
 		if m.IsWriting {
@@ -234,6 +240,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.IsWriting {
 		n += 2
+	}
+	if m.LongTermPeakDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongTermPeakDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -502,6 +511,25 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWriting = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongTermPeakDelayNs", wireType)
+			}
+			m.LongTermPeakDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -787,6 +815,25 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWriting = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongTermPeakDelayNs", wireType)
+			}
+			m.LongTermPeakDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,9 +23,12 @@ func (t *conditionTracker) recordTick(isDelayExcessive bool) {
 	if t.excessTicks++; !isDelayExcessive {
 		t.excessTicks = 0
 	}
-	if t.excessTicks < confirmationTicks {
-		return
+	if t.excessTicks >= confirmationTicks {
+		t.restartCooldown()
 	}
+}
+
+func (t *conditionTracker) restartCooldown() {
 	switch normalTicks := t.elapsedTicks - t.cooldownTicks; {
 	case t.cooldownTicks == 0 || normalTicks > maxCooldownTicks:
 		t.cooldownTicks = minCooldownTicks

@@ -19,6 +19,10 @@ var causeTexts = map[wire.DelayCause]struct{ name, symptom string }{
 // GetCauseName returns "cpu", "disk" or "network", or "" for any other cause.
 func GetCauseName(cause wire.DelayCause) string { return causeTexts[cause].name }
 
+func roundDelay(microseconds uint64) time.Duration {
+	return (time.Duration(microseconds) * time.Microsecond).Round(time.Millisecond)
+}
+
 // DescribeHealth returns a predicate for a sentence about the node of health, or "" if it is normal.
 func DescribeHealth(health *wire.NodeHealth) string {
 	if health.GetCondition() == wire.HealthCondition_HEALTH_NORMAL {
@@ -27,9 +31,6 @@ func DescribeHealth(health *wire.NodeHealth) string {
 	state := "is slow"
 	if health.Condition == wire.HealthCondition_HEALTH_COOLDOWN {
 		state = "was recently slow"
-	}
-	roundDelay := func(microseconds uint64) time.Duration {
-		return (time.Duration(microseconds) * time.Microsecond).Round(time.Millisecond)
 	}
 	texts := causeTexts[health.Cause]
 	return fmt.Sprintf("%s (%s): %s %v, while its peers had delays of up to %v",

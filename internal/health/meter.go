@@ -11,11 +11,11 @@ import (
 // LoopMeter measures the delays of one event loop for a Monitor. Its methods run on that loop.
 type LoopMeter struct {
 	loop         eventloop.Loop
-	ticks, syncs window
+	ticks, syncs history
 	syncStarts   []time.Duration // Of the syncs in progress, the oldest first.
 
 	mutex     sync.Mutex // Guards the summaries as of the last tick.
-	cpu, disk summary
+	cpu, disk [timescaleCount]summary
 }
 
 // BeginSync records the start of a sync of the log.
@@ -36,11 +36,13 @@ func (m *LoopMeter) RecordTick(dueAt time.Duration) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.cpu, m.disk = m.ticks.summarize(now), m.syncs.summarize(now)
+	for scale := range timescaleCount {
+		m.cpu[scale], m.disk[scale] = m.ticks[scale].summarize(now), m.syncs[scale].summarize(now)
+	}
 }
 
-func (m *LoopMeter) getSummaries() (cpu, disk summary) {
+func (m *LoopMeter) getSummaries(scale timescale) (cpu, disk summary) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.cpu, m.disk
+	return m.cpu[scale], m.disk[scale]
 }

@@ -10,6 +10,7 @@
 package health
 
 import (
+	"cmp"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ type Monitor struct {
 	runID   uint64 // Random, and 0 before the first probe.
 	meters  []*LoopMeter
 	peers   []*peer
-	delays  nodeDelays // As of the last tick.
+	delays  [timescaleCount]nodeDelays // As of the last tick.
 	tracker conditionTracker
 
 	assessment atomic.Pointer[assessment]
@@ -82,7 +83,7 @@ func NewMonitor(config Config) *Monitor {
 
 // AddLoop returns the meter of one of the node's loops. It is called before the loops use the monitor.
 func (m *Monitor) AddLoop(loop eventloop.Loop) *LoopMeter {
-	empty := window{interval: m.config.Interval}
+	empty := newHistory(m.config.Interval)
 	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty}
 	m.meters = append(m.meters, meter)
 	return meter
@@ -100,11 +101,13 @@ func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own 
 // Tick updates the conditions and probes the peers.
 func (m *Monitor) Tick() {
 	now := m.config.Loop.Now()
-	m.delays = m.collectDelays(now)
+	for scale := range timescaleCount {
+		m.delays[scale] = m.collectDelays(scale, now)
+	}
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	// The local node's own delays are part of each round trip.
-	reference, probe := m.delays.merge().peak, m.makeProbe(now)
+	reference, probe := m.delays[shortTerm].merge().peak, m.makeProbe(now)
 	for _, p := range m.peers {
 		p.unansweredTicks++
 		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
@@ -114,14 +117,14 @@ func (m *Monitor) Tick() {
 	m.assessment.Store(next)
 }
 
-func (m *Monitor) collectDelays(now time.Duration) (delays nodeDelays) {
+func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays nodeDelays) {
 	for _, meter := range m.meters {
-		cpu, disk := meter.getSummaries()
+		cpu, disk := meter.getSummaries(scale)
 		delays.cpu, delays.disk = delays.cpu.merge(cpu), delays.disk.merge(disk)
 	}
 	var sustained, peaks []time.Duration
 	for _, p := range m.peers {
-		if roundTrips := p.roundTrips.summarize(now); roundTrips.peak > 0 {
+		if roundTrips := p.roundTrips[scale].summarize(now); roundTrips.peak > 0 {
 			sustained, peaks = append(sustained, roundTrips.sustained), append(peaks, roundTrips.peak)
 		}
 	}
@@ -131,14 +134,14 @@ func (m *Monitor) collectDelays(now time.Duration) (delays nodeDelays) {
 
 // getPeerDelay returns the peak delay of the median peer among those with a recent response. An idle
 // peer says nothing about the speed of a disk, so it counts only if all are idle.
-func (m *Monitor) getPeerDelay() (delay time.Duration, isKnown bool) {
+func (m *Monitor) getPeerDelay(scale timescale) (delay time.Duration, isKnown bool) {
 	var all, writing []time.Duration
 	for _, p := range m.peers {
 		if p.report == nil || p.unansweredTicks > windowLength {
 			continue
 		}
-		if all = append(all, time.Duration(p.report.PeakDelayNs)); p.report.IsWriting {
-			writing = append(writing, time.Duration(p.report.PeakDelayNs))
+		if all = append(all, p.getReportedPeak(scale)); p.report.IsWriting {
+			writing = append(writing, p.getReportedPeak(scale))
 		}
 	}
 	if len(writing) > 0 {
@@ -147,23 +150,33 @@ func (m *Monitor) getPeerDelay() (delay time.Duration, isKnown bool) {
 	return computeLowerMedian(all), len(all) > 0
 }
 
+// findExcessDelay describes the local node's delay in a window, or returns nil if it is not excessive.
+func (m *Monitor) findExcessDelay(scale timescale) *wire.NodeHealth {
+	delay := m.delays[scale].merge().sustained
+	peerDelay, isKnown := m.getPeerDelay(scale)
+	if !isKnown || !isExcessive(delay, peerDelay) {
+		return nil
+	}
+	return &wire.NodeHealth{Cause: m.delays[scale].findCause(), DelayUs: uint64(delay.Microseconds()), PeerDelayUs: uint64(peerDelay.Microseconds())}
+}
+
 func (m *Monitor) assessLocalNode() *wire.NodeHealth {
-	delay, previous := m.delays.merge().sustained, m.GetHealth()
-	peerDelay, isKnown := m.getPeerDelay()
-	m.tracker.recordTick(isKnown && isExcessive(delay, peerDelay))
-	health, wasNormal := &wire.NodeHealth{Condition: m.tracker.getCondition()}, previous.Condition == wire.HealthCondition_HEALTH_NORMAL
-	switch health.Condition {
-	case wire.HealthCondition_HEALTH_SLOW:
-		health.Cause, health.DelayUs, health.PeerDelayUs = m.delays.findCause(), uint64(delay.Microseconds()), uint64(peerDelay.Microseconds())
-		if wasNormal {
-			m.config.Logger.Warn("this node is slow, and transfers its leaderships", "cause", GetCauseName(health.Cause), "delay", delay, "peer_delay", peerDelay)
-		}
-	case wire.HealthCondition_HEALTH_COOLDOWN:
-		health.Cause, health.DelayUs, health.PeerDelayUs = previous.Cause, previous.DelayUs, previous.PeerDelayUs
-	case wire.HealthCondition_HEALTH_NORMAL:
+	current, intermittent, previous := m.findExcessDelay(shortTerm), m.findExcessDelay(longTerm), m.GetHealth()
+	m.tracker.recordTick(current != nil)
+	if intermittent != nil {
+		m.tracker.restartCooldown()
+	}
+	condition, wasNormal := m.tracker.getCondition(), previous.Condition == wire.HealthCondition_HEALTH_NORMAL
+	if condition == wire.HealthCondition_HEALTH_NORMAL {
 		if !wasNormal {
 			m.config.Logger.Info("this node is no longer slow, and accepts leaderships")
 		}
+		return new(wire.NodeHealth)
+	}
+	health := cmp.Or(current, intermittent, previous).CloneVT()
+	if health.Condition = condition; wasNormal {
+		m.config.Logger.Warn("this node is slow, and transfers its leaderships", "cause", GetCauseName(health.Cause),
+			"delay", roundDelay(health.DelayUs), "peer_delay", roundDelay(health.PeerDelayUs))
 	}
 	return health
 }

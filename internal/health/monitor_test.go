@@ -97,6 +97,18 @@ func TestSingleStallIsTolerated(t *testing.T) {
 	require.Equal(t, normal, nodes[0].GetHealth().Condition)
 }
 
+func TestRecurringStallsCauseCooldown(t *testing.T) {
+	scheduler, nodes := startNodes()
+	for range toleratedIntervalCount + 1 {
+		require.Equal(t, normal, nodes[0].GetHealth().Condition)
+		nodes[0].syncDelay = 90 * time.Millisecond
+		scheduler.Advance(testInterval)
+		nodes[0].syncDelay = time.Millisecond
+		scheduler.Advance(3*time.Second - testInterval)
+	}
+	require.Equal(t, []wire.HealthCondition{cooldown, normal, normal}, listConditions(nodes[1]))
+}
+
 func TestSlowNetworkIsAttributedToOneEnd(t *testing.T) {
 	scheduler, nodes := startNodes()
 	nodes[1].sendDelay = 79 * time.Millisecond

@@ -15,7 +15,7 @@ type peer struct {
 	nodeID uint32
 	report *wire.HealthProbe // The latest probe from the peer, or nil.
 
-	roundTrips      window
+	roundTrips      history
 	unansweredTicks int
 	// connectedAt is the end of the last outage. Probes from before it measure the outage, not the link.
 	connectedAt time.Duration
@@ -23,6 +23,10 @@ type peer struct {
 }
 
 func (p *peer) isReachable() bool { return p.report != nil && p.unansweredTicks <= maxUnansweredTicks }
+
+func (p *peer) getReportedPeak(scale timescale) time.Duration {
+	return time.Duration([...]int64{shortTerm: p.report.PeakDelayNs, longTerm: p.report.LongTermPeakDelayNs}[scale])
+}
 
 func (p *peer) recordResponse(sentAt, now time.Duration) {
 	if p.unansweredTicks > windowLength {
@@ -36,9 +40,9 @@ func (p *peer) recordResponse(sentAt, now time.Duration) {
 
 // getDelay returns the sustained round trip, or the time for which the peer has been unreachable.
 func (p *peer) getDelay(now time.Duration) time.Duration {
-	delay := p.roundTrips.summarize(now).sustained
+	delay := p.roundTrips[shortTerm].summarize(now).sustained
 	if p.report != nil && !p.isReachable() {
-		delay = max(delay, time.Duration(p.unansweredTicks-1)*p.roundTrips.interval)
+		delay = max(delay, time.Duration(p.unansweredTicks-1)*p.roundTrips[shortTerm].interval)
 	}
 	return delay
 }
@@ -68,8 +72,8 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 		m.runID = m.config.Loop.Rand().Uint64() | 1
 	}
 	return &wire.HealthProbe{
-		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(),
-		PeakDelayNs: int64(m.delays.merge().peak), IsWriting: m.delays.disk.peak > 0,
+		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.delays[shortTerm].disk.peak > 0,
+		PeakDelayNs: int64(m.delays[shortTerm].merge().peak), LongTermPeakDelayNs: int64(m.delays[longTerm].merge().peak),
 	}
 }
 
@@ -85,7 +89,7 @@ func (m *Monitor) SetPeers(nodeIDs []uint32) {
 }
 
 func (m *Monitor) newPeer(nodeID uint32) *peer {
-	return &peer{nodeID: nodeID, roundTrips: window{interval: m.config.Interval}, connectedAt: m.config.Loop.Now()}
+	return &peer{nodeID: nodeID, roundTrips: newHistory(m.config.Interval), connectedAt: m.config.Loop.Now()}
 }
 
 func (m *Monitor) findPeer(nodeID uint32) *peer {

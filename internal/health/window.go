@@ -13,6 +13,31 @@ const (
 	toleratedIntervalCount = windowLength / 4
 )
 
+// timescale selects a window of a history.
+type timescale int
+
+const (
+	shortTerm timescale = iota // Reveals a fault within about a second.
+	longTerm                   // Reveals stalls that recur every few seconds.
+	timescaleCount
+
+	longTermIntervalFactor = 10
+)
+
+// history holds the delays of one source.
+type history [timescaleCount]window
+
+func newHistory(interval time.Duration) history {
+	return history{shortTerm: {interval: interval}, longTerm: {interval: longTermIntervalFactor * interval}}
+}
+
+// recordDelay records a wait from start until now.
+func (h *history) recordDelay(start, now time.Duration) {
+	for scale := range h {
+		h[scale].recordDelay(start, now)
+	}
+}
+
 // window holds the longest delay that overlapped each of the latest intervals.
 type window struct {
 	interval time.Duration
@@ -39,7 +64,6 @@ func (w *window) advanceTo(now time.Duration) {
 	}
 }
 
-// recordDelay records a wait from start until now.
 func (w *window) recordDelay(start, now time.Duration) {
 	w.advanceTo(now)
 	for index := range min(w.newest-int64(start/w.interval)+1, windowLength) {
