@@ -155,7 +155,7 @@ func BenchmarkJobQueue(b *testing.B) {
 		_, key := node.locate("ready/", tenant, math.MaxUint64)
 		end = append(end[:0], key...)
 		store, start := node.locate("ready/", tenant, 0)
-		store.Scan(ScanOptions{Start: start, End: end, TS: node.now, SkipChanged: true}, func(_, _ []byte) bool { return false })
+		store.ScanBlocking(ScanOptions{Start: start, End: end, TS: node.now, SkipChanged: true}, func(_, _ []byte) bool { return false })
 	}
 	add := func(job uint64) {
 		store, key := node.locate("count/", getTenant(job), 0)
@@ -211,7 +211,7 @@ func BenchmarkAgedQueue(b *testing.B) {
 		options := ScanOptions{Start: []byte("{ready/"), End: []byte("{ready0"), SkipChanged: true}
 		scanHead := func(uint64) {
 			options.TS = node.now
-			store.Scan(options, func(_, _ []byte) bool { return false })
+			store.ScanBlocking(options, func(_, _ []byte) bool { return false })
 		}
 		node.put("ready/", 0, 0, nil)
 		for index := range age {

@@ -61,6 +61,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	}
 	end = func() {
 		s.isCheckpointing, s.lastCarry = false, items.carry
+		s.endedCheckpointCount++
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()
 		s.primaryOutcomes.endCheckpoint()

@@ -2,107 +2,143 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
 )
 
-// Limits of one fill. The first fill of a traversal reads ahead for the following head scans of a
-// queue, and later ones grow to amortize the iterator.
+// Limits of one fill. The minimum reads ahead for the following head scans of a queue.
 const (
 	minFillKeys        = 16
 	maxFillKeys        = 1024
 	maxFillBytes       = 256 << 10
-	maxFillCachedKeys  = 256
-	maxFillSkippedKeys = 1024
+	maxFillSkippedKeys = 16 << 10
 )
 
-// blindWritesPerFill amortizes a fill, which costs about as much as ten lookups.
-const blindWritesPerFill = 128
+const (
+	// blindWritesPerFill amortizes a fill, which costs about as much as ten lookups.
+	blindWritesPerFill = 128
+	maxBlindFillGaps   = 256
+)
 
 // countBlindWrite reads the gaps after key for a sample of the blind writes. Each blind write
 // costs a checkpoint one lookup, and the later writes to a gap that is known to be empty are not blind.
 func (s *Store) countBlindWrite(key []byte) {
-	if s.blindWriteCount++; s.blindWriteCount%blindWritesPerFill == 0 {
-		t := s.newTraversal(keyRange{start: key}, s.safePoint, maxInvisibleEntries)
-		t.fillCache(1) // A range with uncached stored keys is not worth caching for writes.
+	if s.blindWriteCount++; s.blindWriteCount%blindWritesPerFill != 0 {
+		return
 	}
-}
-
-// fillCache makes the next part of the remaining range readable from the cache alone. It caches up
-// to loadLimit stored keys, and the bounds of that part, and records that its gaps are empty.
-func (t *traversal) fillCache(loadLimit int) {
-	s := t.store
-	window, emptySince := t.loadStoredKeys(t.selectWindow(), loadLimit)
-	// The successor of a cached key needs no entry, because no key lies between them.
-	if predecessor, ok := bytes.CutSuffix(window.start, []byte{0}); !ok || s.cache.find(predecessor) == nil {
-		s.loadItem(window.start)
-	}
-	s.loadItem(window.end)
-
-	position := s.cache.ordered.seekFloor(window.start)
-	for ok := true; ok && !window.endsAtOrBefore(s.cache.getItemAt(&position).key()); ok = position.advance(forward) {
-		position.setGapSince(min(position.getGapSince(), emptySince))
-	}
-}
-
-// selectWindow returns the next part of the remaining range, with at most maxFillCachedKeys.
-func (t *traversal) selectWindow() keyRange {
-	var position cursor
-	if t.step == forward {
-		position = t.store.cache.ordered.seekFloor(t.remaining.start)
-	} else {
-		position = t.store.cache.seekBelow(t.remaining.end)
-	}
-	for range maxFillCachedKeys {
-		if !position.advance(t.step) {
-			return t.remaining
+	// A range with uncached stored keys is not worth caching for writes.
+	isCached := func(key []byte) bool { return s.cache.find(key) != nil }
+	fill := rangeFill{window: keyRange{start: key}, step: forward, entryLimit: 1, skipLimit: maxFillKeys, isCached: isCached}
+	position := s.cache.ordered.seekFloor(key)
+	for gapCount := 1; fill.window.end == nil && position.advance(forward); gapCount++ {
+		if gapCount == maxBlindFillGaps {
+			fill.truncateWindow(s.cache.getItemAt(&position).key())
 		}
 	}
-	return t.truncateWindow(t.remaining, t.store.cache.getItemAt(&position).key())
+	s.cacheEntries(fill.readEngine(s.space, s.safePoint)...)
+	fill.markGapsEmpty(s)
 }
 
-// truncateWindow moves the bound of window that the traversal reaches last to key, if it is inside.
-func (t *traversal) truncateWindow(window keyRange, key []byte) keyRange {
-	switch {
-	case window.startsAfter(key) || window.endsAtOrBefore(key):
-	case t.step == forward:
-		window.end = bytes.Clone(key)
-	default:
-		window.start = bytes.Clone(key)
+// rangeFill makes a window of keys readable from the cache alone: it caches the stored keys and the
+// bounds of the window, and records that the gaps between them are empty.
+type rangeFill struct {
+	window                keyRange
+	step                  direction
+	entryLimit, skipLimit int
+	isCached              func(key []byte) bool // Lets readEngine omit keys. It is nil outside the loop.
+
+	emptySince Timestamp // The tombstones that readEngine has skipped are at or below it.
+}
+
+// planPreload returns the preload of the next part of the remaining range.
+func (t *traversal) planPreload() *Preload {
+	c := t.store.cache
+	// The limit grows with the keys that a repeated scan passes, and so amortizes the repetition.
+	keyLimit := min(max(minFillKeys, t.expectedCount-t.visitedCount, t.visitedCount), maxFillKeys)
+	fill := &rangeFill{window: t.remaining, step: t.step, entryLimit: keyLimit, skipLimit: maxFillSkippedKeys}
+	position := c.ordered.seekFloor(t.remaining.start)
+	if t.step == backward {
+		position = c.seekBelow(t.remaining.end)
 	}
-	return window
+	var rollbacks []*storedRollback
+	hasUnknownGap := false
+	for count, ok := 0, true; ok; count, ok = count+1, position.advance(t.step) {
+		current := c.getItemAt(&position)
+		if count > 0 && (count >= min(fill.entryLimit, maxFillKeys) || t.remaining.endsAtOrBefore(current.key())) {
+			fill.truncateWindow(current.key())
+			break
+		}
+		hasUnknownGap = hasUnknownGap || !position.isGapEmptyAt(t.ts)
+		switch {
+		case t.remaining.startsAfter(current.key()):
+		case t.needsHistory && current.commitTS > t.ts:
+			rollbacks = append(rollbacks, planRollback(current.key(), current.state()))
+		case !current.isLive:
+			fill.entryLimit++ // It may hide a stored key.
+		}
+	}
+	p := t.store.newPreload(t.ts, rollbacks)
+	if hasUnknownGap {
+		p.fill = fill
+	}
+	return p
 }
 
-// loadStoredKeys caches the stored keys of window that are live or have changed above t.ts. It
-// returns the part of window that it has read, whose uncached keys are empty since emptySince.
-func (t *traversal) loadStoredKeys(window keyRange, loadLimit int) (read keyRange, emptySince Timestamp) {
-	s := t.store
-	iterator := newDataIterator(s.space, window)
+// truncateWindow moves the bound of the window that the scan reaches last to key, if it is inside.
+func (f *rangeFill) truncateWindow(key []byte) {
+	switch {
+	case f.window.startsAfter(key) || f.window.endsAtOrBefore(key):
+	case f.step == forward:
+		f.window.end = bytes.Clone(key)
+	default:
+		f.window.start = bytes.Clone(key)
+	}
+}
+
+// readEngine returns the first stored keys of the window that are live or have changed above ts, and
+// truncates the window to the part that it has read.
+func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []storedEntry) {
+	iterator := newDataIterator(space, f.window)
 	defer iterator.Close()
 	first, next := iterator.First, iterator.Next
-	if t.step == backward {
+	if f.step == backward {
 		first, next = iterator.Last, iterator.Prev
 	}
-	var loadedCount, loadedBytes, skippedCount int
+	var size, skippedCount int
 	for ok := first(); ok; ok = next() {
-		key, state := iterator.Key()[1:], decodeKeyState(iterator.Value())
-		isLast := loadedCount >= loadLimit || loadedBytes+len(state.value) >= maxFillBytes || skippedCount >= maxFillSkippedKeys
-		switch {
-		case !isLast && !state.isLive && state.commitTS <= t.ts:
-			emptySince = max(emptySince, state.commitTS)
-			skippedCount++
-			t.invisibleAllowance--
-		case s.cache.find(key) == nil:
-			position := s.cache.ordered.seek(key)
-			s.cacheStoredState(&position, key, state)
-			loadedCount++
-			loadedBytes += len(key) + len(state.value)
+		key, record := iterator.Key()[1:], iterator.Value()
+		isLast := len(entries) >= f.entryLimit || size+len(record) >= maxFillBytes || skippedCount >= f.skipLimit
+		if state := decodeKeyState(record); !isLast && !state.isLive && state.commitTS <= ts && !bytes.Equal(key, f.window.start) {
+			f.emptySince, skippedCount = max(f.emptySince, state.commitTS), skippedCount+1
+			continue
 		}
+		if !isLast && f.isCached != nil && f.isCached(key) {
+			continue
+		}
+		copied := slices.Concat(key, record)
+		entries, size = append(entries, storedEntry{copied[:len(key)], decodeKeyState(copied[len(key):])}), size+len(copied)
 		if isLast {
-			return t.truncateWindow(window, key), emptySince
+			f.truncateWindow(key)
+			break
 		}
 	}
-	return window, emptySince
+	if end := f.window.end; len(end) > 0 && (len(entries) == 0 || !bytes.Equal(entries[len(entries)-1].key, end)) {
+		entries = append(entries, storedEntry{end, readKeyState(space, appendDataKey(nil, end))})
+	}
+	return entries
+}
+
+// markGapsEmpty requires that the entries of readEngine are cached.
+func (f *rangeFill) markGapsEmpty(s *Store) {
+	// The successor of a cached key needs no entry, because no key lies between them.
+	if predecessor, ok := bytes.CutSuffix(f.window.start, []byte{0}); !ok || s.cache.find(predecessor) == nil {
+		s.cacheEntries(storedEntry{key: f.window.start})
+	}
+	position := s.cache.ordered.seekFloor(f.window.start)
+	for ok := true; ok && !f.window.endsAtOrBefore(s.cache.getItemAt(&position).key()); ok = position.advance(forward) {
+		position.setGapSince(min(position.getGapSince(), f.emptySince))
+	}
 }
 
 func newDataIterator(space engine.Space, keys keyRange) engine.Iterator {

@@ -65,20 +65,27 @@ func reopenStore(store *Store) *Store {
 
 // scanPairs returns the first limit pairs of a scan, across its pauses.
 func scanPairs(store *Store, options ScanOptions, limit int) (pairs []pair, pauseCount int) {
-	for ; ; pauseCount++ {
-		resume := store.Scan(options, func(key, value []byte) bool {
+	bound := &options.Start
+	if options.Reverse {
+		bound = &options.End
+	}
+	runBlocking(bound, func() Pause {
+		pauseCount++
+		return store.Scan(options, func(key, value []byte) bool {
 			pairs = append(pairs, pair{string(key), string(value)})
 			return len(pairs) < limit
 		})
-		switch {
-		case resume == nil:
-			return pairs, pauseCount
-		case options.Reverse:
-			options.End = resume
-		default:
-			options.Start = resume
-		}
-	}
+	})
+	return pairs, pauseCount - 1
+}
+
+// findChange is FindChange across its pauses.
+func findChange(store *Store, start, end []byte, ts Timestamp) (key []byte, found bool) {
+	runBlocking(&start, func() (pause Pause) {
+		key, pause = store.FindChange(start, end, ts)
+		return pause
+	})
+	return key, key != nil
 }
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "key/%09d", index) }

@@ -1,60 +1,130 @@
 package mvcc
 
-// Preload reads uncached keys from the engine, so that a following Get does not wait for the disk.
+import (
+	"bytes"
+	"slices"
+)
+
+// Preload reads what a Get or a scan needs from the engine, so that the caller's loop does not wait for
+// the disk. The caller calls ReadEngine and then Use. See journal/cold-scans.md.
 type Preload struct {
-	store           *Store
-	checkpointCount uint64   // Of store, when keys were uncached.
-	keys            [][]byte // Parallel to states, which may be shorter.
-	states          []keyState
+	store      *Store
+	ts         Timestamp
+	endedCount uint64 // Of the store's checkpoints, when the preload was planned.
+
+	keys    [][]byte   // Uncached.
+	fill    *rangeFill // nil unless a range is read.
+	entries []storedEntry
+
+	history        historyReader
+	rollbacks      []*storedRollback
+	rollbacksByKey map[string]storedRollback // The complete ones.
+}
+
+// storedEntry is the state of a key in the engine.
+type storedEntry struct {
+	key   []byte
+	state keyState
+}
+
+func (s *Store) newPreload(ts Timestamp, rollbacks []*storedRollback) *Preload {
+	p := &Preload{store: s, ts: ts, endedCount: s.endedCheckpointCount, rollbacks: rollbacks, history: historyReader{space: s.space, ts: ts}}
+	if len(rollbacks) > 0 { // The history of a stored state is in the engine.
+		p.history = s.newHistoryReader(ts)
+	}
+	return p
+}
+
+func planRollback(key []byte, state keyState) *storedRollback {
+	state.value = nil
+	return &storedRollback{rollback: rollback{state: state}, key: bytes.Clone(key), origin: state.undo}
 }
 
 // PlanPreload returns nil if Get can read all of keys at ts without the engine.
 func (s *Store) PlanPreload(keys [][]byte, ts Timestamp) *Preload {
 	var uncached [][]byte
+	var rollbacks []*storedRollback
 	for _, key := range keys {
-		if s.cache.find(key) != nil {
-			continue
-		}
-		if position := s.cache.ordered.seek(key); !position.isGapEmptyAt(ts) {
-			uncached = append(uncached, key)
+		if current := s.cache.find(key); current == nil {
+			if position := s.cache.ordered.seek(key); !position.isGapEmptyAt(ts) {
+				uncached = append(uncached, key)
+			}
+		} else if current.commitTS > ts && (len(rollbacks) > 0 || !s.isHistoryResident(current, ts)) {
+			rollbacks = append(rollbacks, planRollback(key, current.state()))
 		}
 	}
-	if uncached == nil {
+	if uncached == nil && rollbacks == nil {
 		return nil
 	}
-	return &Preload{store: s, checkpointCount: s.checkpointCount, keys: uncached}
+	p := s.newPreload(ts, rollbacks)
+	p.keys = uncached
+	return p
+}
+
+func (s *Store) isHistoryResident(current *item, ts Timestamp) bool {
+	r := rollback{state: current.state()}
+	s.rollBackInMemory(&r, current.key(), ts)
+	return r.isComplete(ts)
 }
 
 // ReadEngine reads the first keys, up to about maxSize bytes. It may run concurrently with calls to
 // the Store.
 func (p *Preload) ReadEngine(maxSize int) {
+	if p.fill != nil {
+		p.entries = p.fill.readEngine(p.store.space, p.ts)
+	}
 	var engineKey []byte
-	for _, key := range p.keys {
-		engineKey = appendDataKey(engineKey[:0], key)
-		var state keyState
-		if record, found := p.store.space.Get(engineKey, nil); found {
-			state = decodeKeyState(record)
+	for index, size := 0, 0; index < len(p.keys) && size < maxSize; index++ {
+		engineKey = appendDataKey(engineKey[:0], p.keys[index])
+		state := readKeyState(p.store.space, engineKey)
+		p.entries, size = append(p.entries, storedEntry{p.keys[index], state}), size+len(state.value)
+	}
+	p.readHistory(maxSize)
+}
+
+func (p *Preload) readHistory(maxSize int) {
+	for _, entry := range p.entries {
+		if entry.state.commitTS > p.ts && (p.fill == nil || !p.fill.window.endsAtOrBefore(entry.key)) {
+			p.rollbacks = append(p.rollbacks, planRollback(entry.key, entry.state))
 		}
-		p.states = append(p.states, state)
-		if maxSize -= len(state.value); maxSize <= 0 {
-			return
-		}
+	}
+	if len(p.rollbacks) == 0 {
+		return
+	}
+	if p.fill != nil {
+		// A key's cached state precedes its stored one, which may be older.
+		slices.SortStableFunc(p.rollbacks, func(a, b *storedRollback) int { return int(p.fill.step) * bytes.Compare(a.key, b.key) })
+		p.rollbacks = slices.CompactFunc(p.rollbacks, func(a, b *storedRollback) bool { return bytes.Equal(a.key, b.key) })
+	}
+	p.rollbacksByKey = make(map[string]storedRollback, len(p.rollbacks))
+	for _, complete := range p.history.completeRollbacks(p.rollbacks, maxSize) {
+		p.rollbacksByKey[string(complete.key)] = *complete
 	}
 }
 
-// FillCache caches what ReadEngine has read. It is called like a method of the Store.
-func (p *Preload) FillCache() {
+// Use caches the states that ReadEngine has read, and calls read, during which the older versions are
+// available too. It is called like a method of the Store.
+func (p *Preload) Use(read func()) {
 	s := p.store
-	// A later checkpoint may have stored a newer state of a key, which may then have been evicted.
-	if s.checkpointCount != p.checkpointCount {
-		return
+	// Once a checkpoint has ended, the newer states that it stored may have been evicted.
+	if s.endedCheckpointCount == p.endedCount {
+		s.reclaimMemory()
+		s.cacheEntries(p.entries...)
+		if p.fill != nil {
+			p.fill.markGapsEmpty(s)
+		}
 	}
-	s.reclaimMemory()
-	for index, state := range p.states {
-		if key := p.keys[index]; s.cache.find(key) == nil {
-			if position := s.cache.ordered.seek(key); position.getGapSince() > s.safePoint {
-				s.cacheStoredState(&position, key, state)
-			}
+	s.preload = p
+	read()
+	s.preload = nil
+}
+
+// cacheEntries skips the keys that are cached, whose items may be newer.
+func (s *Store) cacheEntries(entries ...storedEntry) {
+	for _, entry := range entries {
+		if s.cache.find(entry.key) == nil {
+			position := s.cache.ordered.seek(entry.key)
+			s.cacheStoredState(&position, entry.key, entry.state)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,7 +21,7 @@ func TestPreloadedKeysAreReadFromTheEngineOnce(t *testing.T) {
 	require.Equal(t, 2, space.countReads(func() {
 		preload := store.PlanPreload([][]byte{key, absentKey}, 1)
 		preload.ReadEngine(1 << 20)
-		preload.FillCache()
+		preload.Use(func() {})
 		require.Equal(t, "old", string(store.Get(key, 1).Value))
 		require.False(t, store.Get(absentKey, 1).Found)
 	}))
@@ -41,7 +42,42 @@ func TestPreloadDoesNotHideALaterWrite(t *testing.T) {
 			store.SetSafePoint(ts)
 			checkpointIfNeeded(store)
 		}
-		preload.FillCache()
+		preload.Use(func() {})
 		require.Equal(t, "new", string(store.Get(key, ts).Value), "isEvicted %t", isEvicted)
 	}
+}
+
+func TestOldVersionsAreReadOnlyByPreloads(t *testing.T) {
+	const keyCount, versionCount = 500, 40
+	store, space := openStore(ampleLimit)
+	keys := make([][]byte, keyCount)
+	for ts := Timestamp(1); ts <= versionCount; ts++ {
+		for index := range keys {
+			keys[index] = formatKey(index)
+			store.Put(keys[index], encodeCounter(int(ts)), ts)
+		}
+	}
+	store = reopenStore(store)
+	chunkCount := countKeys(space, undoPrefix)
+	options, visitedCount := ScanOptions{TS: 1, ExpectedCount: 2 * keyCount}, 0
+	scan := func() Pause {
+		return store.Scan(options, func(_, value []byte) bool {
+			visitedCount++
+			return assert.Equal(t, encodeCounter(1), value)
+		})
+	}
+	var scanPreload, getPreload *Preload
+	require.Zero(t, space.countReads(func() { scanPreload, getPreload = scan().Preload, store.PlanPreload(keys, 1) }))
+	for _, preload := range []*Preload{scanPreload, getPreload} {
+		require.LessOrEqual(t, space.countReads(func() { preload.ReadEngine(1 << 20) }), chunkCount+1)
+	}
+	require.Zero(t, space.countReads(func() {
+		scanPreload.Use(func() { require.Zero(t, scan()) })
+		getPreload.Use(func() {
+			for _, key := range keys {
+				require.Equal(t, encodeCounter(1), store.Get(key, 1).Value)
+			}
+		})
+	}))
+	require.Equal(t, keyCount, visitedCount)
 }

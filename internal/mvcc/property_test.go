@@ -184,12 +184,15 @@ func (m *machine) get() {
 	if m.random.IntN(8) == 0 {
 		key = []byte("counter")
 	}
-	expected := m.model.get(string(key), ts)
 	if m.random.IntN(2) == 0 {
-		require.Equal(m.t, expected.Changed, m.store.ChangedSince(key, ts), "key %q at %d", key, ts)
-		return
+		require.Equal(m.t, m.model.get(string(key), ts).Changed, m.store.ChangedSince(key, ts), "key %q at %d", key, ts)
+	} else {
+		m.checkGet(key, ts)
 	}
-	actual := m.store.Get(key, ts)
+}
+
+func (m *machine) checkGet(key []byte, ts Timestamp) {
+	expected, actual := m.model.get(string(key), ts), m.store.Get(key, ts)
 	if actual.Found != expected.Found || actual.Changed != expected.Changed || !bytes.Equal(actual.Value, expected.Value) {
 		m.t.Fatalf("Get(%q, %d) = %v, expected %v", key, ts, actual, expected)
 	}
@@ -202,17 +205,34 @@ func (m *machine) advancePreload() {
 		m.preloadSteps = m.preloadSteps[1:]
 		return
 	}
-	keys := [][]byte{m.drawKey(), m.drawKey(), m.drawKey()}
-	if preload := m.store.PlanPreload(keys, m.drawReadTS()); preload != nil {
-		m.preloadSteps = []func(){func() { preload.ReadEngine(1 + m.random.IntN(400)) }, preload.FillCache}
+	options := m.drawScanOptions()
+	keys := [][]byte{m.drawKey(), m.drawKey(), []byte("counter")}
+	preload := m.store.PlanPreload(keys, options.TS)
+	if m.random.IntN(4) == 0 {
+		preload = m.store.Scan(options, func(_, _ []byte) bool { return true }).Preload
+	}
+	read := func() {
+		if options.TS >= m.model.safePoint {
+			for _, key := range keys {
+				m.checkGet(key, options.TS)
+			}
+			if preload.fill != nil {
+				m.checkScan(options, 16)
+			}
+		}
+	}
+	if preload != nil {
+		m.preloadSteps = []func(){func() { preload.ReadEngine(1 + m.random.IntN(400)) }, func() { preload.Use(read) }}
 	}
 }
 
-func (m *machine) scan() {
+func (m *machine) drawScanOptions() ScanOptions {
 	options := ScanOptions{ExpectedCount: m.random.IntN(2) * m.random.IntN(100), TS: m.drawReadTS(), Reverse: m.random.IntN(2) == 0, SkipChanged: m.random.IntN(4) == 0}
 	options.Start, options.End = m.drawRange()
-	m.checkScan(options, 1<<m.random.IntN(8))
+	return options
 }
+
+func (m *machine) scan() { m.checkScan(m.drawScanOptions(), 1<<m.random.IntN(8)) }
 
 func (m *machine) checkScan(options ScanOptions, limit int) {
 	actual, _ := scanPairs(m.store, options, limit)
@@ -225,7 +245,7 @@ func (m *machine) findChange() {
 	start, end := m.drawRange()
 	ts := m.drawReadTS()
 	changed := slices.DeleteFunc(m.model.listKeys(start, end), func(key string) bool { return !m.model.get(key, ts).Changed })
-	key, found := m.store.FindChange(start, end, ts)
+	key, found := findChange(m.store, start, end, ts)
 	if found != (len(changed) > 0) || found && !slices.Contains(changed, string(key)) {
 		m.t.Fatalf("FindChange(%q, %q, %d) = %q, %t, expected one of %q", start, end, ts, key, found, changed)
 	}

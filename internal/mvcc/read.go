@@ -61,7 +61,7 @@ func (s *Store) loadItem(key []byte) *item {
 func (s *Store) loadItemAt(position *cursor, key []byte) *item {
 	var state keyState
 	if position.getGapSince() > s.safePoint {
-		state = s.readStoredState(appendDataKey(s.keyBuffer[:0], key))
+		state = readKeyState(s.space, appendDataKey(nil, key))
 	}
 	return s.cacheStoredState(position, key, state)
 }
@@ -69,59 +69,6 @@ func (s *Store) loadItemAt(position *cursor, key []byte) *item {
 func (s *Store) cacheStoredState(position *cursor, key []byte, state keyState) *item {
 	s.addReclaimCredit(len(key) + len(state.value))
 	return s.cache.insert(position, key, state, statusClean, state.isLive || state.commitTS > 0)
-}
-
-// readStoredState returns the state under engineKey, or the zero state if there is none. It takes
-// engineKey as the next keyBuffer, and the returned value is in recordBuffer.
-func (s *Store) readStoredState(engineKey []byte) keyState {
-	s.keyBuffer = engineKey
-	if cap(s.recordBuffer) > maxBlockSize {
-		s.recordBuffer = nil
-	}
-	record, found := s.space.Get(engineKey, s.recordBuffer[:0])
-	if !found {
-		return keyState{}
-	}
-	s.recordBuffer = record
-	return decodeKeyState(record)
-}
-
-// readValue returns the value of current at ts. It undoes writes, newest first, until none above
-// ts remains, and then reapplies the undone deltas at or below ts, which arrived out of order.
-func (s *Store) readValue(current *item, ts Timestamp) (value []byte, found bool) {
-	state := current.state()
-	lateSum, hasLateDelta := uint64(0), false
-	for address := state.undo; state.commitTS > ts; {
-		record := s.undo.read(address)
-		if record.skip.minCommitTS > ts {
-			address = record.skip.target
-			continue
-		}
-		if record.isDelta && record.commitTS <= ts {
-			lateSum, hasLateDelta = lateSum+record.delta, true
-		}
-		if state = record.previous; record.isBlind {
-			state = s.readBlindBase(current.key(), address)
-		}
-		address = state.undo
-	}
-	if hasLateDelta {
-		return binary.LittleEndian.AppendUint64(s.counterBuffer[:0], decodeCounter(state.value)+lateSum), true
-	}
-	if !state.isLive {
-		return nil, false
-	}
-	return state.value, true
-}
-
-// readBlindBase returns the state of key before the blind write at address. The checkpoint that
-// overwrites that state moves it to the base key, and may commit at any time, so the data key is
-// read first.
-func (s *Store) readBlindBase(key []byte, address undoAddress) keyState {
-	if state := s.readStoredState(appendDataKey(s.keyBuffer[:0], key)); state.undo < address {
-		return state
-	}
-	return s.readStoredState(makeBaseKey(address))
 }
 
 func decodeCounter(value []byte) uint64 {

@@ -2,13 +2,12 @@ package mvcc
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// maxInvisibleEntries is the number of entries that one Scan examines in vain before it pauses.
-const maxInvisibleEntries = 4096
+// maxUnproductiveSteps is the number of invisible entries and undo records after which a scan pauses.
+const maxUnproductiveSteps = 4096
 
 // ScanOptions select the keys of a Scan.
 type ScanOptions struct {
@@ -21,50 +20,88 @@ type ScanOptions struct {
 }
 
 // Scan calls visit for each key that is live at options.TS, in order, until visit returns false.
-// visit must not call the Store, or modify or retain its arguments.
-//
-// resume is nil unless the scan paused after examining many invisible entries. The caller then
-// continues with resume as Start, or as End if options.Reverse is true.
-func (s *Store) Scan(options ScanOptions, visit func(key, value []byte) bool) (resume []byte) {
-	t := s.newTraversal(keyRange{options.Start, options.End}, options.TS, maxInvisibleEntries)
-	t.expectedCount = options.ExpectedCount
+// visit must not call the Store, or modify or retain its arguments. Scan reads only memory, and
+// returns a Pause if it stops early.
+func (s *Store) Scan(options ScanOptions, visit func(key, value []byte) bool) Pause {
+	t := s.newTraversal(keyRange{options.Start, options.End}, options.TS)
+	t.expectedCount, t.needsHistory = options.ExpectedCount, !options.SkipChanged
 	if options.Reverse {
 		t.step = backward
 	}
-	isPaused := t.run(func(current *item) bool {
+	return t.run(func(current *item) bool {
 		if !options.SkipChanged || current.commitTS <= t.ts {
-			if value, found := s.readValue(current, t.ts); found {
-				t.expectedCount--
+			r := rollback{state: current.state()}
+			if t.allowance -= s.rollBackInMemory(&r, current.key(), t.ts); !r.isComplete(t.ts) {
+				t.blockAt(current.key())
+				return false
+			}
+			if value, found := r.getValue(s.counterBuffer[:0]); found {
 				return visit(current.key(), value)
 			}
 		}
-		t.invisibleAllowance--
+		t.allowance--
 		return true
 	})
-	switch {
-	case !isPaused:
-		return nil
-	case options.Reverse:
-		return t.remaining.end
-	}
-	return t.remaining.start
 }
 
-// FindChange returns a key in [start, end) that has a version or delta above ts, deletions
-// included. An empty end means no upper bound. The key belongs to the caller.
-func (s *Store) FindChange(start, end []byte, ts Timestamp) (key []byte, found bool) {
+// FindChange returns a key in [start, end) that has a version or delta above ts, deletions included, or
+// nil. An empty end means no upper bound. The key belongs to the caller. It pauses as Scan does.
+func (s *Store) FindChange(start, end []byte, ts Timestamp) (key []byte, pause Pause) {
 	if ts >= s.maxCommitTS {
-		return nil, false
+		return nil, Pause{}
 	}
-	t := s.newTraversal(keyRange{start, end}, ts, math.MaxInt)
+	t := s.newTraversal(keyRange{start, end}, ts)
 	t.needsOnlyChanges = true
-	t.run(func(current *item) bool {
-		if current.commitTS > ts {
-			key, found = bytes.Clone(current.key()), true
+	pause = t.run(func(current *item) bool {
+		if t.allowance--; current.commitTS > ts {
+			key = bytes.Clone(current.key())
 		}
-		return !found
+		return key == nil
 	})
-	return key, found
+	return key, pause
+}
+
+// Pause describes a scan that stopped because it needs the engine or has done much work. The zero
+// value means that the scan is complete.
+type Pause struct {
+	// Resume is the Start of the rest of the range, or its End in a reverse scan. It is nil if the
+	// scan made no progress.
+	Resume []byte
+	// Preload reads what the rest needs first. It is nil if that is in memory.
+	Preload *Preload
+}
+
+// IsPaused reports whether a part of the range remains.
+func (p Pause) IsPaused() bool { return p.Resume != nil || p.Preload != nil }
+
+// GetResume returns Resume, or bound, at which the scan began, if it made no progress.
+func (p Pause) GetResume(bound []byte) []byte {
+	if p.Resume == nil {
+		return bound
+	}
+	return p.Resume
+}
+
+// ScanBlocking is Scan without pauses. It may read the engine.
+func (s *Store) ScanBlocking(options ScanOptions, visit func(key, value []byte) bool) {
+	bound := &options.Start
+	if options.Reverse {
+		bound = &options.End
+	}
+	runBlocking(bound, func() Pause { return s.Scan(options, visit) })
+}
+
+// runBlocking repeats scan, which reads from *bound, until it is complete.
+func runBlocking(bound *[]byte, scan func() Pause) {
+	for pause := scan(); pause.IsPaused(); {
+		*bound = pause.GetResume(*bound)
+		if pause.Preload == nil {
+			pause = scan()
+		} else {
+			pause.Preload.ReadEngine(maxFillBytes)
+			pause.Preload.Use(func() { pause = scan() })
+		}
+	}
 }
 
 // keyRange is [start, end). An empty end means no upper bound.
@@ -78,36 +115,47 @@ func (r keyRange) startsAfter(key []byte) bool { return bytes.Compare(r.start, k
 
 func (r keyRange) isEmpty() bool { return r.endsAtOrBefore(r.start) }
 
-// traversal visits the items of a range, except some that are empty since ts. It reads only the
-// cache, which it fills from the engine on reaching a gap that is not known to be empty.
+// traversal visits the cached items of a range, except some that are empty since ts. It stops at a gap
+// that is not known to be empty.
 type traversal struct {
-	store              *Store
-	remaining          keyRange
-	ts                 Timestamp
-	step               direction
-	needsOnlyChanges   bool // The items that have not changed above ts may be omitted.
-	invisibleAllowance int
-	expectedCount      int // The keys that are still to be visited, if known.
+	store                       *Store
+	remaining                   keyRange
+	ts                          Timestamp
+	step                        direction
+	needsOnlyChanges            bool // The items that have not changed above ts may be omitted.
+	needsHistory                bool // The visitor reads older versions.
+	isBlocked                   bool // The visitor needs the engine for the first item of remaining.
+	allowance                   int  // The rest of maxUnproductiveSteps.
+	expectedCount, visitedCount int
 }
 
-func (s *Store) newTraversal(keys keyRange, ts Timestamp, invisibleAllowance int) traversal {
-	return traversal{store: s, remaining: keys, ts: min(ts, maxReadTS), step: forward, invisibleAllowance: invisibleAllowance}
+func (s *Store) newTraversal(keys keyRange, ts Timestamp) traversal {
+	return traversal{store: s, remaining: keys, ts: min(ts, maxReadTS), step: forward, allowance: maxUnproductiveSteps}
 }
 
-// run calls visit until it returns false, the range ends or the allowance is used up. It returns
-// true in the last case.
-func (t *traversal) run(visit func(*item) bool) (isPaused bool) {
-	for loadLimit := minFillKeys; !t.remaining.isEmpty(); loadLimit = min(4*loadLimit, maxFillKeys) {
-		if t.visitCached(visit) || t.remaining.isEmpty() {
-			return false
-		}
-		if t.invisibleAllowance <= 0 {
-			return true
-		}
-		t.store.reclaimMemory()
-		t.fillCache(min(max(loadLimit, t.expectedCount), maxFillKeys))
+// run calls visit until it returns false, the range ends or the traversal pauses.
+func (t *traversal) run(visit func(*item) bool) (pause Pause) {
+	whole := t.remaining
+	if whole.isEmpty() || t.visitCached(visit) && !t.isBlocked || t.remaining.isEmpty() {
+		return Pause{}
 	}
-	return false
+	if !bytes.Equal(t.remaining.start, whole.start) {
+		pause.Resume = t.remaining.start
+	} else if !bytes.Equal(t.remaining.end, whole.end) {
+		pause.Resume = t.remaining.end
+	}
+	if t.isBlocked || t.allowance > 0 {
+		pause.Preload = t.planPreload()
+	}
+	return pause
+}
+
+func (t *traversal) blockAt(key []byte) {
+	if t.isBlocked = true; t.step == forward {
+		t.remaining.start = bytes.Clone(key)
+	} else {
+		t.remaining.end = keyspace.Successor(key)
+	}
 }
 
 // visitCached visits cached items. Unless it is done, it sets remaining to the unvisited keys.
@@ -132,7 +180,7 @@ func (t *traversal) visitForward(visit func(*item) bool) (isDone bool) {
 		if t.remaining.endsAtOrBefore(current.key()) || !visit(current) {
 			return true
 		}
-		if t.invisibleAllowance <= 0 || t.needsFill(&position, current) {
+		if t.allowance <= 0 || t.needsFill(&position, current) {
 			t.remaining.start = keyspace.Successor(current.key())
 			return false
 		}
@@ -156,7 +204,7 @@ func (t *traversal) visitBackward(visit func(*item) bool) (isDone bool) {
 		if current.keyLength == 0 || t.remaining.startsAfter(current.key()) || !visit(current) {
 			return true
 		}
-		if t.invisibleAllowance <= 0 {
+		if t.allowance <= 0 {
 			t.remaining.end = bytes.Clone(current.key())
 			return false
 		}
@@ -168,6 +216,7 @@ func (t *traversal) visitBackward(visit func(*item) bool) (isDone bool) {
 
 // examine returns the item at position, and lets later traversals skip it if it is not live.
 func (t *traversal) examine(position *cursor) *item {
+	t.visitedCount++
 	current := t.store.cache.getItemAt(position)
 	if !current.isLive {
 		current.isMarkedEmpty = true

@@ -36,11 +36,11 @@ func TestScanSkipsDeletedEntries(t *testing.T) {
 
 				pairs, pauseCount := scanPairs(store, options, math.MaxInt)
 				require.Equal(t, expected, pairs)
-				require.GreaterOrEqual(t, pauseCount, count/maxInvisibleEntries-1)
+				require.GreaterOrEqual(t, pauseCount, count/maxFillSkippedKeys)
 
 				scanPairs(store, options, math.MaxInt)
 				require.Zero(t, space.countReads(func() {
-					traversal, visitCount := store.newTraversal(keyRange{queueStart, queueEnd}, ts, math.MaxInt), 0
+					traversal, visitCount := store.newTraversal(keyRange{queueStart, queueEnd}, ts), 0
 					traversal.run(func(*item) bool { visitCount++; return true })
 					require.LessOrEqual(t, visitCount, 3)
 					pairs, pauseCount = scanPairs(store, options, math.MaxInt)
@@ -53,7 +53,7 @@ func TestScanSkipsDeletedEntries(t *testing.T) {
 				require.Equal(t, []pair{{key: string(formatKey(count/2 - 1))}}, pairs)
 
 				store.Put(formatKey(7), nil, ts+1)
-				key, _ := store.FindChange(queueStart, queueEnd, ts)
+				key, _ := findChange(store, queueStart, queueEnd, ts)
 				require.Equal(t, formatKey(7), key)
 			})
 		}

@@ -40,17 +40,18 @@ type Store struct {
 	// Invariant: no key that is absent from the cache has changed above maxUncachedTS.
 	maxUncachedTS Timestamp
 
-	blindWriteCount uint64
-	checkpointCount uint64
-	isCheckpointing bool
-	lastCarry       carryPolicy // Of the last checkpoint that has ended.
+	blindWriteCount      uint64
+	checkpointCount      uint64
+	endedCheckpointCount uint64 // Since Open.
+	isCheckpointing      bool
+	lastCarry            carryPolicy // Of the last checkpoint that has ended.
 
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.
 
-	sweptItems              []*item
-	keyBuffer, recordBuffer []byte
-	counterBuffer           [keyspace.CounterSize]byte
+	preload       *Preload // Not nil during its Use.
+	sweptItems    []*item
+	counterBuffer [keyspace.CounterSize]byte
 }
 
 // Open returns the store that the last checkpoint left in space and the state that was passed to

@@ -37,7 +37,7 @@ type leader struct {
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
 	unconfirmed      []request
 	waiterCount      int // The requests that wait for a lock, the lease, the oracle or a turn.
-	preloadCount     int
+	preloads         preloadQueue
 	isSweepScheduled bool
 }
 

@@ -5,31 +5,72 @@ import (
 	"github.com/primakv/primakv/internal/mvcc"
 )
 
-// maxPreloadCount bounds a leader's concurrent reads of the disk. Further ones block its loop.
-const maxPreloadCount = 64
+// maxRunningPreloads bounds a leader's concurrent reads of the disk.
+const maxRunningPreloads = 64
 
-// startPreload reports whether r must wait while its keys are read from the disk outside the loop,
-// which meanwhile serves other requests. See journal/fleet.md.
-func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) bool {
-	if r.isPreloaded || l.preloadCount == maxPreloadCount {
-		return false
-	}
-	preload := l.store.PlanPreload(keys, ts)
-	if preload != nil {
-		l.runPreload(r, preload)
-	}
-	return preload != nil
+// preloadQueue holds a leader's reads of the disk, which run outside its loop. See journal/cold-scans.md.
+type preloadQueue struct {
+	runningCount int
+	waiting      []func() // Each starts a read.
 }
 
-func (l *leader) runPreload(r request, preload *mvcc.Preload) {
-	l.preloadCount++
+// runPreload calls done on the loop, with the results of preload unless the term has ended.
+func (l *leader) runPreload(preload *mvcc.Preload, done func()) {
+	q := &l.preloads
+	if q.runningCount == maxRunningPreloads {
+		l.waiterCount++
+		q.waiting = append(q.waiting, func() { l.runPreload(preload, done) })
+		return
+	}
+	q.runningCount++
 	l.config.Loop.Go(func() { preload.ReadEngine(maxResponseSize) }, func() {
-		l.preloadCount--
-		if r.isPreloaded = true; l.isCurrent() {
-			preload.FillCache()
-			l.dispatch(r)
+		if q.runningCount--; len(q.waiting) > 0 {
+			start := q.waiting[0]
+			q.waiting[0], q.waiting = nil, q.waiting[1:]
+			l.waiterCount--
+			start()
+		}
+		if l.isCurrent() {
+			preload.Use(done)
+		} else {
+			done()
+		}
+	})
+}
+
+// runAfterPause calls done in a later callback, in which a paused scan of the store can continue.
+func (l *leader) runAfterPause(pause mvcc.Pause, done func()) {
+	if pause.Preload != nil {
+		l.runPreload(pause.Preload, done)
+	} else {
+		l.config.Loop.Post(done)
+	}
+}
+
+// resumeAfterPause passes r to resume as runAfterPause does, or fails it.
+func (l *leader) resumeAfterPause(r request, pause mvcc.Pause, resume func(request)) {
+	if l.waiterCount >= maxWaiterCount {
+		l.refuseAsOverloaded(r, "waiting requests")
+		return
+	}
+	r.isPreloaded = true
+	l.runAfterPause(pause, func() {
+		if l.isCurrent() {
+			resume(r)
 		} else {
 			r.Fail(l.newStepDownError())
 		}
 	})
+}
+
+// startPreload reports whether r must wait while its keys are read from the disk.
+func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) bool {
+	if r.isPreloaded {
+		return false
+	}
+	preload := l.store.PlanPreload(keys, ts)
+	if preload != nil {
+		l.resumeAfterPause(r, mvcc.Pause{Preload: preload}, l.dispatch)
+	}
+	return preload != nil
 }

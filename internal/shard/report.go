@@ -85,9 +85,6 @@ func (s *Shard) Checksum(start []byte) (sum uint64, next []byte) {
 		_, _ = hasher.Write(buffer) // A hash never fails.
 		return true
 	}
-	for {
-		if start = s.store.Scan(mvcc.ScanOptions{Start: start, TS: math.MaxUint64}, visit); start == nil {
-			return hasher.Sum64(), next
-		}
-	}
+	s.store.ScanBlocking(mvcc.ScanOptions{Start: start, TS: math.MaxUint64, ExpectedCount: checksumPageSize}, visit)
+	return hasher.Sum64(), next
 }

@@ -15,8 +15,13 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 	if !l.admitRead(r, scan.Ts, scan.Ts) {
 		return
 	}
-	entries, boundary := l.collectEntries(scan)
-	examined, remainder := splitRange(scan.Range, boundary, scan.Reverse)
+	entries, pause := l.collectEntries(scan)
+	// A page takes one read of the disk, or more while it is empty.
+	if pause.Preload != nil && (!r.isPreloaded || pause.Resume == nil || len(entries) == 0 && l.config.Loop.Now() < r.deadline) {
+		l.resumeAfterPause(r, pause, l.dispatch)
+		return
+	}
+	examined, remainder := splitRange(scan.Range, pause.Resume, scan.Reverse)
 	if blocker := l.findScanBlocker(scan, examined, remainder == nil); blocker != nil {
 		l.waitForLock(r, blocker)
 		return
@@ -31,16 +36,16 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{Entries: entries, Remainder: remainder}}})
 }
 
-// collectEntries returns one page of stored entries. boundary separates the examined part of the
-// range from the rest, and is nil if there is no rest.
-func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValue, boundary []byte) {
+// collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
+// part of the range from the rest.
+func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValue, pause mvcc.Pause) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
 		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.Ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
 		ExpectedCount: limit,
 	}
 	size, isPageFull := 0, false
-	boundary = l.store.Scan(options, func(key, value []byte) bool {
+	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.Ts) {
 			return true
 		}
@@ -54,13 +59,13 @@ func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValu
 		return !isPageFull
 	})
 	if !isPageFull {
-		return entries, boundary
+		return entries, pause
 	}
 	lastKey := entries[len(entries)-1].Key
 	if scan.Reverse {
-		return entries, lastKey
+		return entries, mvcc.Pause{Resume: lastKey}
 	}
-	return entries, keyspace.Successor(lastKey)
+	return entries, mvcc.Pause{Resume: keyspace.Successor(lastKey)}
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.

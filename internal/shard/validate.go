@@ -13,9 +13,11 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	if !l.admitRead(r, validate.StartTs, validate.CommitTs) {
 		return
 	}
-	if key, isChanged := l.findChangedKey(validate); isChanged {
-		l.refuse(r, newConflictError(validate.StartTs, key, "was written after the transaction read it"))
-		return
+	for _, key := range validate.Keys {
+		if l.store.ChangedSince(key, validate.StartTs) {
+			l.refuseStaleRead(r, key)
+			return
+		}
 	}
 	if blocker := l.findValidationBlocker(validate); blocker != nil {
 		l.waitOrConflict(r, validate.StartTs, blocker)
@@ -26,21 +28,32 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 		l.waitForIntents(r)
 		return
 	}
+	l.validateRanges(r, validate.Ranges)
+}
+
+// validateRanges answers r, in one or more callbacks. No transaction can still commit a write that r must detect.
+func (l *leader) validateRanges(r request, ranges []*wire.KeyRange) {
+	validate := r.Request.GetValidate()
+	for index, read := range ranges {
+		key, pause := l.store.FindChange(read.Start, read.End, validate.StartTs)
+		if key != nil {
+			l.refuseStaleRead(r, key)
+			return
+		}
+		if pause.IsPaused() {
+			l.resumeAfterPause(r, pause, func(r request) {
+				if l.admitRead(r, validate.StartTs, validate.CommitTs) {
+					l.validateRanges(r, append([]*wire.KeyRange{{Start: pause.GetResume(read.Start), End: read.End}}, ranges[index+1:]...))
+				}
+			})
+			return
+		}
+	}
 	r.Reply(new(wire.Response))
 }
 
-func (l *leader) findChangedKey(validate *wire.ValidateRequest) (key []byte, isChanged bool) {
-	for _, key := range validate.Keys {
-		if l.store.ChangedSince(key, validate.StartTs) {
-			return key, true
-		}
-	}
-	for _, keyRange := range validate.Ranges {
-		if key, isChanged := l.store.FindChange(keyRange.Start, keyRange.End, validate.StartTs); isChanged {
-			return key, true
-		}
-	}
-	return nil, false
+func (l *leader) refuseStaleRead(r request, key []byte) {
+	l.refuse(r, newConflictError(r.Request.GetValidate().StartTs, key, "was written after the transaction read it"))
 }
 
 func (l *leader) findValidationBlocker(validate *wire.ValidateRequest) *lock {

@@ -85,9 +85,8 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	l.watches.byteCount += w.getSize()
 	if w.kind != wire.WatchKind_WATCH_CHANGE {
 		l.deferOffers(watched)
-	} else if l.mayHaveChanged(added.Range, w.afterTS) {
-		l.fireWatch(w)
-		l.removeWatch(w)
+	} else {
+		l.fireIfChanged(w, added.Range.GetStart())
 	}
 }
 
@@ -102,14 +101,24 @@ func (t *watchTable) findOrAddRange(start, end string) *watchedRange {
 	return watched
 }
 
-// mayHaveChanged returns false only if no applied commit above ts has written in keyRange. Below the
-// safe point, a deletion may have left no trace.
-func (l *leader) mayHaveChanged(keyRange *wire.KeyRange, ts keyspace.Timestamp) bool {
-	if ts < l.watermarks.SafePoint {
-		return true
+// fireIfChanged fires w unless no applied commit above its timestamp has written in its range from
+// start onward. Below the safe point, a deletion may have left no trace.
+func (l *leader) fireIfChanged(w *watch, start []byte) {
+	if w.afterTS >= l.watermarks.SafePoint {
+		key, pause := l.store.FindChange(start, []byte(w.watched.end), w.afterTS)
+		if pause.IsPaused() {
+			l.runAfterPause(pause, func() {
+				if l.isCurrent() && w.element != nil {
+					l.fireIfChanged(w, pause.GetResume(start))
+				}
+			})
+		}
+		if key == nil {
+			return
+		}
 	}
-	_, isChanged := l.store.FindChange(keyRange.GetStart(), keyRange.GetEnd(), ts)
-	return isChanged
+	l.fireWatch(w)
+	l.removeWatch(w)
 }
 
 func (l *leader) fireWatch(w *watch) {

@@ -24,7 +24,7 @@ func (l *leader) deferOffers(watched *watchedRange) {
 	watched.isOfferDeferred = true
 	l.config.Loop.Defer(func() {
 		if watched.isOfferDeferred = false; l.isCurrent() && watched.awaitsEntry() {
-			l.offerEntries(watched)
+			l.offerEntries(watched, []byte(watched.start))
 		}
 	})
 }
@@ -33,14 +33,19 @@ func (r *watchedRange) awaitsEntry() bool {
 	return r.waitingCount > r.waiting[wire.WatchKind_WATCH_CHANGE].Len()
 }
 
-func (l *leader) offerEntries(watched *watchedRange) {
-	start, end := []byte(watched.start), []byte(watched.end)
-	options := mvcc.ScanOptions{Start: start, End: end, TS: math.MaxUint64}
-	for isPaused := true; isPaused; isPaused = options.Start != nil {
-		options.Start = l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0) || l.offerEntry(watched, key) })
+// offerEntries offers the free entries of watched from start onward.
+func (l *leader) offerEntries(watched *watchedRange, start []byte) {
+	options := mvcc.ScanOptions{Start: start, End: []byte(watched.end), TS: math.MaxUint64}
+	if pause := l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0) || l.offerEntry(watched, key) }); pause.IsPaused() {
+		l.runAfterPause(pause, func() {
+			if l.isCurrent() && watched.awaitsEntry() {
+				l.offerEntries(watched, pause.GetResume(start))
+			}
+		})
+		return
 	}
 	// A put whose Finalize has arrived is applied while the woken client obtains its timestamp.
-	for held := range l.locks.iterateReleasedPuts(start, end) {
+	for held := range l.locks.iterateReleasedPuts([]byte(watched.start), options.End) {
 		if held.txn.release.State == wire.TxnState_COMMITTED && !l.offerEntry(watched, held.mutation.Key) {
 			return
 		}

@@ -1,0 +1,193 @@
+package mvcc
+
+import (
+	"bytes"
+	"container/heap"
+	"encoding/binary"
+	"slices"
+
+	"github.com/primakv/primakv/internal/engine"
+)
+
+// rollback undoes the writes of one key, newest first, until none above a timestamp remains. It then
+// reapplies the undone deltas at or below the timestamp, which arrived out of order.
+type rollback struct {
+	state        keyState // Its undo is the next record.
+	lateSum      uint64
+	hasLateDelta bool
+}
+
+func (r *rollback) isComplete(ts Timestamp) bool { return r.state.commitTS <= ts }
+
+// applyRecord undoes the next record, and skips no record at or below floor. It returns true if the
+// write was blind, in which case the caller sets state to its base.
+func (r *rollback) applyRecord(record *undoRecord, ts Timestamp, floor undoAddress) (needsBase bool) {
+	if record.skip.minCommitTS > ts && record.skip.target >= floor {
+		r.state.undo = record.skip.target
+		return false
+	}
+	if record.isDelta && record.commitTS <= ts {
+		r.lateSum, r.hasLateDelta = r.lateSum+record.delta, true
+	}
+	if !record.isBlind {
+		r.state = record.previous
+	}
+	return record.isBlind
+}
+
+// getValue returns the result of a complete rollback. It appends a sum to counterBuffer.
+func (r *rollback) getValue(counterBuffer []byte) (value []byte, found bool) {
+	switch {
+	case r.hasLateDelta:
+		return binary.LittleEndian.AppendUint64(counterBuffer, decodeCounter(r.state.value)+r.lateSum), true
+	case r.state.isLive:
+		return r.state.value, true
+	}
+	return nil, false
+}
+
+// rollBackInMemory advances r, the rollback of key, until it is complete or needs the engine.
+func (s *Store) rollBackInMemory(r *rollback, key []byte, ts Timestamp) (recordCount int) {
+	if r.isComplete(ts) {
+		return 0
+	}
+	var preloaded storedRollback
+	if s.preload != nil && s.preload.ts == ts {
+		preloaded = s.preload.rollbacksByKey[string(key)]
+	}
+	for ; !r.isComplete(ts); recordCount++ {
+		if r.state.undo == preloaded.origin {
+			*r = rollback{preloaded.state, r.lateSum + preloaded.lateSum, r.hasLateDelta || preloaded.hasLateDelta}
+			break
+		}
+		if !s.undo.isResident(r.state.undo) {
+			break
+		}
+		if record := s.undo.read(r.state.undo); r.applyRecord(&record, ts, preloaded.origin) {
+			break
+		}
+	}
+	return recordCount
+}
+
+// readValue returns the value of current at ts. It may read the engine.
+func (s *Store) readValue(current *item, ts Timestamp) (value []byte, found bool) {
+	r := rollback{state: current.state()}
+	for s.rollBackInMemory(&r, current.key(), ts); !r.isComplete(ts); {
+		if record := s.undo.read(r.state.undo); r.applyRecord(&record, ts, 0) {
+			r.state = readBlindBase(s.space, current.key(), r.state.undo)
+		}
+	}
+	return r.getValue(s.counterBuffer[:0])
+}
+
+// readBlindBase returns the state of key before the blind write at address. The checkpoint that
+// overwrites that state moves it to the base key, and may commit at any time, so the data key is
+// read first.
+func readBlindBase(space engine.Space, key []byte, address undoAddress) keyState {
+	if state := readKeyState(space, appendDataKey(nil, key)); state.undo < address {
+		return state
+	}
+	return readKeyState(space, makeBaseKey(address))
+}
+
+// readKeyState returns the state under engineKey, or the zero state if there is none.
+func readKeyState(space engine.Space, engineKey []byte) keyState {
+	if record, found := space.Get(engineKey, nil); found {
+		return decodeKeyState(record)
+	}
+	return keyState{}
+}
+
+// storedRollback is a rollback from the record at origin that runs outside the loop.
+type storedRollback struct {
+	rollback
+	key    []byte
+	origin undoAddress
+	index  int // In the order in which the keys are needed.
+}
+
+// rollbackHeap implements heap.Interface. The rollback with the newest next record is first.
+type rollbackHeap []*storedRollback
+
+func (h rollbackHeap) Len() int           { return len(h) }
+func (h rollbackHeap) Less(i, j int) bool { return h[i].state.undo > h[j].state.undo }
+func (h rollbackHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *rollbackHeap) Push(added any)    { *h = append(*h, added.(*storedRollback)) }
+
+func (h *rollbackHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// historyReader reads undo records for reads at ts, concurrently with calls to the Store.
+type historyReader struct {
+	space    engine.Space
+	ts       Timestamp
+	resident []undoChunk // Consecutive. The log only appends to their data.
+	stored   undoChunk   // The last chunk from the engine.
+}
+
+func (s *Store) newHistoryReader(ts Timestamp) historyReader {
+	reader := historyReader{space: s.space, ts: ts}
+	if first := slices.IndexFunc(s.undo.resident, func(chunk undoChunk) bool { return chunk.expiresAt > ts }); first >= 0 {
+		reader.resident = slices.Clone(s.undo.resident[first:])
+	}
+	return reader
+}
+
+// completeRollbacks returns the first of rollbacks, up to about maxSize bytes of values. It advances them
+// together, so it reads each chunk once. It returns none if the safe point has passed ts.
+func (h *historyReader) completeRollbacks(rollbacks []*storedRollback, maxSize int) []*storedRollback {
+	for index, r := range rollbacks {
+		r.index = index
+	}
+	pending, size := rollbackHeap(slices.Clone(rollbacks)), 0
+	for heap.Init(&pending); len(pending) > 0; {
+		r := heap.Pop(&pending).(*storedRollback)
+		switch {
+		case r.index >= len(rollbacks):
+		case !h.applyNextRecord(r):
+			return nil
+		case !r.isComplete(h.ts):
+			r.state.value = nil
+			heap.Push(&pending, r)
+		default:
+			r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
+			size += len(r.state.value)
+			for size-len(rollbacks[len(rollbacks)-1].state.value) >= maxSize {
+				size -= len(rollbacks[len(rollbacks)-1].state.value)
+				rollbacks = rollbacks[:len(rollbacks)-1]
+			}
+		}
+	}
+	return rollbacks
+}
+
+// applyNextRecord returns false if the record has expired.
+func (h *historyReader) applyNextRecord(r *storedRollback) bool {
+	number, offset := r.state.undo.split()
+	data := h.readChunk(number, offset)
+	if len(data) == 0 {
+		return false
+	}
+	if record := decodeUndoRecord(data[offset:]); r.applyRecord(&record, h.ts, 0) {
+		r.state = readBlindBase(h.space, r.key, r.state.undo)
+	}
+	return true
+}
+
+// readChunk returns the data of a chunk, including the record at offset, or nothing if it has expired.
+func (h *historyReader) readChunk(number uint64, offset int) []byte {
+	if len(h.resident) > 0 {
+		if index := number - h.resident[0].number; index < uint64(len(h.resident)) && offset < len(h.resident[index].data) {
+			return h.resident[index].data
+		}
+	}
+	if h.stored.number != number {
+		h.stored.number = number
+		h.stored.data, _ = h.space.Get(makeChunkKey(number), h.stored.data[:0])
+	}
+	return h.stored.data
+}
