@@ -115,7 +115,12 @@ func (b *browser) callMethod(method string, parameters map[string]any) methodRes
 // getText returns the visible text of the elements that match selector.
 func (b *browser) getText(selector string) string {
 	b.t.Helper()
-	expression := fmt.Sprintf(`[...document.querySelectorAll(%q)].map((element) => element.innerText).join("\n")`, selector)
+	return b.evaluateScript(fmt.Sprintf(`[...document.querySelectorAll(%q)].map((element) => element.innerText).join("\n")`, selector))
+}
+
+// evaluateScript returns the value of a JavaScript expression, which must be a string or undefined.
+func (b *browser) evaluateScript(expression string) string {
+	b.t.Helper()
 	return b.callMethod("Runtime.evaluate", map[string]any{"expression": expression}).Result.Value
 }
 

@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/primakvtest"
 )
 
@@ -102,7 +106,10 @@ func TestStatusPageInABrowser(t *testing.T) {
 	require.Empty(t, strings.TrimSpace(page.getText("b")))
 	require.Empty(t, page.errorEvents)
 
+	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#nodes th"))`)
 	require.NoError(t, cluster.Kill(1))
+	page.waitForText("#nodes", regexp.QuoteMeta(endpoints[1])+`\t–\tdown`)
+	require.Equal(t, "Node", page.evaluateScript(`getSelection().toString()`))
 	page.waitForText("#problems", `(?s)`+regexp.QuoteMeta(endpoints[1])+` is not reporting.*Action: `)
 	page.waitForText("#health", "degraded")
 	require.NoError(t, cluster.Kill(2))
@@ -112,6 +119,35 @@ func TestStatusPageInABrowser(t *testing.T) {
 	requireResponse(t, http.DefaultClient, "http://"+endpoints[0]+"/readyz", http.StatusServiceUnavailable, "no leader")
 	require.NoError(t, cluster.Kill(0))
 	page.waitForText("#error", "Cannot get the cluster's status")
+	require.NotContains(t, page.getText("header"), "nodes live")
+}
+
+func TestStatusPageReportsRefusedLoadAndAHungNode(t *testing.T) {
+	t.Parallel()
+	executable := findChromium(t)
+	var viewCount atomic.Int64
+	var isHung atomic.Bool
+	mux := http.NewServeMux()
+	monitoring.Mount(mux, monitoring.Config{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path != "/status/cluster.json":
+			mux.ServeHTTP(writer, request)
+		case isHung.Load():
+			<-request.Context().Done()
+		default:
+			fmt.Fprintf(writer, `{"nodes": [], "latencyBoundsMs": [], "groups": [{"group": 0, "leaderNodeId": 1, "nodeIds": [1]},
+				{"group": 1, "leaderNodeId": 1, "nodeIds": [1], "clockMs": %[1]d000, "refusals": %[1]d00}]}`, viewCount.Add(1))
+		}
+	}))
+	t.Cleanup(server.Close)
+	page := openBrowser(t, executable, server.URL)
+	page.waitForText("#problems", "shard 1: refusing 100 requests per second")
+	page.waitForText("header", `(?s)degraded.*updated \d s ago`)
+
+	isHung.Store(true)
+	page.waitForText("#error", "it does not answer")
+	require.Regexp(t, `^PrimaKV\s+unknown\s+updated \d+ s ago`, page.getText("header"))
 }
 
 // abandonAndAwaitLock leaves a lock on key, which readers wait for until the end of the test.

@@ -2421,7 +2421,7 @@ type ClusterStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// Every group has a serving leader and all its replicas.
+	// Every group has a serving leader and all its replicas, and no replica has yet to be moved.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The nodes that are not REMOVED, in ascending order of ID.
 	Nodes    []*NodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2429,8 +2429,10 @@ type ClusterStatus struct {
 	// In ascending order of group, from 1.
 	Shards []*GroupStatus `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Absent if the metadata group has no leader.
-	Watermarks    *Watermarks `protobuf:"bytes,7,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Problems      []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	Watermarks *Watermarks `protobuf:"bytes,7,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Problems   []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The metadata leader or a node is too new for that node's first report, so it may be live after all.
+	AwaitsReports bool `protobuf:"varint,12,opt,name=awaits_reports,json=awaitsReports,proto3" json:"awaits_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2519,6 +2521,13 @@ func (x *ClusterStatus) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetAwaitsReports() bool {
+	if x != nil {
+		return x.AwaitsReports
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -3155,7 +3164,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fChecksumPage\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xec\x02\n" +
+	"\x17GetClusterStatusRequest\"\x93\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3168,7 +3177,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\a \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x121\n" +
-	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\"\xfc\x01\n" +
+	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\x12%\n" +
+	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\"\xfc\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +

@@ -5,57 +5,72 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 )
 
+// leaderlessRetryCount is the number of poll intervals for which a group without a leader is taken to be
+// in a transfer of its leadership.
+const leaderlessRetryCount = 4
+
 // GetStatus returns the metadata leader's view of the cluster, which is about a second old. If that
-// group has no leader, it assembles the status from the nodes that answer.
+// view is missing or incomplete, or shows a group without a leader, it asks every node instead.
 func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	clusterMap, err := c.fetchClusterMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return c.fetchStatus(ctx, clusterMap)
+	return c.fetchStatus(ctx, maySuggestFalseOutage)
 }
 
 // GetConfirmedStatus is GetStatus, except that it reports a ready cluster only after asking every
 // node. The metadata leader goes on using the last report of a node for seconds after its failure.
 func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	return c.fetchStatus(ctx, func(status *wire.ClusterStatus) bool { return status.Ready || maySuggestFalseOutage(status) })
+}
+
+func maySuggestFalseOutage(status *wire.ClusterStatus) bool {
+	return status.AwaitsReports || hasLeaderlessGroup(status)
+}
+
+func hasLeaderlessGroup(status *wire.ClusterStatus) bool {
+	return slices.ContainsFunc(clusterstatus.ListGroups(status), func(group *wire.GroupStatus) bool { return group.LeaderNodeId == 0 })
+}
+
+// fetchStatus returns the metadata leader's view, or asks every node if there is none or it needsConfirmation.
+func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.ClusterStatus) bool) (*wire.ClusterStatus, error) {
 	clusterMap, err := c.fetchClusterMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.fetchStatus(ctx, clusterMap)
-	if err != nil || !status.Ready {
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
+	response, err := c.callLeader(ctx, request, queryTimeout)
+	status := response.GetClusterStatus()
+	if errors.Is(err, ErrUnavailable) {
+		return c.assembleStatus(ctx, clusterMap)
+	} else if err != nil || !needsConfirmation(status) {
 		return status, err
 	}
 	if clusterMap.Version < status.MapVersion { // The endpoint lags, or has been removed.
-		if clusterMap, err = c.fetchNodeMap(ctx, status.Metadata.LeaderAddress); err != nil {
-			return nil, err
+		if leaderMap, err := c.fetchNodeMap(ctx, cmp.Or(status.Metadata.LeaderAddress, c.endpoints[0])); err == nil {
+			clusterMap = leaderMap
 		}
 	}
 	current, err := c.assembleStatus(ctx, clusterMap)
+	for retry := 0; retry < leaderlessRetryCount && err == nil && mayBeTransferringLeadership(current); retry++ {
+		time.Sleep(pollInterval)
+		current, err = c.assembleStatus(ctx, clusterMap)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if current.Ready {
-		return status, nil
-	}
-	current.Watermarks = status.Watermarks
+	current.Watermarks, current.Ready = status.Watermarks, current.Ready && current.MapVersion >= status.MapVersion
 	return current, nil
 }
 
-// fetchStatus uses clusterMap only if the metadata group has no leader.
-func (c *Client) fetchStatus(ctx context.Context, clusterMap *wire.ClusterMap) (*wire.ClusterStatus, error) {
-	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
-	response, err := c.callLeader(ctx, request, queryTimeout)
-	if !errors.Is(err, ErrUnavailable) {
-		return response.GetClusterStatus(), err
-	}
-	return c.assembleStatus(ctx, clusterMap)
+// mayBeTransferringLeadership reports whether a group lacks a leader although every node is live.
+func mayBeTransferringLeadership(status *wire.ClusterStatus) bool {
+	return hasLeaderlessGroup(status) && !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return !node.Live })
 }
 
 // assembleStatus asks every node of clusterMap for its report.

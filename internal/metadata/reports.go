@@ -68,12 +68,16 @@ func (l *leader) probeSilentNodes() {
 
 func (l *leader) getStatus() *wire.ClusterStatus {
 	var reports []*wire.NodeReport
+	awaitsReports := false
 	for _, node := range l.latestMap.Nodes {
 		if l.getHealth(node.Id) == placement.Live {
 			reports = append(reports, l.nodes[node.Id-1].report)
+		} else if node.State != wire.NodeState_REMOVED && l.getSilence(node.Id) < l.config.Settings.getLiveTimeout() {
+			awaitsReports = true
 		}
 	}
 	status := clusterstatus.Assemble(l.latestMap, reports)
+	status.AwaitsReports = awaitsReports
 	if status.Watermarks = l.state.Retention.GetWatermarks(); status.Watermarks == nil {
 		status.Watermarks = new(wire.Watermarks)
 	}

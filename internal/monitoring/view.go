@@ -51,6 +51,7 @@ type groupView struct {
 	Aborts        uint64   `json:"aborts"`
 	Conflicts     uint64   `json:"conflicts"`
 	Reads         uint64   `json:"reads"`
+	Refusals      uint64   `json:"refusals"`
 	LatencyCounts []uint64 `json:"latencyCounts,omitempty"`
 }
 
@@ -99,6 +100,7 @@ func buildGroupView(group *wire.GroupStatus) groupView {
 		Group: group.Group, LeaderNodeID: group.LeaderNodeId, Term: group.Term, NodeIDs: group.NodeIds, IsReady: group.Ready,
 		LockCount: report.GetLockCount(), ClockMs: report.GetClockMs(), Commits: report.GetCommits(), Aborts: report.GetAborts(),
 		Conflicts: report.GetConflicts(), Reads: report.GetReads(), LatencyCounts: report.GetWriteLatency().GetCounts(),
+		Refusals: report.GetOverloads() + clusterstatus.GetLeader(group).GetRefusedCalls(),
 	}
 }
 

@@ -6,6 +6,9 @@ import { computeRates } from "./rates.js";
 // Nodes report once per second, so each poll sees a newer report of every live node.
 const pollIntervalMs = 2000;
 const fetchTimeoutMs = 15000;
+// A view that has missed two polls says nothing about the present.
+const maxViewAgeMs = 2 * pollIntervalMs + 1000;
+const maxNamedShardCount = 8;
 const severities = ["error", "warning", "ok"];
 
 const getElement = (id) => document.getElementById(id);
@@ -16,16 +19,30 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-// Each column is [title, className, getText]. A table is not replaced while the user selects text in it.
+// Gives parent the content of children, but keeps the nodes that are unchanged, and so any selection in them.
+function updateChildren(parent, children) {
+  for (const [index, child] of children.entries()) {
+    const existing = parent.childNodes[index];
+    if (!existing) {
+      parent.append(child);
+    } else if (existing.tagName && existing.tagName === child.tagName) {
+      existing.className = child.className;
+      updateChildren(existing, [...child.childNodes]);
+    } else if (!existing.isEqualNode(child)) {
+      existing.replaceWith(child);
+    }
+  }
+  [...parent.childNodes].slice(children.length).forEach((surplus) => surplus.remove());
+}
+
+const updateText = (id, text) => updateChildren(getElement(id), [new Text(text)]);
+
+// Each column is [title, className, getText].
 function renderTable(id, columns, rows, emptyText) {
   const header = createElement("tr", "", ...columns.map(([title, className]) => createElement("th", className, title)));
   const createRow = (row) => createElement("tr", row.severity ?? "", ...columns.map(([, className, getText]) => createElement("td", className, getText(row))));
   const content = rows?.length ? createElement("table", "", header, ...rows.map(createRow)) : createElement("p", "empty", emptyText);
-  const container = getElement(id);
-  const selection = getSelection();
-  if (selection.isCollapsed || !container.contains(selection.anchorNode)) {
-    container.replaceChildren(content);
-  }
+  updateChildren(getElement(id), [content]);
 }
 
 function renderGrid(id, rows, getTitle) {
@@ -53,7 +70,20 @@ function renderHealth(text, severity) {
   document.title = `PrimaKV: ${text}`;
 }
 
-function renderSummary({ clusterId, nodes, groups, problems = [] }) {
+function listRefusedLoad(ratesByGroup) {
+  const groups = [...ratesByGroup.keys()].filter((group) => ratesByGroup[group]?.refusals > 0);
+  if (groups.length === 0) {
+    return [];
+  }
+  const rate = groups.reduce((sum, group) => sum + ratesByGroup[group].refusals, 0);
+  const names = groups.map((group) => (group ? `shard ${group}` : "the metadata group"));
+  return [{
+    description: `${names.length > maxNamedShardCount ? `${names.length} groups` : names.join(", ")}: refusing ${formatNumber(rate)} requests per second as overload`,
+    action: "reduce the load or add nodes; if only a few shards are affected, look for contended keys",
+  }];
+}
+
+function renderSummary({ clusterId, nodes, groups }, problems) {
   if (groups.some((group) => group.leaderNodeId === 0)) {
     renderHealth("unavailable", "error");
   } else if (problems.length > 0) {
@@ -62,13 +92,13 @@ function renderSummary({ clusterId, nodes, groups, problems = [] }) {
     renderHealth("healthy", "ok");
   }
   const shards = groups.slice(1);
-  getElement("summary").textContent = [
+  updateText("summary", [
     `${nodes.filter((node) => node.isLive).length} of ${nodes.length} nodes live`,
     `${shards.filter((shard) => shard.leaderNodeId !== 0).length} of ${shards.length} shards serving`,
     `cluster ${clusterId}`,
-  ].join(" · ");
+  ].join(" · "));
   getElement("problems-section").hidden = problems.length === 0;
-  getElement("problems").replaceChildren(...problems.map((problem) =>
+  updateChildren(getElement("problems"), problems.map((problem) =>
     createElement("div", "problem", problem.description, createElement("div", "action", `Action: ${problem.action}`))));
 }
 
@@ -122,10 +152,16 @@ function renderPlots(samples) {
   drawPlot(getElement("latency-plot"), samples, [{ name: "p50", className: "accent" }, { name: "p99", className: "warning" }]);
 }
 
-function renderError(error) {
-  Object.assign(getElement("error"), { hidden: !error, textContent: error ? `Cannot get the cluster's status from this node: ${error.message}` : "" });
-  document.querySelector("main").classList.toggle("stale", Boolean(error));
-  if (error) {
+// Renders the age of the displayed view, and withdraws its verdict if it is too old or the last poll failed.
+function renderAge() {
+  const ageMs = Date.now() - viewTime;
+  updateText("age", previousView ? `updated ${Math.floor(ageMs / 1000)} s ago` : "");
+  const reason = pollError?.message ?? (ageMs > maxViewAgeMs ? "it does not answer" : null);
+  getElement("error").hidden = reason === null;
+  document.querySelector("main").classList.toggle("stale", reason !== null);
+  if (reason !== null) {
+    updateText("error", `Cannot get the cluster's status from this node: ${reason}`);
+    updateText("summary", "");
     renderHealth("unknown", "error");
   }
 }
@@ -139,26 +175,30 @@ async function fetchView() {
 }
 
 let previousView = null;
+let viewTime = Date.now();
+let pollError = null;
 let samples = [];
 
 async function refreshPage() {
+  const startTime = Date.now();
   let total = {};
   try {
     const view = await fetchView();
     const rates = computeRates(previousView, view);
-    [previousView, total] = [view, rates.total];
-    renderError(null);
-    renderSummary(view);
+    [previousView, viewTime, pollError, total] = [view, Date.now(), null, rates.total];
+    renderSummary(view, [...(view.problems ?? []), ...listRefusedLoad(rates.byGroup)]);
     renderNodes(view);
     renderShards(view, rates.byGroup);
     renderKeys(view);
   } catch (error) {
-    renderError(error);
+    pollError = error;
   }
+  renderAge();
   const time = Date.now();
   samples = [...samples.filter((sample) => time - sample.time < historyMs), { time, ...total }];
   renderPlots(samples);
-  setTimeout(refreshPage, pollIntervalMs);
+  setTimeout(refreshPage, startTime + pollIntervalMs - time);
 }
 
+setInterval(renderAge, 250);
 refreshPage();

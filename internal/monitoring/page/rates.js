@@ -1,6 +1,6 @@
 // Derives rates and latency quantiles from the cumulative counters of successive cluster views.
 
-const counterNames = ["commits", "aborts", "conflicts", "reads"];
+const counterNames = ["commits", "aborts", "conflicts", "reads", "refusals"];
 
 // Returns the rates per second between two reports of one group, or null if they are not comparable.
 function computeGroupRates(previous, current) {
