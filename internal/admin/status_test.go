@@ -27,3 +27,17 @@ func TestNewMetadataLeaderReportsNoLiveNodeAsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterIsReadyOnlyOnceItIsBalanced(t *testing.T) {
+	t.Parallel()
+	ctx, client, nodes := startCluster(t)
+	startNode(t, nodes[0].address)
+	for {
+		status, err := client.GetConfirmedStatus(ctx)
+		require.NoError(t, err)
+		if status.Ready && len(status.Nodes) == 4 {
+			require.EqualValues(t, 3, status.Nodes[3].ReplicaCount)
+			return
+		}
+	}
+}

@@ -39,6 +39,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	status.Metadata, status.Shards = groups[0], groups[1:]
 	status.Nodes = slices.DeleteFunc(nodes, func(node *wire.NodeStatus) bool { return node.State == wire.NodeState_REMOVED })
 	status.Problems = listProblems(clusterMap, status)
+	checkBalance(clusterMap, status)
 	return status
 }
 

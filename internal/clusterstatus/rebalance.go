@@ -1,0 +1,30 @@
+package clusterstatus
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// checkBalance withdraws the readiness of a cluster that is between two rounds of moves.
+func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
+	if !status.Ready {
+		return
+	}
+	health := make(map[uint32]placement.Health, len(status.Nodes))
+	for _, node := range status.Nodes {
+		if !node.Live {
+			health[node.Id] = placement.Silent
+		}
+	}
+	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}
+	for _, group := range ListGroups(status) {
+		observation.Leaders = append(observation.Leaders, GetLeader(group))
+	}
+	for group, assigned := range placement.Rebalance(clusterMap, observation, 1).GetGroups() {
+		if !placement.IsSettled(assigned.NodeIds, observation.Leaders[group]) {
+			status.Ready = false
+			status.Problems = append(status.Problems, &wire.Problem{Description: "replicas have yet to be moved between the nodes", Action: "wait"})
+			return
+		}
+	}
+}
