@@ -75,6 +75,13 @@ func statSSTables(directory string) (tables []os.FileInfo) {
 	return tables
 }
 
+func sumSSTableBytes(directory string) (size int64) {
+	for _, table := range statSSTables(directory) {
+		size += table.Size()
+	}
+	return size
+}
+
 const corruptionStride = 1024
 
 // corruptSSTables flips a bit in each data block of the first half of every table, so that a read of

@@ -134,10 +134,7 @@ func (d *diskLoss) prepareDamage(damage diskDamage) error {
 func (d *diskLoss) writeUntilFlushed(directory string) error {
 	values := make([]byte, 1<<20)
 	return d.waitUntil("the engine has written sstables", func(ctx context.Context) error {
-		var size int64
-		for _, table := range statSSTables(directory) {
-			size += table.Size()
-		}
+		size := sumSSTableBytes(directory)
 		if size >= int64(len(values)) {
 			return nil
 		}

@@ -36,6 +36,7 @@ type interference struct {
 
 var interferences = slices.Concat(
 	slowNodeInterferences,
+	coldNeighbourInterferences,
 )
 
 // ListInterferenceScenarios returns the names of the scenarios that measure the job queue.

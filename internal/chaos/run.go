@@ -53,6 +53,7 @@ type run struct {
 	history   history.History
 	keyPrefix string // Starts every key of the run.
 	workloads []*workload
+	cold      coldTenant
 
 	mutex      sync.Mutex
 	violations []string

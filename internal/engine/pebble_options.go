@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -46,6 +47,8 @@ func (p *Pebble) buildOptions() *pebble.Options {
 		MemTableSize:                uint64(p.getMemTableSize()),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		MaxOpenFiles:                4096,
+		// Each checkpoint deletes a range. An idle node would otherwise never flush it, and so keep the deleted data.
+		FlushDelayDeleteRange: 10 * time.Second,
 
 		// Every flush spans all spaces, so it overlaps the whole base level. Collecting several
 		// flushes and allowing a large base level reduces how often that level is rewritten.

@@ -20,9 +20,9 @@ func (s *Store) pinsMoreThan(limit int) bool {
 	return s.budget.isExceeded() && s.getUnstoredBytes()+s.cache.estimateDirtyIndexBytes() > limit
 }
 
-// NeedsCheckpoint reports that a checkpoint should begin, to release memory or to limit its size.
+// NeedsCheckpoint reports that a checkpoint should begin, to release memory or disk space or to limit its size.
 func (s *Store) NeedsCheckpoint() bool {
-	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2))
+	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || s.cleanup.isDue(s.safePoint))
 }
 
 // IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
@@ -37,6 +37,7 @@ func (s *Store) IsFull() bool {
 func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end func()) {
 	s.isCheckpointing = true
 	s.checkpointCount++
+	s.cleanup.beginCheckpoint(s.safePoint)
 	estimatedSize := s.getUnstoredBytes() + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
@@ -62,6 +63,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	end = func() {
 		s.isCheckpointing, s.lastCarry = false, items.carry
 		s.endedCheckpointCount++
+		s.cleanup.storedTS = items.unpurged.getCleanupTS()
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()
 		s.primaryOutcomes.endCheckpoint()
@@ -102,6 +104,9 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	s.primaryOutcomes.restoreManifest(&input)
 	s.secondaryOutcomes.restoreManifest(&input)
 	s.restoreCarriedItems()
+	var unpurged purgeBacklog
+	unpurged.addStoredLists(s.space, makeKey(purgePrefix))
+	s.cleanup.storedTS = unpurged.getCleanupTS()
 	return input
 }
 
@@ -114,6 +119,9 @@ func (s *Store) restoreCarriedItems() {
 			position := s.cache.ordered.seek(key)
 			restored := s.cache.insert(&position, key, state, statusDirty, mayBeStored)
 			restored.blindWrite = undoAddress(input.readUvarint())
+			if mayBeStored && !state.isLive {
+				s.cleanup.recordDeletion(s.maxCommitTS)
+			}
 		}
 	}
 }

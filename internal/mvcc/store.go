@@ -43,6 +43,7 @@ type Store struct {
 	blindWriteCount      uint64
 	checkpointCount      uint64
 	endedCheckpointCount uint64 // Since Open.
+	cleanup              cleanupSchedule
 	isCheckpointing      bool
 	lastCarry            carryPolicy // Of the last checkpoint that has ended.
 
@@ -61,6 +62,7 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 	store = &Store{
 		space:             space,
 		budget:            budget,
+		cleanup:           cleanupSchedule{cachedTS: never, storedTS: never},
 		cache:             newCache(budget.blockSize),
 		undo:              newUndoLog(space, budget.blockSize),
 		primaryOutcomes:   newOutcomeTable(space, primaryOutcomePrefix, budget.blockSize),
@@ -111,7 +113,11 @@ func (s *Store) Add(key []byte, delta int64, commitTS Timestamp) {
 
 func (s *Store) overwrite(key []byte, next keyState) {
 	record := undoRecord{commitTS: next.commitTS}
-	if current := s.cache.find(key); current != nil {
+	current := s.cache.find(key)
+	if !next.isLive && (current == nil || !s.cache.isFrozen(current) && current.status == statusClean) {
+		s.cleanup.recordDeletion(next.commitTS)
+	}
+	if current != nil {
 		s.updateItem(current, next, record)
 	} else {
 		s.insertItem(key, next, record)

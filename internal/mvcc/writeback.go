@@ -1,9 +1,11 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // minPurgedKeys is how many more stored tombstones a checkpoint may remove than it can add.
@@ -21,7 +23,10 @@ type itemWriter struct {
 	firstUndo        undoAddress // All earlier records have expired.
 	carry            carryPolicy
 	segments         []*segment
-	cleanedBytes     []int // The result, by index in segments.
+
+	// The results.
+	cleanedBytes []int // By index in segments.
+	unpurged     purgeBacklog
 
 	keyBuffer, recordBuffer []byte
 }
@@ -112,6 +117,7 @@ func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 		}
 		if len(list) >= w.blockSize || len(list) > 0 && index == len(written)-1 {
 			batch.Set(makeKey(purgePrefix, expiresAt, w.checkpointNumber, uint64(index)), list)
+			w.unpurged.addList(list, expiresAt)
 			list, expiresAt = list[:0], 0
 		}
 	}
@@ -121,16 +127,21 @@ func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 	lists := w.space.NewIterator(makeKey(purgePrefix), makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
 	defer lists.Close()
+	data := newDataIterator(w.space, keyRange{}) // A list is sorted, so seeks cost less than lookups.
+	defer data.Close()
+	firstUnpurged := makeKey(purgePrefix)
 	for ok := lists.First(); ok && keyLimit > 0; ok = lists.Next() {
 		for input := decoder(lists.Value()); len(input) > 0; keyLimit-- {
 			w.keyBuffer = appendDataKey(w.keyBuffer[:0], input.readBytes())
-			if !w.readRecord() {
+			if !data.SeekGE(w.keyBuffer) || !bytes.Equal(data.Key(), w.keyBuffer) {
 				continue
 			}
-			if state := decodeKeyState(w.recordBuffer); !state.isLive && state.commitTS <= w.safePoint {
+			if state := decodeKeyState(data.Value()); !state.isLive && state.commitTS <= w.safePoint {
 				batch.Delete(w.keyBuffer)
 			}
 		}
 		batch.Delete(lists.Key())
+		firstUnpurged = keyspace.Successor(lists.Key())
 	}
+	w.unpurged.addStoredLists(w.space, firstUnpurged)
 }

@@ -1,0 +1,68 @@
+package mvcc
+
+import (
+	"encoding/binary"
+
+	"github.com/primakv/primakv/internal/engine"
+)
+
+// Only a checkpoint removes a deleted key from the engine. A store that receives few writes would never
+// take one, so it asks for one once many deletions have expired. See journal/mass-deletion.md.
+
+// minCleanupKeys is the number of deletions that justify a checkpoint.
+const minCleanupKeys = 1 << 14
+
+// cleanupSchedule holds the safe points at which such a checkpoint is due, or never.
+type cleanupSchedule struct {
+	deletionCount int
+	cachedTS      Timestamp // For deletions that may not have been written back.
+	storedTS      Timestamp // For the tombstones in the purge lists.
+}
+
+// recordDeletion counts the deletion of a key that may be stored. The checkpoint is postponed while
+// deletions continue, because their log causes others.
+func (c *cleanupSchedule) recordDeletion(commitTS Timestamp) {
+	if c.deletionCount++; c.deletionCount%minCleanupKeys == 0 {
+		c.cachedTS = commitTS
+	}
+}
+
+func (c *cleanupSchedule) isDue(safePoint Timestamp) bool {
+	return min(c.cachedTS, c.storedTS) <= min(safePoint, maxReadTS)
+}
+
+func (c *cleanupSchedule) beginCheckpoint(safePoint Timestamp) {
+	if c.cachedTS <= safePoint {
+		c.cachedTS = never
+	}
+}
+
+// purgeBacklog sums up purge lists.
+type purgeBacklog struct {
+	keyCount  int
+	expiresAt Timestamp // Of the first minCleanupKeys.
+}
+
+// addList returns false once further lists cannot change the result of getCleanupTS.
+func (b *purgeBacklog) addList(list decoder, expiresAt Timestamp) bool {
+	for ; len(list) > 0 && b.keyCount < minCleanupKeys; list.readBytes() {
+		b.keyCount, b.expiresAt = b.keyCount+1, max(b.expiresAt, expiresAt)
+	}
+	return b.keyCount < minCleanupKeys
+}
+
+// addStoredLists adds the purge lists of space from startKey onward.
+func (b *purgeBacklog) addStoredLists(space engine.Space, startKey []byte) {
+	lists := space.NewIterator(startKey, makeKey(purgePrefix+1))
+	defer lists.Close()
+	for ok := lists.First(); ok && b.addList(lists.Value(), binary.BigEndian.Uint64(lists.Key()[1:])); {
+		ok = lists.Next()
+	}
+}
+
+func (b *purgeBacklog) getCleanupTS() Timestamp {
+	if b.keyCount < minCleanupKeys {
+		return never
+	}
+	return b.expiresAt
+}

@@ -1,0 +1,38 @@
+package mvcc
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdleStoreRemovesDeletedKeysFromTheEngine(t *testing.T) {
+	const keyCount = minPurgedKeys + 2*minCleanupKeys
+	for _, limit := range []int64{4 << 20, ampleLimit} { // The tombstones are stored, or only cached.
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("limit=%d/restarted=%t", limit, isRestarted), func(t *testing.T) {
+				store, space := openStore(limit)
+				for index := range keyCount {
+					store.Put(formatKey(index), nil, 1)
+				}
+				store.SetSafePoint(1)
+				store = reopenStore(store)
+				for index := range keyCount {
+					store.Delete(formatKey(index), 2)
+					checkpointIfNeeded(store)
+				}
+				if isRestarted {
+					store = reopenStore(store)
+				}
+				store.SetSafePoint(2)
+				for range 3 {
+					checkpointIfNeeded(store)
+				}
+				require.False(t, store.NeedsCheckpoint())
+				require.Less(t, countKeys(space, dataPrefix), minCleanupKeys)
+				require.Zero(t, countKeys(space, undoPrefix))
+			})
+		}
+	}
+}
