@@ -26,6 +26,9 @@ var (
 var (
 	// ErrNotFound means that Get found no value.
 	ErrNotFound = errors.New("key not found")
+	// ErrConditionFailed means that a key of PutIf or DeleteIf did not have the expected value. See
+	// ConditionFailedError.
+	ErrConditionFailed = coordinator.ErrConditionFailed
 	// ErrTooLarge means that a key, a value or a transaction exceeds its limit.
 	ErrTooLarge = coordinator.ErrTooLarge
 	// ErrInvalidArgument means that a call was malformed, or is not allowed in the transaction's state.
@@ -52,6 +55,9 @@ var (
 	// the transaction's locks by itself once it is back.
 	ErrCleanupPending = coordinator.ErrCleanupPending
 )
+
+// ConditionFailedError matches ErrConditionFailed. Its field Key names a key whose condition failed.
+type ConditionFailedError = coordinator.ConditionFailedError
 
 // OutcomeUnknownError reports a commit that was sent but not answered. It matches
 // ErrOutcomeUnknown. Before repeating the work, pass ID to [Client.Abort], which returns the final

@@ -44,7 +44,8 @@ type ScanOptions struct {
 }
 
 // ID returns the transaction's ID. It is complete once the primary key is chosen: by WithPrimary or
-// by the first write.
+// by the first write. Before the first read of an Update or View, it takes the snapshot. If that fails,
+// so does the attempt, and StartTS is 0.
 func (t *Txn) ID() TxnID { return exportTxnID(t.unwrap().ID()) }
 
 // Get returns the value of key, or ErrNotFound.
@@ -83,6 +84,18 @@ func (t *Txn) Put(key, value []byte) error { return t.unwrap().Put(key, value) }
 
 // Delete removes key, if it exists.
 func (t *Txn) Delete(key []byte) error { return t.unwrap().Delete(key) }
+
+// PutIf sets key to value, on the condition that its value is expected when the transaction commits.
+// A nil expected requires that key is absent, and an empty one that its value is empty. It needs no
+// read. If the condition does not hold, the commit fails with ErrConditionFailed and writes nothing.
+//
+// If the transaction has already put or deleted key, PutIf compares that write, and itself returns
+// ErrConditionFailed. After an Add to key, it returns ErrInvalidArgument. expected counts toward
+// MaxTxnSize.
+func (t *Txn) PutIf(key, value, expected []byte) error { return t.unwrap().PutIf(key, value, expected) }
+
+// DeleteIf removes key, with a condition like that of PutIf.
+func (t *Txn) DeleteIf(key, expected []byte) error { return t.unwrap().DeleteIf(key, expected) }
 
 // Add adds delta to the 8-byte little-endian integer at key, and wraps on overflow. An absent key
 // counts as 0, and any other value makes the transaction fail. Transactions that add to a key

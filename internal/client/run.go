@@ -10,20 +10,15 @@ import (
 
 // Run calls body and commits, in as many attempts as the coordinator grants before ctx ends.
 func (c *Client) Run(ctx context.Context, options coordinator.Options, body func(*Txn) error) error {
-	if err := ctx.Err(); err != nil {
+	if err := c.checkActive(ctx); err != nil {
 		return err
 	}
 	options.UsesRetry, options.Timeout = true, getTimeout(ctx)
-	w := c.newWaiter()
-	txn := c.chooseCoordinator().Begin(options, w.done)
+	txn, err := c.chooseCoordinator().BeginLazily(options)
 	var previousErr error
 	for {
-		isDone, err := c.waitForBegin(ctx, w, txn)
-		if !isDone {
-			return addPreviousError(err, previousErr)
-		}
 		if err == nil {
-			if err = (&Txn{client: c, txn: txn}).runAttempt(ctx, body); err == nil {
+			if err = (&Txn{client: c, txn: txn, runContext: ctx}).runAttempt(ctx, body); err == nil {
 				return nil
 			}
 		}
@@ -36,8 +31,12 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 		if ctx.Err() != nil {
 			return addPreviousError(ctx.Err(), err)
 		}
-		w, previousErr = c.newWaiter(), err
-		txn = txn.Retry(w.done)
+		w := c.newWaiter()
+		txn, previousErr = txn.Retry(w.done), err
+		var isDone bool
+		if isDone, err = c.waitForBegin(ctx, w, txn); !isDone {
+			return addPreviousError(err, previousErr)
+		}
 	}
 }
 

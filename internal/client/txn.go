@@ -13,8 +13,10 @@ import (
 // Txn is safe for concurrent use: its methods run one at a time.
 type Txn struct {
 	client *Client
-	mutex  sync.Mutex
-	txn    *coordinator.Txn // Guarded by mutex.
+	// runContext is the context of Run, which bounds the wait of ID. It is nil for other transactions.
+	runContext context.Context
+	mutex      sync.Mutex
+	txn        *coordinator.Txn // Guarded by mutex.
 	// abandonPhase is nil unless the next Commit must stop at that phase. Guarded by mutex.
 	abandonPhase *coordinator.Phase
 }
@@ -55,8 +57,17 @@ func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordin
 func (t *Txn) ID() coordinator.TxnID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.txn.NeedsSnapshot() {
+		if err := t.client.fetch(t.runContext, snapshotFetcher{t.txn}); err != nil {
+			t.txn.Discard(err)
+		}
+	}
 	return t.txn.ID()
 }
+
+type snapshotFetcher struct{ txn *coordinator.Txn }
+
+func (f snapshotFetcher) Fetch(done func(error)) { f.txn.TakeSnapshot(done) }
 
 // Release ends this process's use of the transaction. See coordinator.Txn.Release.
 func (t *Txn) Release() { t.txn.Release() }
@@ -159,6 +170,20 @@ func (t *Txn) Delete(key []byte) error {
 	return t.txn.Delete(key)
 }
 
+// PutIf implements primakv.Txn.PutIf.
+func (t *Txn) PutIf(key, value, expected []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.PutIf(key, value, expected)
+}
+
+// DeleteIf implements primakv.Txn.DeleteIf.
+func (t *Txn) DeleteIf(key, expected []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.DeleteIf(key, expected)
+}
+
 // Add implements primakv.Txn.Add.
 func (t *Txn) Add(key []byte, delta int64) error {
 	t.mutex.Lock()
@@ -200,7 +225,7 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 	}
 	w := t.client.newWaiter()
 	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
-	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && t.txn.ID().StartTS != 0 && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		// The loop stopped before the task ended.
 		return &coordinator.OutcomeUnknownError{ID: t.txn.ID(), Cause: err}
 	}

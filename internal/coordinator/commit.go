@@ -23,20 +23,19 @@ type commit struct {
 	// isShared means that somebody else may send Commit, so only the primary can report an abort.
 	isShared bool
 	// ownsRecord means that the primary record is known to have this commit's digest.
-	ownsRecord   bool
-	isStopped    bool // No further step may start. Late responses are ignored.
-	isCommitSent bool
-	sentCount    int                // The participants with isSent.
-	pendingCount int                // The unanswered requests of the current step.
-	minCommitTS  keyspace.Timestamp // The highest bound in the prewrite responses.
+	ownsRecord    bool
+	isStopped     bool // No further step may start. Late responses are ignored.
+	isCommitSent  bool
+	hasOldStartTS bool               // StartTS was issued before the transaction began. See chooseStartTS.
+	sentCount     int                // The participants with isSent.
+	pendingCount  int                // The unanswered requests of the current step.
+	minCommitTS   keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	node            listNode[commit]
 	ttl             time.Duration
 	nextHeartbeatAt time.Duration
 }
 
-// start waits for an answer from each participant that seems unreachable, so that a problem of one
-// shard does not leave locks on the others.
 func (m *commit) start() {
 	if m.isClosed {
 		m.cancel(ErrClosed)
@@ -50,6 +49,20 @@ func (m *commit) start() {
 		m.txn.waitForCapacity(b, m.start, m.cancel)
 		return
 	}
+	m.chooseStartTS(func(err error) {
+		switch m.prepared.ID.StartTS = m.txn.startTS.Load(); {
+		case m.isStopped:
+		case err != nil:
+			m.fail(err)
+		default:
+			m.probeParticipants()
+		}
+	})
+}
+
+// probeParticipants waits for an answer from each participant that seems unreachable, so that a
+// problem of one shard does not leave locks on the others.
+func (m *commit) probeParticipants() {
 	m.trackCommit(m)
 	for _, shard := range m.prepared.Participants {
 		if m.router.IsUnreachable(shard) {
@@ -87,13 +100,16 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 func (m *commit) prewrite() {
 	count, offset := len(m.participants), 0
 	switch {
-	case count == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared:
+	case m.canCommitInOnePhase():
 		// The shard may commit by itself, so only it can report an abort from here on.
 		m.participants[0].prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, true
 	case m.isShared && !m.ownsRecord:
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
 		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
+	}
+	if m.hasOldStartTS {
+		m.requestCommitBound()
 	}
 	for index := range count {
 		if p := &m.participants[(offset+index)%len(m.participants)]; !p.isSent {
@@ -105,13 +121,17 @@ func (m *commit) prewrite() {
 	}
 }
 
+func (m *commit) canCommitInOnePhase() bool {
+	return len(m.participants) == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared
+}
+
 func (m *commit) findPrimary() int {
 	index, _ := slices.BinarySearch(m.prepared.Participants, m.primaryShard)
 	return index
 }
 
 func (m *commit) sendPrewrite(p *participant) {
-	p.isSent, p.prewrite.TtlMs = true, uint32((m.ttl+time.Millisecond-1)/time.Millisecond)
+	p.isSent, p.prewrite.StartTs, p.prewrite.TtlMs = true, m.prepared.ID.StartTS, uint32((m.ttl+time.Millisecond-1)/time.Millisecond)
 	m.sentCount++
 	m.pendingCount++
 	shard := p.shard // p has left the cache when the response arrives.

@@ -28,7 +28,7 @@ func TestCommitPath(t *testing.T) {
 	require.Equal(t, [][]byte{lowKey, key2}, [][]byte{second.Mutations[0].Key, second.Mutations[1].Key})
 
 	h.answer(preparedResponse, "prewrite@1")
-	require.Equal(t, txn.id.StartTS, h.oracleTS, "CommitTS was requested before the last prewrite response")
+	require.Equal(t, txn.startTS.Load(), h.oracleTS, "CommitTS was requested before the last prewrite response")
 	h.answer(preparedResponse, "prewrite@2")
 	validate := h.expectSent("validate@3")[0].GetValidate()
 	require.Equal(t, [][]byte{key3}, validate.Keys)
@@ -293,10 +293,10 @@ func TestPinFollowsOldestOpenTxn(t *testing.T) {
 	h := newHarness(t)
 	older, younger := h.begin(Options{}), h.begin(Options{})
 	h.loop.Advance(pinInterval)
-	require.Equal(t, older.id.StartTS, h.expectSent("pin@0")[0].GetPin().StartTs)
+	require.Equal(t, older.startTS.Load(), h.expectSent("pin@0")[0].GetPin().StartTs)
 	older.Discard(errRolledBack)
 	h.loop.Advance(pinInterval)
-	require.Equal(t, younger.id.StartTS, h.expectSent("pin@0")[0].GetPin().StartTs)
+	require.Equal(t, younger.startTS.Load(), h.expectSent("pin@0")[0].GetPin().StartTs)
 
 	h.loop.Advance(maxPinDuration)
 	require.True(t, h.exchanges[len(h.exchanges)-1].request.GetPin().Release)

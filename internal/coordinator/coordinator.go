@@ -68,6 +68,8 @@ type Coordinator struct {
 	latestTS      keyspace.Timestamp // The highest timestamp obtained from the oracle.
 	commitLatency time.Duration      // Moving average of the Commit request's round trip.
 
+	unusedTimestamps []unusedTimestamp // In order of arrival.
+
 	commits              list[commit] // The commits that may hold locks.
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.

@@ -11,18 +11,19 @@ import (
 
 // The errors of the public client, where they are documented.
 var (
-	ErrConflict       = errors.New("transaction conflict")
-	ErrTxnAborted     = errors.New("transaction aborted")
-	ErrOverloaded     = errors.New("overloaded")
-	ErrUnavailable    = errors.New("unavailable")
-	ErrTxnCommitted   = errors.New("transaction committed")
-	ErrNotPrepared    = errors.New("transaction not prepared")
-	ErrTxnTooOld      = errors.New("transaction too old")
-	ErrTxnMismatch    = errors.New("transaction mismatch")
-	ErrWrongPrimary   = errors.New("wrong primary key")
-	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
-	ErrCleanupPending = errors.New("lock cleanup pending")
-	ErrTooLarge       = errors.New("too large")
+	ErrConflict        = errors.New("transaction conflict")
+	ErrTxnAborted      = errors.New("transaction aborted")
+	ErrOverloaded      = errors.New("overloaded")
+	ErrUnavailable     = errors.New("unavailable")
+	ErrTxnCommitted    = errors.New("transaction committed")
+	ErrNotPrepared     = errors.New("transaction not prepared")
+	ErrTxnTooOld       = errors.New("transaction too old")
+	ErrTxnMismatch     = errors.New("transaction mismatch")
+	ErrWrongPrimary    = errors.New("wrong primary key")
+	ErrOutcomeUnknown  = errors.New("transaction outcome unknown")
+	ErrCleanupPending  = errors.New("lock cleanup pending")
+	ErrConditionFailed = errors.New("condition failed")
+	ErrTooLarge        = errors.New("too large")
 )
 
 // Errors that report misuse or a defect.
@@ -71,6 +72,9 @@ func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	}
 	if failure.Code == wire.ErrorCode_CONFLICT {
 		return &conflictError{key: bytes.Clone(failure.Key), detail: failure.Message}
+	}
+	if failure.Code == wire.ErrorCode_CONDITION_FAILED {
+		return &ConditionFailedError{Key: bytes.Clone(failure.Key), detail: failure.Message}
 	}
 	sentinel, isKnown := sentinelByCode[failure.Code]
 	if !isKnown {

@@ -27,7 +27,7 @@ var placeholderPrimary = []byte{0}
 // writes did not and cannot commit. A repeated call reports the outcome, or continues to seek it.
 func (t *Txn) Commit(done func(error)) Task {
 	switch {
-	case t.state == stateOpen && (t.id.Primary == nil || (t.options.ReadOnly && !t.isResumed)):
+	case t.state == stateOpen && (t.primary == nil || (t.options.ReadOnly && !t.isResumed)):
 		t.state = stateCommitted
 		t.coordinator.loop.Post(t.releaseAll)
 		done(nil)
@@ -58,14 +58,14 @@ func (t *Txn) isOnePhaseOutcomeUnknown() bool {
 // settleOnePhase repeats the Abort that followed an unanswered one-phase prewrite. The primary refuses
 // it if that prewrite has committed.
 func (t *Txn) settleOnePhase(done func(error)) Task {
-	return t.coordinator.abortUntilAnswered(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
+	return t.coordinator.abortUntilAnswered(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
 		switch outcome.State {
 		case Committed:
 			err = nil
 		case Aborted:
-			err = fmt.Errorf("cannot commit txn %v: %w", t.id, ErrTxnAborted)
+			err = fmt.Errorf("cannot commit txn %v: %w", t.getID(), ErrTxnAborted)
 		case Pending:
-			err = newOutcomeUnknownError(t.id, err)
+			err = newOutcomeUnknownError(t.getID(), err)
 		}
 		t.recordOutcome(outcome, err)
 		done(err)
@@ -96,12 +96,12 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		done(err)
 		return finishedTask{}
 	}
-	if t.id.Primary == nil {
-		t.id.Primary = placeholderPrimary
+	if t.primary == nil {
+		t.primary = placeholderPrimary
 	}
 	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, done: done}
-	m.prepared.ID, m.validations = t.id, t.planValidations()
-	m.primaryShard = t.coordinator.locateKey(t.id.Primary)
+	m.prepared.ID, m.validations = t.getID(), t.planValidations()
+	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)
 	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown
 	t.coordinator.loop.Post(m.start)

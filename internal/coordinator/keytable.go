@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"unsafe"
@@ -12,10 +13,11 @@ import (
 
 // keyUse is what a transaction has done with one key.
 type keyUse struct {
-	mutation  *wire.Mutation // Nil if the key is not written. Immutable: a later write replaces it.
-	isRead    bool           // The transaction depends on the key's value in the snapshot.
-	isChanged bool           // See wire.Value.
-	isQueued  bool           // See wire.Value.
+	mutation  *wire.Mutation  // Nil if the key is not written. Immutable: a later write replaces it.
+	condition *wire.Condition // On the value before the transaction, or nil. Implies isOverwritten.
+	isRead    bool            // The transaction depends on the key's value in the snapshot.
+	isChanged bool            // See wire.Value.
+	isQueued  bool            // See wire.Value.
 }
 
 // isOverwritten reports whether the key is put or deleted, and so gets an exclusive lock.
@@ -27,7 +29,7 @@ func (u keyUse) isOverwritten() bool {
 type keyTable struct {
 	keyMap
 	writeCount int
-	writeSize  int // The sum of the written keys and values.
+	writeSize  int // The sum of the written keys and values, and the expected values.
 
 	// The unused ends of the latest chunks.
 	freeBytes     []byte
@@ -84,13 +86,17 @@ func (t *Txn) write(operation wire.Operation, key, value []byte) error {
 	if err := t.checkWrite(key, value); err != nil {
 		return err
 	}
+	return t.bufferWrite(operation, key, value, nil)
+}
+
+func (t *Txn) bufferWrite(operation wire.Operation, key, value []byte, condition *wire.Condition) error {
 	mutation := t.keys.newMutation(operation, key, value)
-	if err := t.keys.addMutation(mutation); err != nil {
+	if err := t.keys.addMutation(mutation, condition); err != nil {
 		return err
 	}
 	t.queueScans.recordMutation(mutation)
-	if t.id.Primary == nil {
-		t.id.Primary = mutation.Key
+	if t.primary == nil {
+		t.primary = mutation.Key
 	}
 	return nil
 }
@@ -108,10 +114,11 @@ func (t *Txn) checkWrite(key, value []byte) error {
 	return checkKey(key)
 }
 
-// addMutation takes ownership of mutation and combines it with the key's earlier one.
-func (k *keyTable) addMutation(mutation *wire.Mutation) error {
+// addMutation takes ownership of mutation and combines it with the key's earlier one. Only a key's first
+// mutation can have a condition.
+func (k *keyTable) addMutation(mutation *wire.Mutation, condition *wire.Condition) error {
 	use := k.get(mutation.Key)
-	count, size := k.writeCount+1, k.writeSize+len(mutation.Key)+len(mutation.Value)
+	count, size := k.writeCount+1, k.writeSize+len(mutation.Key)+len(mutation.Value)+len(condition.GetValue())
 	if earlier := use.mutation; earlier != nil {
 		count, size = count-1, size-len(earlier.Key)-len(earlier.Value)
 		if mutation.Operation == wire.Operation_ADD {
@@ -128,7 +135,7 @@ func (k *keyTable) addMutation(mutation *wire.Mutation) error {
 		return fmt.Errorf("transaction is %w: key %q would make it %d keys and %d bytes, the limits are %d and %d",
 			ErrTooLarge, mutation.Key, count, size, keyspace.MaxTxnKeys, keyspace.MaxTxnSize)
 	}
-	use.mutation, k.writeCount, k.writeSize = mutation, count, size
+	use.mutation, use.condition, k.writeCount, k.writeSize = mutation, cmp.Or(use.condition, condition), count, size
 	k.set(mutation.Key, use)
 	return nil
 }

@@ -132,6 +132,10 @@ func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, pages *join)
 		m.txn.waitForCapacity(b, func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
 		return
 	}
+	if m.txn.startTS.Load() == 0 {
+		m.txn.waitForStartTS(func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
+		return
+	}
 	for _, cursor := range cursors {
 		m.fetchPage(cursor, limit, pages)
 	}
@@ -143,7 +147,7 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 	}
 	cursor.pageSize = min(2*cursor.pageSize, maxPageSize)
 	body := &wire.ScanRequest{
-		Ts: m.txn.id.StartTS, Range: cursor.remainder, Limit: uint32(limit),
+		Ts: m.txn.startTS.Load(), Range: cursor.remainder, Limit: uint32(limit),
 		Reverse: m.options.Reverse, KeysOnly: m.options.KeysOnly, SkipLocked: m.options.SkipLocked,
 	}
 	request, node := &wire.Request{Group: cursor.shard, Body: &wire.Request_Scan{Scan: body}}, &cursor.node

@@ -47,8 +47,8 @@ func (c *Coordinator) renewPin() {
 			continue
 		}
 		needsPin = needsPin || age >= pinInterval
-		if oldestTS == 0 || t.id.StartTS < oldestTS {
-			oldestTS = t.id.StartTS
+		if oldestTS == 0 || t.startTS.Load() < oldestTS {
+			oldestTS = t.startTS.Load()
 		}
 	}
 	if needsPin && !c.isClosed {

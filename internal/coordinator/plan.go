@@ -38,17 +38,19 @@ type validation struct {
 	body  *wire.ValidateRequest
 }
 
-// planPrewrites returns the participants and their shards, in ascending order.
+// planPrewrites returns the participants, without their StartTs, and their shards in ascending order.
 func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []keyspace.GroupID) {
 	slots := slices.Grow(make([]shardSlot, 0, 2*typicalKeyCount), t.keys.writeCount)
-	byKey := slices.Grow(make([]*wire.Mutation, 0, 2*typicalKeyCount), t.keys.writeCount)
+	byKey := slices.Grow(make([]keyUse, 0, 2*typicalKeyCount), t.keys.writeCount)
 	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), primaryShard)
 	var digest uint64
+	hasSnapshot := !t.NeedsSnapshot()
 	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {
+			use.mutation.Blind = use.isOverwritten() && (!hasSnapshot || use.condition != nil && !use.isRead)
 			shard := t.coordinator.locateKey(use.mutation.Key)
 			slots, shards = append(slots, newShardSlot(shard, len(byKey))), append(shards, shard)
-			byKey, digest = append(byKey, use.mutation), extendDigest(digest, use.mutation)
+			byKey, digest = append(byKey, use), extendDigest(digest, use)
 		}
 		return true
 	})
@@ -59,14 +61,19 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	participants := make([]participant, len(shards))
 	byShard := make([]*wire.Mutation, 0, len(slots))
 	for index, shard := range shards {
-		start := len(byShard)
+		p, start := &participants[index], len(byShard)
+		var conditions []*wire.Condition
 		for ; len(slots) > 0 && slots[0].getShard() == shard; slots = slots[1:] {
-			byShard = append(byShard, byKey[slots[0].getIndex()])
+			use := byKey[slots[0].getIndex()]
+			if use.condition != nil {
+				use.condition.MutationIndex = uint32(len(byShard) - start)
+				conditions = append(conditions, use.condition)
+			}
+			byShard = append(byShard, use.mutation)
 		}
-		p := &participants[index]
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
-			StartTs: t.id.StartTS, Primary: t.id.Primary, Mutations: byShard[start:], Participants: shards, Digest: digest,
+			Primary: t.primary, Mutations: byShard[start:], Conditions: conditions, Participants: shards, Digest: digest,
 			FailFast: t.options.UsesRetry && t.attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if t.turn.isAdmitted {
@@ -76,14 +83,22 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	return participants, shards
 }
 
-// extendDigest chains mutation to the digest of the mutations with lower keys. All coordinators of
+// extendDigest chains the write of use to the digest of those with lower keys. All coordinators of
 // a cluster must compute the same digests.
-func extendDigest(digest uint64, mutation *wire.Mutation) uint64 {
-	var fields [25]byte
+func extendDigest(digest uint64, use keyUse) uint64 {
+	var fields [34]byte
+	mutation := use.mutation
 	binary.LittleEndian.PutUint64(fields[0:], digest)
 	binary.LittleEndian.PutUint64(fields[8:], xxh3.Hash(mutation.Key))
 	binary.LittleEndian.PutUint64(fields[16:], xxh3.Hash(mutation.Value))
 	fields[24] = byte(mutation.Operation)
+	if use.condition == nil {
+		return xxh3.Hash(fields[:25])
+	}
+	binary.LittleEndian.PutUint64(fields[25:], xxh3.Hash(use.condition.Value))
+	if use.condition.Found {
+		fields[33] = 1
+	}
 	return xxh3.Hash(fields[:])
 }
 
@@ -95,7 +110,7 @@ func (t *Txn) planValidations() []validation {
 	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed) {
 		return nil
 	}
-	plan := validationPlan{startTS: t.id.StartTS}
+	plan := validationPlan{startTS: t.startTS.Load()}
 	t.keys.iterate(func(key string, use keyUse) bool {
 		if use.isRead && !use.isOverwritten() {
 			body := plan.getRequest(t.coordinator.locateKey(aliasBytes(key)))

@@ -69,7 +69,7 @@ func (r *Read) splitByShard(slots []shardSlot) {
 		if end := index + 1; end == len(slots) || slots[end].getShard() != slot.getShard() {
 			r.shards = r.shards[:len(r.shards)+1]
 			s := &r.shards[len(r.shards)-1]
-			s.request.Group, s.request.Body, s.body.Read, s.read.Ts = slot.getShard(), &s.body, &s.read, r.txn.id.StartTS
+			s.request.Group, s.request.Body, s.body.Read = slot.getShard(), &s.body, &s.read
 			s.slots, s.read.Keys, start = slots[start:end], s.keys[:0], end
 			r.fillRequest(s)
 		}
@@ -104,7 +104,12 @@ func (r *Read) fetchShards() {
 		r.txn.waitForCapacity(b, r.fetchShards, r.join.complete)
 		return
 	}
+	if r.txn.startTS.Load() == 0 {
+		r.txn.waitForStartTS(r.fetchShards, r.join.complete)
+		return
+	}
 	for index := range r.shards {
+		r.shards[index].read.Ts = r.txn.startTS.Load()
 		r.fetchShard(&r.shards[index])
 	}
 }

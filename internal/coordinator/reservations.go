@@ -39,7 +39,7 @@ func (t *Txn) sendReleases(keys [][]byte) {
 		for count < min(len(keys), maxRequestKeyCount) && c.locateKey(keys[count]) == shard {
 			count++
 		}
-		body := &wire.ReleaseReservationsRequest{StartTs: t.id.StartTS, Keys: keys[:count]}
+		body := &wire.ReleaseReservationsRequest{StartTs: t.startTS.Load(), Keys: keys[:count]}
 		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
 		keys = keys[count:]
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -37,8 +38,8 @@ func (t *Txn) Retry(done func(error)) *Txn {
 		panic(fmt.Sprintf("txn %v is not retryable: state %d, failure %v", t.ID(), t.state, t.failure))
 	}
 	next := &Txn{
-		coordinator: t.coordinator, options: t.options, ticket: t.ticket,
-		attempt: t.attempt + 1, previousSize: t.keys.writeSize,
+		coordinator: t.coordinator, options: t.options, ticket: cmp.Or(t.ticket, t.startTS.Load()),
+		primary: t.options.Primary, isLazy: t.isLazy, attempt: t.attempt + 1, previousSize: t.keys.writeSize,
 	}
 	conflict, isConflict := errors.AsType[*conflictError](t.failure)
 	if !isConflict || len(conflict.key) == 0 {
@@ -47,7 +48,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	}
 	use := t.keys.get(conflict.key)
 	isShared := use.mutation != nil && !use.isOverwritten() && !use.isRead
-	acquire := &wire.AcquireTurnRequest{Key: conflict.key, Ticket: t.ticket, Shared: isShared}
+	acquire := &wire.AcquireTurnRequest{Key: conflict.key, Ticket: next.ticket, Shared: isShared}
 	t.coordinator.loop.Post(func() {
 		next.hasWaited = t.hasWaited
 		next.startInTurn(acquire, done)

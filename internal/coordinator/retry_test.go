@@ -63,9 +63,9 @@ func TestRetryWaitsForTurn(t *testing.T) {
 	first := h.put(h.begin(Options{UsesRetry: true}), key1)
 	second, begun := h.retryAfterConflict(first)
 	acquire := h.expectSent("acquireturn@1")[0].GetAcquireTurn()
-	require.Equal(t, first.id.StartTS, acquire.Ticket)
+	require.Equal(t, first.startTS.Load(), acquire.Ticket)
 	require.False(t, acquire.Shared)
-	require.Equal(t, first.id.StartTS, h.oracleTS, "StartTS was requested before the turn")
+	require.Equal(t, first.startTS.Load(), h.oracleTS, "StartTS was requested before the turn")
 
 	h.answer(emptyResponse, "acquireturn@1")
 	begun.expect()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -46,20 +47,24 @@ type Txn struct {
 	coordinator  *Coordinator
 	options      Options
 	isResumed    bool // Another coordinator may commit the same TxnID.
+	isLazy       bool // See BeginLazily.
 	attempt      int  // The number of earlier attempts.
 	previousSize int  // The bytes that the previous attempt wrote.
+
+	// startTS is 0 until the loop sets it, which a read that its caller dropped can do at any time.
+	startTS atomic.Uint64
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.
 
-	id         TxnID
+	primary    []byte
 	state      txnState
 	failure    error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
 	prepared   PreparedTxn // CommitTS is 0 until the transaction is validated.
 	keys       keyTable    // Invariant: immutable once the state is not stateOpen.
 	ranges     []*scannedRange
 	queueScans queueScanTable
-	ticket     keyspace.Timestamp // The StartTS of the first attempt that had one.
+	ticket     keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
 
 	// These fields belong to the loop.
 
@@ -72,20 +77,6 @@ type Txn struct {
 	isReleased   bool
 }
 
-// Begin starts a transaction, which is usable after done(nil). A caller that stops waiting for done
-// calls CancelBegin and nothing else.
-func (c *Coordinator) Begin(options Options, done func(error)) *Txn {
-	options.Primary = bytes.Clone(options.Primary)
-	t := &Txn{coordinator: c, options: options}
-	if err := options.check(); err != nil {
-		t.state, t.failure = stateAborted, err
-		done(err)
-		return t
-	}
-	c.loop.Post(func() { t.start(done) })
-	return t
-}
-
 // CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.
 func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 
@@ -93,30 +84,13 @@ func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 // then uses only ID, with which any coordinator may Resume the transaction.
 func (t *Txn) Release() { t.coordinator.loop.Post(t.releaseAll) }
 
-func (t *Txn) start(done func(error)) {
-	c := t.coordinator
-	c.getTimestamp(func(startTS keyspace.Timestamp, err error) {
-		if c.isClosed || t.isReleased {
-			err = ErrClosed
-		}
-		if err != nil {
-			t.state, t.failure = stateAborted, err
-			t.releaseAll()
-			done(err)
-			return
-		}
-		t.id, t.ticket = TxnID{StartTS: startTS, Primary: t.options.Primary}, cmp.Or(t.ticket, startTS)
-		c.addPin(t)
-		done(nil)
-	})
-}
-
 // Resume continues the transaction id, which read reads so far, and is usable after done(nil). Any
 // number of coordinators may resume and commit one id. A resumed transaction has no pin and needs no
 // Rollback, which aborts it for all of them. options.Primary is ignored.
 func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func(error)) *Txn {
 	id.Primary, options.Primary = bytes.Clone(id.Primary), nil
-	t := &Txn{coordinator: c, options: options, isResumed: true, id: id}
+	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary}
+	t.startTS.Store(id.StartTS)
 	if err := cmp.Or(id.checkComplete(), options.check(), t.importReadSet(reads)); err != nil {
 		done(err)
 		return t
@@ -126,7 +100,9 @@ func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func
 }
 
 // ID returns the transaction's ID. Its Primary is nil until the first write, unless it was given.
-func (t *Txn) ID() TxnID { return TxnID{StartTS: t.id.StartTS, Primary: bytes.Clone(t.id.Primary)} }
+func (t *Txn) ID() TxnID { return TxnID{StartTS: t.startTS.Load(), Primary: bytes.Clone(t.primary)} }
+
+func (t *Txn) getID() TxnID { return TxnID{StartTS: t.startTS.Load(), Primary: t.primary} }
 
 // Prepared returns the result of a successful Prepare. After a successful Commit that wrote a
 // primary record, its CommitTS is the commit timestamp.
@@ -141,13 +117,13 @@ func (t *Txn) checkOpen() error {
 	case stateOpen:
 		return nil
 	case stateCommitted:
-		return fmt.Errorf("txn %v: %w", t.id, ErrTxnCommitted)
+		return fmt.Errorf("txn %v: %w", t.getID(), ErrTxnCommitted)
 	case stateAborted:
-		return fmt.Errorf("txn %v: %w: %w", t.id, ErrTxnAborted, t.failure)
+		return fmt.Errorf("txn %v: %w: %w", t.getID(), ErrTxnAborted, t.failure)
 	case stateAbandoned:
-		return fmt.Errorf("%w: txn %v was abandoned", ErrInvalidArgument, t.id)
+		return fmt.Errorf("%w: txn %v was abandoned", ErrInvalidArgument, t.getID())
 	default:
-		return fmt.Errorf("%w: txn %v has started to commit and accepts only Commit and Rollback", ErrInvalidArgument, t.id)
+		return fmt.Errorf("%w: txn %v has started to commit and accepts only Commit and Rollback", ErrInvalidArgument, t.getID())
 	}
 }
 
@@ -169,8 +145,8 @@ func (t *Txn) Rollback(done func(error)) Task {
 	case stateCommitted, stateAbandoned:
 		done(t.checkOpen())
 	default:
-		t.state, t.failure = stateInDoubt, newOutcomeUnknownError(t.id, errRolledBack)
-		return t.coordinator.abortShards(t.id, t.prepared.Participants, func(outcome Outcome, err error) {
+		t.state, t.failure = stateInDoubt, newOutcomeUnknownError(t.getID(), errRolledBack)
+		return t.coordinator.abortShards(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
 			t.recordOutcome(outcome, errRolledBack)
 			done(err)
 		})

@@ -115,7 +115,7 @@ func (t *watchTask) finish(index int, err error) {
 // commits that its snapshot lacks, and the entries that its SkipLocked scans so far may have omitted.
 // The transaction must have its StartTS.
 func (t *Txn) WatchConditions(keyRange KeyRange) []WatchCondition {
-	conditions := []WatchCondition{{Range: keyRange, AfterTS: t.id.StartTS}}
+	conditions := []WatchCondition{{Range: keyRange, AfterTS: t.startTS.Load()}}
 	t.queueScans.byStart.Scan(func(_ string, scan *queueScan) bool {
 		if overlap := keyRange.intersect(scan.whole); !overlap.isEmpty() {
 			conditions = append(conditions, WatchCondition{Range: overlap})

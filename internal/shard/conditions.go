@@ -29,30 +29,37 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 		return false
 	}
 	for index, condition := range prewrite.Conditions {
-		if !l.hasLatestValue(keys[index], condition) {
-			l.failCondition(r, prewrite.StartTs, keys[index])
+		if mismatch := l.describeMismatch(keys[index], condition); mismatch != "" {
+			l.failCondition(r, prewrite.StartTs, keys[index], mismatch)
 			return false
 		}
 	}
 	return true
 }
 
-func (l *leader) hasLatestValue(key []byte, expected *wire.Condition) bool {
+// describeMismatch returns how the latest value of key differs from expected, or "".
+func (l *leader) describeMismatch(key []byte, expected *wire.Condition) string {
 	defer l.responses.clearValues()
 	latest := l.responses.addValue()
 	l.readKey(key, math.MaxUint64, latest)
-	return latest.Found == expected.Found && bytes.Equal(latest.Value, expected.Value)
+	switch {
+	case latest.Found && !expected.Found:
+		return "it already exists"
+	case !latest.Found && expected.Found:
+		return "it does not exist"
+	case !bytes.Equal(latest.Value, expected.Value):
+		return "its value is not the expected one"
+	}
+	return ""
 }
 
 // failCondition reports a mismatch, which passes through no log. It is therefore served like a read
 // at a timestamp that was issued after r arrived, which a deposed leader cannot answer wrongly.
-func (l *leader) failCondition(r request, startTS keyspace.Timestamp, key []byte) {
+func (l *leader) failCondition(r request, startTS keyspace.Timestamp, key []byte, mismatch string) {
 	if !r.precedesOracleTS {
 		l.waitForOracle(r)
 	} else if l.admitRead(r, startTS, max(l.oracle.latestTS, l.lease.maxTS)) {
-		failure := rpc.Errorf(wire.ErrorCode_CONDITION_FAILED, "txn %d: key %q does not have the expected value", startTS, key)
-		failure.Key = key
-		r.Fail(failure)
+		r.Fail(&wire.Error{Code: wire.ErrorCode_CONDITION_FAILED, Message: mismatch, Key: key})
 	}
 }
 

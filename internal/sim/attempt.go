@@ -16,11 +16,12 @@ type step func(a *attempt, next func())
 // attempt runs a body on one coordinator.Txn, ends it in a random way and records what happens.
 type attempt struct {
 	*client
-	body        []step
-	txn         *coordinator.Txn
-	record      history.Txn
-	writtenKeys [][]byte
-	beganAt     time.Duration // By readFastestClock.
+	body             []step
+	txn              *coordinator.Txn
+	record           history.Txn
+	writtenKeys      [][]byte
+	beganAt, endedAt time.Duration // By readFastestClock.
+	isEndRecorded    bool
 	// repeatsCommit makes the first unknown outcome lead to another Commit.
 	repeatsCommit bool
 	// onEnd, if set, makes this a single plain commit and receives its result.
@@ -37,7 +38,13 @@ func (c *client) beginTxn() {
 		options.Primary = []byte(drawKey(random, "unwritten"))
 	}
 	a := c.newAttempt(generateBody(random), options.SnapshotIsolation)
-	a.txn = c.coordinator.Begin(options, a.start)
+	if random.IntN(4) == 0 {
+		a.txn = c.coordinator.Begin(options, a.start)
+		return
+	}
+	var err error
+	a.txn, err = c.coordinator.BeginLazily(options)
+	a.start(err)
 }
 
 func (c *client) newAttempt(body []step, isSnapshot bool) *attempt {
@@ -50,10 +57,18 @@ func (a *attempt) start(err error) {
 			a.finish(err)
 			return
 		}
-		a.record.StartTS = a.txn.ID().StartTS
-		a.setDeadlines()
+		a.recordStartTS()
 		a.runSteps(a.body)
 	})
+}
+
+// recordStartTS reports whether the transaction has a StartTS yet.
+func (a *attempt) recordStartTS() bool {
+	if startTS := a.txn.ID().StartTS; startTS != a.record.StartTS {
+		a.record.StartTS = startTS
+		a.setDeadlines()
+	}
+	return a.record.StartTS != 0
 }
 
 func (a *attempt) runSteps(steps []step) {
@@ -71,9 +86,11 @@ func (a *attempt) saveRecord() {
 
 // fail ends an attempt whose body met err. The reads so far must still be consistent.
 func (a *attempt) fail(err error) {
-	a.checkRetention(err)
-	a.saveRecord()
-	a.sim.recordReport(a.txn.ID(), a.scheduler.Now(), history.Aborted, 0)
+	if a.recordStartTS() {
+		a.checkRetention(err)
+		a.saveRecord()
+		a.sim.recordReport(a.txn.ID(), a.scheduler.Now(), history.Aborted, 0)
+	}
 	a.txn.Discard(err)
 	a.finish(err)
 }
@@ -92,16 +109,37 @@ func (a *attempt) finish(err error) {
 	a.scheduleTxn()
 }
 
-func (a *attempt) end() {
-	a.sim.deadlines[a.record.StartTS].committedOutcome = a.sim.readFastestClock() + a.sim.settings.outcomeRetention
-	if len(a.writtenKeys) == 0 {
+// recordEnd saves an attempt whose body has ended, and reports whether it has the StartTS for that.
+func (a *attempt) recordEnd() bool {
+	if !a.isEndRecorded && a.recordStartTS() {
+		a.isEndRecorded = true
+		a.sim.deadlines[a.record.StartTS].committedOutcome = a.endedAt + a.sim.settings.outcomeRetention
 		a.saveRecord()
+		if len(a.writtenKeys) > 0 {
+			a.sim.writers = append(a.sim.writers, a.txn.ID())
+		}
+	}
+	return a.isEndRecorded
+}
+
+// waitForStartTS calls next once the commit has obtained a StartTS, even if its client dies right after.
+func (a *attempt) waitForStartTS(next func()) {
+	if a.recordEnd() {
+		next()
+	} else if !a.isDead && a.txn.IsInDoubt() {
+		a.scheduler.After(time.Millisecond, func() { a.waitForStartTS(next) })
+	}
+}
+
+func (a *attempt) end() {
+	a.endedAt, a.record.HasNoSnapshot = a.sim.readFastestClock(), a.txn.NeedsSnapshot()
+	a.recordEnd()
+	if len(a.writtenKeys) == 0 {
 		a.txn.Commit(func(error) { a.scheduleTxn() })
 		return
 	}
-	random, id := a.Rand(), a.txn.ID()
-	a.saveRecord()
-	a.sim.writers = append(a.sim.writers, id)
+	defer a.waitForStartTS(func() {})
+	random := a.Rand()
 	if a.onEnd != nil {
 		a.commit()
 		return
@@ -112,18 +150,22 @@ func (a *attempt) end() {
 		a.txn.Abandon(phase, a.newCompletion(func() {}))
 	case 2, 3:
 		a.txn.Prepare(a.newCompletion(func() {
-			prepared := a.txn.Prepared()
+			prepared, id := a.txn.Prepared(), a.txn.ID()
 			a.sim.startRacingRequests(id, a.writtenKeys, &prepared)
 			a.After(drawDuration(random, 100*time.Millisecond), func() { a.coordinator.CommitPrepared(prepared, a.sim.newReporter(id)) })
 		}))
 	case 4, 5:
-		a.sim.startRacingRequests(id, a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil)
 		a.commit()
+		a.waitForStartTS(func() { a.sim.startRacingRequests(a.txn.ID(), a.writtenKeys[:random.IntN(len(a.writtenKeys))], nil) })
 	case 6:
 		a.repeatsCommit = random.IntN(2) == 0
 		task := a.commit()
 		a.After(drawDuration(random, 10*a.network.latency), func() { task.Cancel(errCancelled) })
 	case 7, 8:
+		if a.record.HasNoSnapshot {
+			a.commit()
+			return
+		}
 		a.startResumedCommits()
 		a.scheduleTxn()
 	default:
@@ -141,7 +183,15 @@ func (a *attempt) commit() coordinator.Task {
 func (a *attempt) newCompletion(onSuccess func()) func(error) {
 	invoked := a.scheduler.Now()
 	return func(err error) {
+		if !a.recordEnd() { // Nothing was sent.
+			a.Post(func() { a.finish(err) })
+			return
+		}
 		a.checkRetention(err)
+		a.sim.recordMismatch(a.record, err)
+		if err == nil {
+			a.sim.rememberValues(a.record.Operations...)
+		}
 		a.Post(func() {
 			switch {
 			case err == nil:

@@ -9,6 +9,10 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
+// maxStartTSAge is how long before its transaction a StartTS may be issued: a second on the slowest
+// clock, measured by readFastestClock.
+const maxStartTSAge = 1250 * time.Millisecond
+
 // retentionDeadlines are the times of readFastestClock before which a transaction must not be too old.
 type retentionDeadlines struct {
 	client *endpoint
@@ -26,8 +30,12 @@ func (s *simulation) readFastestClock() time.Duration {
 
 func (a *attempt) setDeadlines() {
 	snapshot := a.beganAt + a.sim.settings.versionRetention
+	outcome := snapshot + a.sim.settings.outcomeRetention
+	if a.record.HasNoSnapshot {
+		outcome -= maxStartTSAge + a.sim.nodeClockJumps // Any of the jumps may have followed the issue.
+	}
 	a.sim.deadlines[a.record.StartTS] = &retentionDeadlines{
-		client: a.endpoint, snapshot: snapshot, pinnedSnapshot: snapshot, outcome: snapshot + a.sim.settings.outcomeRetention,
+		client: a.endpoint, snapshot: snapshot, pinnedSnapshot: snapshot, outcome: outcome,
 	}
 }
 

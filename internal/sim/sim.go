@@ -89,6 +89,7 @@ type simulation struct {
 	deadlines         map[uint64]*retentionDeadlines // By StartTS.
 	nodeClockJumps    time.Duration                  // The sum over all nodes.
 	mismatchedTxns    []*resumedTxn
+	lastSeenValues    map[string]string // What conditional writes expect, by key.
 	clientCount       int
 	elementCount      uint64
 	isWorkloadStopped bool
@@ -102,7 +103,7 @@ type simulation struct {
 func Run(seed uint64, logOutput io.Writer) (result Result) {
 	scheduler := eventloop.NewScheduler(seed)
 	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
-	s.deadlines = map[uint64]*retentionDeadlines{}
+	s.deadlines, s.lastSeenValues = map[uint64]*retentionDeadlines{}, map[string]string{}
 	s.network = &network{
 		sim:       s,
 		scheduler: scheduler,

@@ -36,7 +36,12 @@ func drawKey(random *rand.Rand, prefix string) string {
 
 func generateBody(random *rand.Rand) []step {
 	body := make([]step, 1+random.IntN(4))
+	isWriteOnly := random.IntN(3) == 0
 	for index := range body {
+		if isWriteOnly {
+			body[index] = drawWriteStep(random)
+			continue
+		}
 		switch random.IntN(17) {
 		case 0, 1, 2, 3:
 			body[index] = newAppendStep(drawKey(random, drawOne(random, listPrefixes)))
@@ -47,14 +52,8 @@ func generateBody(random *rand.Rand) []step {
 			body[index] = newScanStep(drawOne(random, allPrefixes), options)
 		case 8:
 			body[index] = newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1 + random.IntN(2), SkipLocked: true})
-		case 9, 10:
-			body[index] = newWriteStep(history.Put, drawKey(random, drawOne(random, registerPrefixes)))
-		case 11:
-			body[index] = newWriteStep(history.Delete, drawKey(random, drawOne(random, registerPrefixes)))
-		case 12:
-			body[index] = newWriteStep(history.Add, drawKey(random, drawOne(random, registerPrefixes)))
-		case 13, 14:
-			body[index] = newWriteStep(history.Add, drawKey(random, counterPrefix))
+		case 9, 10, 11, 12, 13, 14:
+			body[index] = drawWriteStep(random)
 		case 15:
 			body[index] = newUnissuedReadStep(drawKey(random, drawOne(random, allPrefixes)))
 		default:
@@ -63,6 +62,24 @@ func generateBody(random *rand.Rand) []step {
 		}
 	}
 	return body
+}
+
+// drawWriteStep returns a step that reads nothing.
+func drawWriteStep(random *rand.Rand) step {
+	register := drawKey(random, drawOne(random, registerPrefixes))
+	kind := drawOne(random, []history.OperationKind{history.Put, history.Put, history.Delete})
+	switch random.IntN(9) {
+	case 0, 1, 2:
+		return newWriteStep(kind, register)
+	case 3:
+		return newWriteStep(history.Add, register)
+	case 4, 5:
+		return newWriteStep(history.Add, drawKey(random, counterPrefix))
+	case 6, 7:
+		return newConditionalStep(kind, register)
+	default:
+		return newConditionalStep(history.Append, drawKey(random, drawOne(random, listPrefixes)))
+	}
 }
 
 func mustSucceed(err error) {
@@ -75,21 +92,31 @@ func (a *attempt) recordOperation(operation history.Operation) {
 	a.record.Operations = append(a.record.Operations, operation)
 }
 
-// bufferWrite passes operation to txn, unless it is a read or a scan.
-func bufferWrite(txn *coordinator.Txn, operation history.Operation) {
-	switch key := []byte(operation.Key); operation.Kind {
-	case history.Delete:
-		mustSucceed(txn.Delete(key))
-	case history.Add:
+// bufferWrite passes the last of operations to txn if it is a write, with the condition that precedes it.
+func bufferWrite(txn *coordinator.Txn, operations []history.Operation) {
+	operation, previous := operations[len(operations)-1], operations[max(len(operations)-2, 0)]
+	var expected []byte
+	if previous.Found {
+		expected = []byte(previous.Value)
+	}
+	isPut := operation.Kind == history.Put || operation.Kind == history.Append
+	switch key := []byte(operation.Key); {
+	case operation.Kind == history.Add:
 		mustSucceed(txn.Add(key, operation.Delta))
-	case history.Put, history.Append:
+	case operation.Kind == history.Delete && previous.Kind == history.Expect:
+		mustSucceed(txn.DeleteIf(key, expected))
+	case operation.Kind == history.Delete:
+		mustSucceed(txn.Delete(key))
+	case isPut && previous.Kind == history.Expect:
+		mustSucceed(txn.PutIf(key, []byte(operation.Value), expected))
+	case isPut:
 		mustSucceed(txn.Put(key, []byte(operation.Value)))
 	}
 }
 
 func (a *attempt) write(operation history.Operation) {
-	bufferWrite(a.txn, operation)
 	a.recordOperation(operation)
+	bufferWrite(a.txn, a.record.Operations)
 	a.writtenKeys = append(a.writtenKeys, []byte(operation.Key))
 }
 
@@ -118,13 +145,16 @@ func newReadStep(keys ...string) step {
 				a.fail(err)
 				return
 			}
-			if now, deadlines := a.sim.readFastestClock(), a.sim.deadlines[a.record.StartTS]; now > deadlines.snapshot && now < deadlines.pinnedSnapshot {
+			a.recordStartTS()
+			if now, deadlines := a.sim.readFastestClock(), a.sim.deadlines[a.record.StartTS]; deadlines != nil && now > deadlines.snapshot && now < deadlines.pinnedSnapshot {
 				a.sim.coverage["read that only a pin guaranteed"]++
 			}
 			values, err := read.TakeValues()
 			mustSucceed(err)
 			for index, value := range values {
-				a.recordOperation(history.Operation{Kind: history.Read, Key: keys[index], Value: string(value), Found: value != nil})
+				operation := history.Operation{Kind: history.Read, Key: keys[index], Value: string(value), Found: value != nil}
+				a.recordOperation(operation)
+				a.sim.rememberValues(operation)
 			}
 			next()
 		})
@@ -135,6 +165,10 @@ func newReadStep(keys ...string) step {
 // That uses up the shard's gap below an issued timestamp, so older transactions need the oracle.
 func newUnissuedReadStep(key string) step {
 	return func(a *attempt, next func()) {
+		if !a.recordStartTS() {
+			next()
+			return
+		}
 		read := &wire.ReadRequest{Ts: a.record.StartTS - 1 - a.Rand().Uint64N(2), Keys: [][]byte{[]byte(key)}}
 		request := &wire.Request{Group: keyspace.LocateKey([]byte(key), a.sim.settings.shardCount), Body: &wire.Request_Read{Read: read}}
 		a.router.Call(request, time.Second, func(*wire.Response) { next() })
