@@ -28,7 +28,7 @@ const exitCodeDescription = `Exit codes:
   3    key not found
   4    cluster or shard unavailable, or --timeout reached; a put, delete or txn did not commit;
        after resolve or abort, the outcome is unknown unless it was printed
-  5    the transaction conflicted or was aborted, or an abort found it committed
+  5    the transaction conflicted, was aborted or failed a condition, or an abort found it committed
   6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID"
   130  interrupted by a signal`
 
@@ -56,7 +56,8 @@ func getExitCode(err error) int {
 		return exitUsage
 	case errors.Is(err, primakv.ErrNotFound):
 		return exitNotFound
-	case errors.Is(err, primakv.ErrConflict), errors.Is(err, primakv.ErrTxnAborted), errors.Is(err, primakv.ErrTxnCommitted):
+	case errors.Is(err, primakv.ErrConflict), errors.Is(err, primakv.ErrTxnAborted), errors.Is(err, primakv.ErrTxnCommitted),
+		errors.Is(err, primakv.ErrConditionFailed):
 		return exitConflict
 	case errors.Is(err, primakv.ErrUnavailable), errors.Is(err, primakv.ErrOverloaded),
 		errors.Is(err, primakv.ErrCleanupPending), errors.Is(err, context.DeadlineExceeded),

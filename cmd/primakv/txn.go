@@ -25,6 +25,11 @@ func newTxnCommand() *cobra.Command {
   put KEY VALUE    VALUE is the rest of the line
   add KEY DELTA    adds to an 8-byte little-endian integer; an absent key counts as 0
   delete KEY
+  put-if KEY EXPECTED VALUE
+  put-if-absent KEY VALUE
+  delete-if KEY EXPECTED
+
+The last three fail the transaction, with exit code 5, if their condition on KEY does not hold.
 
 A key or value in double quotes can hold spaces and the escapes of Go strings, such as \n, \" and
 \x00. Blank lines and lines that start with # are ignored.
@@ -100,6 +105,10 @@ func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operati
 			err = txn.Add(operation.key, operation.delta)
 		case operationDelete:
 			err = txn.Delete(operation.key)
+		case operationPutIf, operationPutIfAbsent:
+			err = txn.PutIf(operation.key, operation.value, operation.expected)
+		case operationDeleteIf:
+			err = txn.DeleteIf(operation.key, operation.expected)
 		}
 		if err != nil && !errors.Is(err, primakv.ErrNotFound) {
 			return nil, err

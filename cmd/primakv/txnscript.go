@@ -15,6 +15,10 @@ const (
 	operationPut    operationKind = "put"
 	operationAdd    operationKind = "add"
 	operationDelete operationKind = "delete"
+
+	operationPutIf       operationKind = "put-if"
+	operationPutIfAbsent operationKind = "put-if-absent"
+	operationDeleteIf    operationKind = "delete-if"
 )
 
 var operationSyntax = map[operationKind]string{
@@ -22,14 +26,19 @@ var operationSyntax = map[operationKind]string{
 	operationPut:    "put KEY VALUE",
 	operationAdd:    "add KEY DELTA",
 	operationDelete: "delete KEY",
+
+	operationPutIf:       "put-if KEY EXPECTED VALUE",
+	operationPutIfAbsent: "put-if-absent KEY VALUE",
+	operationDeleteIf:    "delete-if KEY EXPECTED",
 }
 
 // operation is one step of a transaction.
 type operation struct {
-	kind  operationKind
-	key   []byte
-	value []byte // For operationPut.
-	delta int64  // For operationAdd.
+	kind     operationKind
+	key      []byte
+	value    []byte // For the puts.
+	expected []byte // Not nil for operationPutIf and operationDeleteIf.
+	delta    int64  // For operationAdd.
 }
 
 const fieldSeparators = " \t"
@@ -67,21 +76,27 @@ func parseOperation(line string, encoding encoding) (operation, error) {
 	parsed := operation{kind: operationKind(strings.ToLower(verb))}
 	syntax, known := operationSyntax[parsed.kind]
 	if !known {
-		return operation{}, fmt.Errorf("unknown operation %.40q; expected get, put, add or delete", verb)
+		return operation{}, fmt.Errorf("unknown operation %.40q; expected get, put, add, delete, put-if, put-if-absent or delete-if", verb)
 	}
 	keyText, operand, err := cutField(arguments)
 	if err != nil {
 		return operation{}, err
 	}
-	takesOperand := parsed.kind == operationPut || parsed.kind == operationAdd
-	if arguments == "" || takesOperand != (operand != "") {
+	takesExpected := parsed.kind == operationPutIf || parsed.kind == operationDeleteIf
+	if takesExpected && operand != "" {
+		if parsed.expected, operand, err = cutExpectedValue(operand, encoding); err != nil {
+			return operation{}, err
+		}
+	}
+	takesOperand := parsed.kind != operationGet && parsed.kind != operationDelete && parsed.kind != operationDeleteIf
+	if arguments == "" || takesExpected != (parsed.expected != nil) || takesOperand != (operand != "") {
 		return operation{}, fmt.Errorf("expected %q, found %.60q", syntax, line)
 	}
 	if parsed.key, err = decodeKey(encoding, keyText); err != nil {
 		return operation{}, err
 	}
 	switch parsed.kind {
-	case operationPut:
+	case operationPut, operationPutIf, operationPutIfAbsent:
 		parsed.value, err = parseValue(operand, encoding)
 	case operationAdd:
 		if parsed.delta, err = strconv.ParseInt(operand, 10, 64); err != nil {
@@ -89,6 +104,16 @@ func parseOperation(line string, encoding encoding) (operation, error) {
 		}
 	}
 	return parsed, err
+}
+
+// cutExpectedValue decodes the first field of text. An empty value is not nil, which would mean absent.
+func cutExpectedValue(text string, encoding encoding) (expected []byte, rest string, err error) {
+	field, rest, err := cutField(text)
+	if err != nil {
+		return nil, "", err
+	}
+	expected, err = decodeValue(encoding, field)
+	return append([]byte{}, expected...), rest, err
 }
 
 // parseValue parses the rest of a put line: one quoted string, or literal text that may have spaces.

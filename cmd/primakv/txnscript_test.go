@@ -23,6 +23,16 @@ func TestParseScript(t *testing.T) {
 	}, operations)
 }
 
+func TestParseScriptWithConditions(t *testing.T) {
+	operations, err := parseScript("put-if a \"old one\" new one\nput-if-absent b 1\ndelete-if c \"\"", encodingText)
+	require.NoError(t, err)
+	require.Equal(t, []operation{
+		{kind: operationPutIf, key: []byte("a"), expected: []byte("old one"), value: []byte("new one")},
+		{kind: operationPutIfAbsent, key: []byte("b"), value: []byte("1")},
+		{kind: operationDeleteIf, key: []byte("c"), expected: []byte{}},
+	}, operations)
+}
+
 func TestParseScriptRefusesInvalidLines(t *testing.T) {
 	for line, expected := range map[string]string{
 		"set a b":                             `unknown operation "set"`,
@@ -30,6 +40,9 @@ func TestParseScriptRefusesInvalidLines(t *testing.T) {
 		`get ""`:                              "key is empty",
 		"get a b":                             `expected "get KEY"`,
 		"put a":                               `expected "put KEY VALUE"`,
+		"put-if a b":                          `expected "put-if KEY EXPECTED VALUE"`,
+		"delete-if a":                         `expected "delete-if KEY EXPECTED"`,
+		"delete-if a b c":                     `expected "delete-if KEY EXPECTED"`,
 		"add a 1.5":                           "not a 64-bit decimal integer",
 		"add a 9223372036854775808":           "not a 64-bit decimal integer",
 		"put a 1\rput b 2\r":                  "unexpected carriage return",
