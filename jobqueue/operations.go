@@ -23,8 +23,9 @@ type ClaimedJob struct {
 	Lease Lease
 }
 
-// Enqueue stores job as Ready and returns it, or ErrDuplicateID. Jobs are claimed in the order of
-// ReadyAt, and of their Enqueue calls where that is equal.
+// Enqueue stores job as Ready and returns it. Jobs are claimed in the order of ReadyAt, and of their
+// Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
+// transaction fails with primakv.ErrConditionFailed.
 func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, error) {
 	if job.ID == (ID{}) {
 		return job, errors.New("job ID is zero, expected a result of NewID")
@@ -32,12 +33,8 @@ func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, er
 	if err := q.checkTenant(job.Tenant); err != nil {
 		return job, err
 	}
-	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindJob, job.ID[:])})
-	if err != nil {
-		return job, err
-	}
-	if values[0] != nil {
-		return job, fmt.Errorf("enqueue job %v: %w", job.ID, ErrDuplicateID)
+	if err := txn.DeleteIf(q.encodeRecordKey(kindJob, job.ID[:]), nil); err != nil { // putJob keeps the condition.
+		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
 	}
 	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
 	if job.ReadyAt.IsZero() {
@@ -119,8 +116,7 @@ func (q *Queue) startAttempt(ctx context.Context, txn *primakv.Txn, indexed inde
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
 func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Lease, error) {
-	key := q.encodeRecordKey(kindLease, lease.JobID[:])
-	values, err := txn.BatchGet(ctx, [][]byte{key})
+	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindLease, lease.JobID[:])})
 	if err != nil {
 		return Lease{}, err
 	}
@@ -128,10 +124,14 @@ func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, no
 	if err != nil {
 		return Lease{}, err
 	}
+	return q.renewLease(ctx, txn, stored, now)
+}
+
+func (q *Queue) renewLease(ctx context.Context, txn *primakv.Txn, stored Lease, now time.Time) (Lease, error) {
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
 	return renewed, checkWrites(ctx, txn,
-		txn.Put(key, encodeLease(renewed)),
+		txn.Put(q.encodeRecordKey(kindLease, stored.JobID[:]), encodeLease(renewed)),
 		txn.Delete(q.encodeEntryKey(stored.Entry())),
 		txn.Put(q.encodeEntryKey(renewed.Entry()), encodeEntryValue(renewed.Entry())))
 }
@@ -183,10 +183,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn *primakv.Txn, state State,
 
 // DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn *primakv.Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
-	if state != Finished && state != Dead {
-		return nil, fmt.Errorf("state is %v, expected %v or %v", state, Finished, Dead)
-	}
-	if err := cmp.Or(q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
+	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
 	ended, err := q.takeHead(ctx, txn, state, "", partition, endedBy, limit)
@@ -196,14 +193,25 @@ func (q *Queue) DeleteOldestBatch(ctx context.Context, txn *primakv.Txn, state S
 	deleted := make([]Entry, len(ended))
 	for index, indexed := range ended {
 		deleted[index] = indexed.entry.Entry
-		if err := checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindJob, indexed.entry.JobID[:]))); err != nil {
-			return nil, err
-		}
-		if err := q.moveEntry(ctx, txn, indexed.entry, Entry{}); err != nil {
+		if err := q.deleteJob(ctx, txn, indexed.entry); err != nil {
 			return nil, err
 		}
 	}
 	return deleted, nil
+}
+
+func checkEnded(state State) error {
+	if state != Finished && state != Dead {
+		return fmt.Errorf("state is %v, expected %v or %v", state, Finished, Dead)
+	}
+	return nil
+}
+
+func (q *Queue) deleteJob(ctx context.Context, txn *primakv.Txn, entry storedEntry) error {
+	if err := checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindJob, entry.JobID[:]))); err != nil {
+		return err
+	}
+	return q.moveEntry(ctx, txn, entry, Entry{})
 }
 
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {

@@ -57,7 +57,7 @@ func testDuplicateID(f fixture) {
 	id := f.enqueue(jobqueue.Job{Payload: []byte("first")}).ID
 	requireRefusal := func(state jobqueue.State) {
 		_, err := f.tryEnqueue(jobqueue.Job{ID: id, Payload: []byte("second")})
-		require.ErrorIs(f, err, jobqueue.ErrDuplicateID)
+		require.ErrorIs(f, err, primakv.ErrConditionFailed)
 		var expected jobqueue.Counts
 		expected[state] = 1
 		require.Equal(f, expected, f.readCounts())
@@ -86,7 +86,7 @@ func testDuplicateID(f fixture) {
 			_, err = f.queue.Enqueue(f.Context(), txn, job)
 		}
 		return err
-	}), jobqueue.ErrDuplicateID)
+	}), primakv.ErrConditionFailed)
 }
 
 func testConcurrentDuplicates(f fixture) {
@@ -101,7 +101,7 @@ func testConcurrentDuplicates(f fixture) {
 	refusedCount := 0
 	for range producerCount {
 		if err := <-results; err != nil {
-			require.ErrorIs(f, err, jobqueue.ErrDuplicateID)
+			require.ErrorIs(f, err, primakv.ErrConditionFailed)
 			refusedCount++
 		}
 	}

@@ -37,8 +37,6 @@ var (
 	ErrEmpty = errors.New("no job is due")
 	// ErrLeaseLost means that the lease was revoked or already ended. Nothing was written.
 	ErrLeaseLost = errors.New("lease is no longer held")
-	// ErrDuplicateID means that the queue already holds a job with the ID, in any state.
-	ErrDuplicateID = errors.New("job ID is already in use")
 	// ErrCorrupt means that a stored value is malformed, or of an unknown format version.
 	ErrCorrupt = errors.New("job queue data is corrupt")
 )

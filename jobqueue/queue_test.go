@@ -168,6 +168,7 @@ func TestQueue(t *testing.T) {
 		{"invalid input", jobqueue.Config{}, testInvalidInput},
 		{"enqueue order", jobqueue.Config{}, testEnqueueOrder},
 		{"retry order", jobqueue.Config{}, testRetryPrecedesLaterJobs},
+		{"life cycle without reads", jobqueue.Config{}, testLifeCycleWithoutReads},
 		{"duplicate ID", jobqueue.Config{}, testDuplicateID},
 		{"concurrent duplicates", jobqueue.Config{}, testConcurrentDuplicates},
 		{"nested prefixes", jobqueue.Config{}, testNestedPrefixes},

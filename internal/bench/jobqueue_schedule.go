@@ -8,8 +8,8 @@ import (
 )
 
 // The functions of this file run under the mutex of stripe. They keep this invariant over all
-// generators: each Ready job has one taskClaim and each ended job one deletion task for its
-// partition, and each lease has a worker or a taskStallCheck. A scan takes whichever job is first.
+// generators: each Ready job has one taskClaim for its partition, each ended job one deletion
+// task, and each lease has a worker or a taskStallCheck. A scan takes whichever job is first.
 
 // scheduleSuccessors adds the tasks that follow a committed change. A worker whose commit was not
 // acknowledged has crashed, so its lease is left to the stall check.
@@ -22,7 +22,7 @@ func (r *jobQueueRun) scheduleSuccessors(w *worker, stripe *jobQueueStripe, curr
 		stripe.postpone(current, taskStallCheck, now) // The partition may hold more expired leases.
 	}
 	to := change.to
-	next := task{time: to.Time.UnixNano(), jobID: to.JobID, attempt: change.attempt, token: change.token, tenant: tenant, partition: int32(r.queue.LocateEntry(to))}
+	next := task{time: to.Time.UnixNano(), jobID: to.JobID, held: change.held, tenant: tenant, partition: int32(r.queue.LocateEntry(to))}
 	switch {
 	case to.State == jobqueue.Ready && current.kind == taskRetry:
 		stripe.postpone(next, taskClaim, to.Time)
@@ -43,7 +43,7 @@ func (r *jobQueueRun) scheduleSuccessors(w *worker, stripe *jobQueueStripe, curr
 		stripe.schedule(next, taskLateComplete, to.Time.Add(r.options.JobDuration/2))
 	default:
 		next.endKind = taskComplete
-		if change.maxAttempts == 1 || change.attempt == 1 && w.random.Float64() < retryFraction {
+		if change.held.maxAttempts == 1 || change.held.attempt == 1 && w.random.Float64() < retryFraction {
 			next.endKind = taskRetry
 		}
 		stripe.schedule(next, taskHeartbeat, now.Add(r.options.JobDuration/2))

@@ -21,11 +21,9 @@ const (
 type transition struct {
 	// from is the state that the worker believes it ends. For a lease it comes from the worker and not
 	// from the store, so the ledger exposes a store that accepts a revoked lease.
-	from, to    jobqueue.Entry // Zero before an enqueue and after a deletion.
-	token       uint64         // Set if to is Running, as is attempt.
-	attempt     uint32
-	maxAttempts uint32
-	resident    residentVersion // Zero if no resident key was rewritten.
+	from, to jobqueue.Entry  // Zero before an enqueue and after a deletion.
+	held     heldAttempt     // Set if to is Running.
+	resident residentVersion // Zero if no resident key was rewritten.
 }
 
 var taskOperations = [...]operation{
@@ -46,12 +44,20 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 	if current.kind == taskEnqueue {
 		current.tenant = int32(r.tenants.drawTenant(w.random))
 	}
-	result, err := w.runTxn(r.client, func(txn *primakv.Txn) (err error) {
+	current.readsRecords = r.options.Plain
+	body := func(txn *primakv.Txn) (err error) {
 		if change, err = r.applyTask(w, txn, current, now); err == nil && residentIndex >= 0 {
 			change.resident, err = rewriteResidentKey(w.ctx, txn, residentIndex)
 		}
 		return err
-	})
+	}
+	result, err := w.runTxn(r.client, body)
+	if err == nil && errors.Is(result.err, primakv.ErrConditionFailed) && !result.isCommitted {
+		failedCount := result.attemptCount
+		current.readsRecords = true
+		result, err = w.runTxn(r.client, body)
+		result.attemptCount += failedCount
+	}
 	if err != nil {
 		return sample{}, err
 	}
@@ -74,7 +80,6 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 
 func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Time) (transition, error) {
 	tenant, partition := r.tenantNames[t.tenant], int(t.partition)
-	held := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.attempt, Expiry: time.Unix(0, t.time), Token: t.token}
 	switch t.kind {
 	case taskEnqueue:
 		job, err := r.queue.Enqueue(w.ctx, txn, generateJob(w.random, tenant, now))
@@ -89,14 +94,16 @@ func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Ti
 		}
 		return transition{}, jobqueue.ErrEmpty
 	case taskHeartbeat:
-		renewed, err := r.queue.Heartbeat(w.ctx, txn, held, now)
-		return transition{from: held.Entry(), to: renewed.Entry(), attempt: held.Attempt, token: held.Token}, err
-	case taskComplete, taskLateComplete:
-		job, err := r.queue.Complete(w.ctx, txn, held, now)
-		return transition{from: held.Entry(), to: job.Entry()}, err
-	case taskRetry:
-		job, err := r.queue.Retry(w.ctx, txn, held, now, r.options.JobDuration)
-		return transition{from: held.Entry(), to: job.Entry()}, err
+		renewLease, lease := r.queue.HeartbeatIf, t.getClaimedJob(tenant).Lease
+		if t.readsRecords {
+			renewLease = r.queue.Heartbeat
+		}
+		renewed, err := renewLease(w.ctx, txn, lease, now)
+		return transition{from: lease.Entry(), to: renewed.Entry(), held: t.held}, err
+	case taskComplete, taskLateComplete, taskRetry:
+		claimed := t.getClaimedJob(tenant)
+		job, err := r.endAttempt(w.ctx, txn, t, claimed, now)
+		return transition{from: claimed.Lease.Entry(), to: job.Entry()}, err
 	case taskStallCheck:
 		job, revoked, err := r.queue.RequeueStalled(w.ctx, txn, partition, now)
 		return transition{from: revoked.Entry(), to: job.Entry()}, err
@@ -105,8 +112,25 @@ func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Ti
 		if t.kind == taskDeleteDead {
 			state = jobqueue.Dead
 		}
+		if !t.readsRecords {
+			entry := jobqueue.Entry{State: state, Time: time.Unix(0, t.time), JobID: t.jobID, Tenant: tenant}
+			return transition{from: entry}, r.queue.DeleteIf(w.ctx, txn, entry)
+		}
 		entry, err := r.queue.DeleteOldest(w.ctx, txn, state, partition, now.Add(-r.options.EndedRetention))
 		return transition{from: entry}, err
+	}
+}
+
+func (r *jobQueueRun) endAttempt(ctx context.Context, txn *primakv.Txn, t task, claimed jobqueue.ClaimedJob, now time.Time) (jobqueue.Job, error) {
+	switch {
+	case t.kind == taskRetry && t.readsRecords:
+		return r.queue.Retry(ctx, txn, claimed.Lease, now, r.options.JobDuration)
+	case t.kind == taskRetry:
+		return r.queue.RetryIf(ctx, txn, claimed, now, r.options.JobDuration)
+	case t.readsRecords:
+		return r.queue.Complete(ctx, txn, claimed.Lease, now)
+	default:
+		return r.queue.CompleteIf(ctx, txn, claimed, now)
 	}
 }
 
@@ -120,7 +144,7 @@ func (r *jobQueueRun) claimJob(ctx context.Context, txn *primakv.Txn, tenant str
 	}
 	change := transition{
 		from: jobqueue.Entry{State: jobqueue.Ready, Time: job.ReadyAt, JobID: job.ID, Tenant: job.Tenant},
-		to:   lease.Entry(), attempt: job.Attempt, token: lease.Token, maxAttempts: job.MaxAttempts,
+		to:   lease.Entry(), held: newHeldAttempt(job, lease),
 	}
 	if job.State == jobqueue.Dead {
 		change.to = job.Entry()

@@ -28,14 +28,43 @@ const (
 // task holds no pointer, so the millions that wait cost the garbage collector nothing.
 type task struct {
 	dueAt     int64 // Unix nanoseconds, like time.
-	time      int64 // The lease's expiry, or for taskPoll the latest ready time.
+	time      int64 // The time of the job's index entry, or for taskPoll the latest ready time.
 	jobID     jobqueue.ID
-	token     uint64
-	attempt   uint32
+	held      heldAttempt
 	tenant    int32
 	partition int32
 	kind      taskKind
 	endKind   taskKind // The task that follows a taskHeartbeat.
+	// readsRecords selects the operation that reads the job's records, instead of the conditional one.
+	readsRecords bool
+}
+
+// heldAttempt is what a worker keeps of its claim. The payload is a function of the job ID.
+type heldAttempt struct {
+	readyAt, deadline    int64 // Unix nanoseconds. A deadline of 0 means none.
+	token                uint64
+	attempt, maxAttempts uint32
+}
+
+func newHeldAttempt(job jobqueue.Job, lease jobqueue.Lease) heldAttempt {
+	held := heldAttempt{readyAt: job.ReadyAt.UnixNano(), token: lease.Token, attempt: job.Attempt, maxAttempts: job.MaxAttempts}
+	if !job.Deadline.IsZero() {
+		held.deadline = job.Deadline.UnixNano()
+	}
+	return held
+}
+
+// getClaimedJob returns the records that the worker of t holds.
+func (t *task) getClaimedJob(tenant string) jobqueue.ClaimedJob {
+	job := jobqueue.Job{
+		ID: t.jobID, Tenant: tenant, Payload: getPayload(t.jobID), ReadyAt: time.Unix(0, t.held.readyAt),
+		MaxAttempts: t.held.maxAttempts, State: jobqueue.Running, Attempt: t.held.attempt,
+	}
+	if t.held.deadline != 0 {
+		job.Deadline = time.Unix(0, t.held.deadline)
+	}
+	lease := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.held.attempt, Expiry: time.Unix(0, t.time), Token: t.held.token}
+	return jobqueue.ClaimedJob{Job: job, Lease: lease}
 }
 
 // taskQueue is a FIFO of tasks with about equal delays, and so in about the order of dueAt.

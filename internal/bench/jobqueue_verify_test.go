@@ -38,7 +38,7 @@ func (f *damageFixture) update(body func(*primakv.Txn) error) {
 
 func (f *damageFixture) applyTask(kind taskKind, lease jobqueue.Lease) func(*primakv.Txn) (transition, error) {
 	w := &worker{ctx: f.Context(), random: rand.New(rand.NewPCG(1, 1))}
-	t := task{kind: kind, jobID: lease.JobID, attempt: lease.Attempt, time: lease.Expiry.UnixNano()}
+	t := task{kind: kind, jobID: lease.JobID, held: heldAttempt{attempt: lease.Attempt}, time: lease.Expiry.UnixNano(), readsRecords: true}
 	if kind == taskStallCheck {
 		t.partition = int32(f.run.queue.LocateEntry(lease.Entry()))
 	}
@@ -47,7 +47,7 @@ func (f *damageFixture) applyTask(kind taskKind, lease jobqueue.Lease) func(*pri
 
 func (f *damageFixture) claimJob() jobqueue.Lease {
 	change := f.commit(f.applyTask(taskClaim, jobqueue.Lease{}))
-	return jobqueue.Lease{JobID: change.to.JobID, Tenant: change.to.Tenant, Attempt: change.attempt, Expiry: change.to.Time}
+	return jobqueue.Lease{JobID: change.to.JobID, Tenant: change.to.Tenant, Attempt: change.held.attempt, Expiry: change.to.Time}
 }
 
 // changeKey calls change with the first pair of the run under prefix.

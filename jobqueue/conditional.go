@@ -1,0 +1,67 @@
+package jobqueue
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv"
+)
+
+// The operations of this file read nothing: the caller supplies the records, and the commit checks them.
+
+// HeartbeatIf is Heartbeat without a read. The transaction fails with primakv.ErrConditionFailed unless
+// lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
+// lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
+func (q *Queue) HeartbeatIf(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Lease, error) {
+	if err := q.requireLease(txn, lease); err != nil {
+		return Lease{}, err
+	}
+	return q.renewLease(ctx, txn, lease, now)
+}
+
+// CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
+// claimed.Job is what the claim returned and claimed.Lease is as for HeartbeatIf. Call Complete then.
+func (q *Queue) CompleteIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, now time.Time) (Job, error) {
+	job := claimed.Job
+	job.State, job.EndedAt = Finished, now
+	return job, q.endAttemptIf(ctx, txn, claimed, job)
+}
+
+// RetryIf is Retry without a read, with the condition of CompleteIf. Call Retry if that fails.
+func (q *Queue) RetryIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, now time.Time, delay time.Duration) (Job, error) {
+	job := requeueOrExpire(claimed.Job, now, delay)
+	return job, q.endAttemptIf(ctx, txn, claimed, job)
+}
+
+// DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
+// The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
+func (q *Queue) DeleteIf(ctx context.Context, txn *primakv.Txn, entry Entry) error {
+	if err := checkEnded(entry.State); err != nil {
+		return err
+	}
+	stored := storedEntry{Entry: entry, key: q.encodeEntryKey(entry)}
+	if err := txn.DeleteIf(stored.key, encodeEntryValue(entry)); err != nil {
+		return err
+	}
+	return q.deleteJob(ctx, txn, stored)
+}
+
+// requireLease makes txn conditional on lease. It also deletes the lease, which a later write can replace.
+func (q *Queue) requireLease(txn *primakv.Txn, lease Lease) error {
+	return txn.DeleteIf(q.encodeRecordKey(kindLease, lease.JobID[:]), encodeLease(lease))
+}
+
+// endAttemptIf is endAttempt on the condition that claimed is stored.
+func (q *Queue) endAttemptIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, ended Job) error {
+	if claimed.Lease.JobID != claimed.Job.ID {
+		return fmt.Errorf("the lease is for job %v, expected %v: %w", claimed.Lease.JobID, claimed.Job.ID, primakv.ErrInvalidArgument)
+	}
+	if err := txn.DeleteIf(q.encodeRecordKey(kindJob, ended.ID[:]), encodeJob(claimed.Job)); err != nil {
+		return err
+	}
+	if err := checkWrites(ctx, txn, q.requireLease(txn, claimed.Lease)); err != nil {
+		return err
+	}
+	return q.endAttempt(ctx, txn, ended, q.locateLease(claimed.Lease))
+}

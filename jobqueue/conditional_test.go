@@ -1,0 +1,65 @@
+package jobqueue_test
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+func (f fixture) heartbeatIf(lease jobqueue.Lease, now time.Time) (renewed jobqueue.Lease, err error) {
+	err = f.update(func(txn *primakv.Txn) (err error) {
+		renewed, err = f.queue.HeartbeatIf(f.Context(), txn, lease, now)
+		return err
+	})
+	return renewed, err
+}
+
+func (f fixture) completeIf(job jobqueue.Job, lease jobqueue.Lease) (finished jobqueue.Job, err error) {
+	err = f.update(func(txn *primakv.Txn) (err error) {
+		finished, err = f.queue.CompleteIf(f.Context(), txn, jobqueue.ClaimedJob{Job: job, Lease: lease}, epoch)
+		return err
+	})
+	return finished, err
+}
+
+func (f fixture) deleteIf(entry jobqueue.Entry) error {
+	return f.update(func(txn *primakv.Txn) error { return f.queue.DeleteIf(f.Context(), txn, entry) })
+}
+
+func testLifeCycleWithoutReads(f fixture) {
+	f.enqueue(jobqueue.Job{Payload: []byte("payload"), Deadline: epoch.Add(time.Hour)})
+	firstJob, firstLease := f.requireClaim(epoch)
+	require.NoError(f, f.update(func(txn *primakv.Txn) error {
+		_, err := f.queue.RetryIf(f.Context(), txn, jobqueue.ClaimedJob{Job: firstJob, Lease: firstLease}, epoch, 0)
+		return err
+	}))
+	require.Equal(f, jobqueue.Counts{jobqueue.Ready: 1}, f.readCounts())
+
+	job, lease := f.requireClaim(epoch)
+	renewed, err := f.heartbeatIf(lease, epoch.Add(time.Second))
+	require.NoError(f, err)
+	_, err = f.heartbeatIf(lease, epoch)
+	require.ErrorIs(f, err, primakv.ErrConditionFailed)
+	changed := job
+	changed.Payload = []byte("other")
+	for _, stale := range []jobqueue.ClaimedJob{{Job: firstJob, Lease: firstLease}, {Job: job, Lease: lease}, {Job: changed, Lease: renewed}} {
+		_, err = f.completeIf(stale.Job, stale.Lease)
+		require.ErrorIs(f, err, primakv.ErrConditionFailed)
+	}
+	_, err = f.completeIf(job, jobqueue.Lease{})
+	require.ErrorIs(f, err, primakv.ErrInvalidArgument)
+	require.ErrorContains(f, f.deleteIf(renewed.Entry()), "state is running")
+	require.Equal(f, jobqueue.Counts{jobqueue.Running: 1}, f.readCounts())
+
+	finished, err := f.completeIf(job, renewed)
+	require.NoError(f, err)
+	require.Equal(f, []jobqueue.Job{finished}, f.listJobs())
+	require.Empty(f, f.listIndex(renewed.Entry()))
+	require.NoError(f, f.deleteIf(finished.Entry()))
+	require.ErrorIs(f, f.deleteIf(finished.Entry()), primakv.ErrConditionFailed)
+	require.Zero(f, f.readCounts())
+	require.Empty(f, f.listJobs())
+}
