@@ -52,6 +52,13 @@ func (b *Budget) NewReservation(abort func()) *Reservation {
 	return &Reservation{budget: b, abort: abort}
 }
 
+// TryGrow is Grow without a wait, and reports whether it succeeded.
+func (r *Reservation) TryGrow(size int64) bool {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.budget.tryGrant(r, size)
+}
+
 // Grow waits until size more bytes are reserved, or until ctx ends. It takes at most half of the free memory,
 // so that large messages leave room for smaller ones, and size must not exceed half of the budget.
 func (r *Reservation) Grow(ctx context.Context, size int64) error {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,44 +9,54 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/security"
 )
 
 const (
 	// maxRequestSize holds the largest transaction as JSON with base64 values.
 	maxRequestSize = 24 << 20
-	// maxAdmittedSize bounds the bodies of the requests in flight, plus requestOverhead for each.
-	maxAdmittedSize = 64 << 20
+	// budgetSize bounds the bodies of the requests and responses in flight, plus requestOverhead for each request.
+	budgetSize      = 64 << 20
 	requestOverhead = 16 << 10
+	// budgetTimeout is long enough for the budget to abort stalled transfers.
+	budgetTimeout = time.Second
 
 	// callTimeout exceeds coordinator.RequestTimeout, whose error names the shard that is silent.
 	callTimeout = 15 * time.Second
-	// transferTimeout keeps a stalled caller from holding its part of the budget.
+	// transferTimeout ends a stalled transfer whose memory no other request needs.
 	transferTimeout = time.Minute
 )
 
-var errBudgetExhausted = fmt.Errorf("the gateway is overloaded: its requests in flight exceed %d MiB", maxAdmittedSize>>20)
+var errBudgetExhausted = fmt.Errorf("the gateway is overloaded: its requests in flight exceed %d MiB", budgetSize>>20)
 
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body := &meteredBody{ReadCloser: request.Body, budget: g.budget}
-	defer func() { g.budget.Release(body.chargedSize) }()
-	if err := admitRequest(request, body); err != nil {
+	controller := http.NewResponseController(writer)
+	setDeadline := func(deadline time.Time) {
+		// These fail only on a closed connection, as do the reads and writes that follow.
+		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+	}
+	setDeadline(time.Now().Add(transferTimeout))
+	reservation := g.budget.NewReservation(func() { setDeadline(time.Unix(0, 0)) })
+	defer reservation.Release()
+	body := &meteredBody{Closer: request.Body, reservation: reservation}
+	err := checkHeaders(request)
+	if err == nil {
+		err = body.charge(requestOverhead)
+	}
+	if err != nil {
 		_ = g.errorWriter.Write(writer, request, err) // The caller may have disconnected.
 		return
 	}
-	controller, deadline := http.NewResponseController(writer), time.Now().Add(transferTimeout)
-	// These fail only on a closed connection, as do the reads and writes that follow.
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
-	admitted := *request
-	admitted.Body = body
-	g.handler.ServeHTTP(writer, &admitted)
+	body.source = reservation.WatchReader(request.Body)
+	metered := *request
+	metered.Body = body
+	g.handler.ServeHTTP(meteredWriter{writer, reservation}, &metered)
 }
 
-// admitRequest reads nothing from body.
-func admitRequest(request *http.Request, body *meteredBody) error {
+func checkHeaders(request *http.Request) error {
 	switch {
 	case request.TLS != nil && security.RoleOf(request.TLS) == security.RoleNone:
 		return connect.NewError(connect.CodePermissionDenied, errors.New("the connection has no verified node, admin or client certificate"))
@@ -53,14 +64,14 @@ func admitRequest(request *http.Request, body *meteredBody) error {
 		return connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("request is too large: %d bytes, the limit is %d", request.ContentLength, maxRequestSize))
 	}
-	return body.charge(requestOverhead)
+	return nil
 }
 
 // meteredBody charges a request's bytes as they arrive, since gRPC declares no Content-Length.
 type meteredBody struct {
-	io.ReadCloser
-	budget      *semaphore.Weighted
-	chargedSize int64
+	io.Closer
+	source      io.Reader
+	reservation *bufferbudget.Reservation
 	err         error // Set once the budget was exhausted, which loses bytes.
 }
 
@@ -68,7 +79,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	count, err := b.ReadCloser.Read(buffer)
+	count, err := b.source.Read(buffer)
 	if b.err = b.charge(int64(count)); b.err != nil {
 		return 0, b.err
 	}
@@ -76,9 +87,25 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *meteredBody) charge(size int64) error {
-	if !b.budget.TryAcquire(size) {
-		return connect.NewError(connect.CodeUnavailable, errBudgetExhausted)
+	if size == 0 || b.reservation.TryGrow(size) {
+		return nil
 	}
-	b.chargedSize += size
-	return nil
+	ctx, cancel := context.WithTimeoutCause(context.Background(), budgetTimeout, connect.NewError(connect.CodeUnavailable, errBudgetExhausted))
+	defer cancel()
+	return b.reservation.Grow(ctx, size)
+}
+
+// meteredWriter charges a response until the caller has received it.
+type meteredWriter struct {
+	http.ResponseWriter
+	reservation *bufferbudget.Reservation
+}
+
+func (w meteredWriter) Write(data []byte) (int, error) {
+	return w.reservation.Write(w.ResponseWriter, data)
+}
+
+// Flush implements http.Flusher, which gRPC needs for its trailers.
+func (w meteredWriter) Flush() {
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // The caller may have disconnected.
 }

@@ -24,15 +24,17 @@ func TestAdmissionPrecedesBuffering(t *testing.T) {
 		expectedCode            string
 		maxReadSize             int
 	}{
-		"declared size": {maxAdmittedSize, maxRequestSize + 1, nil, "resource_exhausted", 0},
+		"declared size": {budgetSize, maxRequestSize + 1, nil, "resource_exhausted", 0},
 		"no budget":     {0, bodySize, nil, "unavailable", 0},
 		"streamed size": {1 << 20, -1, nil, "unavailable", bodySize / 2},
-		"no role":       {maxAdmittedSize, bodySize, &tls.ConnectionState{}, "permission_denied", 0},
+		"no role":       {budgetSize, bodySize, &tls.ConnectionState{}, "permission_denied", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			g := New(Config{})
 			defer g.Close()
-			require.True(t, g.budget.TryAcquire(maxAdmittedSize-test.freeSize))
+			_, err := g.budget.NewReservation(nil).Write(io.Discard, make([]byte, budgetSize-test.freeSize))
+			require.NoError(t, err)
 			body, recorder := strings.NewReader(strings.Repeat(" ", bodySize)), httptest.NewRecorder()
 			request := httptest.NewRequest(http.MethodPost, Path+"Begin", io.NopCloser(body))
 			request.Header.Set("Content-Type", "application/json")
@@ -41,7 +43,7 @@ func TestAdmissionPrecedesBuffering(t *testing.T) {
 
 			require.Contains(t, recorder.Body.String(), fmt.Sprintf(`"code":%q`, test.expectedCode))
 			require.LessOrEqual(t, bodySize-body.Len(), test.maxReadSize)
-			require.True(t, g.budget.TryAcquire(test.freeSize), "the request returned its part of the budget")
+			require.True(t, g.budget.NewReservation(nil).TryGrow(test.freeSize/2), "the request returned its part of the budget")
 			require.Nil(t, g.client)
 		})
 	}

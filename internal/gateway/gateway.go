@@ -13,10 +13,10 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/transport"
@@ -36,7 +36,7 @@ type Gateway struct {
 	config      Config
 	handler     http.Handler
 	errorWriter *connect.ErrorWriter
-	budget      *semaphore.Weighted // Of maxAdmittedSize bytes.
+	budget      *bufferbudget.Budget
 
 	ctx     context.Context // Ends in Close.
 	cancel  context.CancelFunc
@@ -47,7 +47,7 @@ type Gateway struct {
 
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budget: semaphore.NewWeighted(maxAdmittedSize)}
+	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budget: bufferbudget.New(budgetSize)}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
@@ -22,7 +25,9 @@ const (
 
 	defaultScanLimit = 100
 	maxScanLimit     = 10_000
-	// fullPageSize keeps a page with one more entry below 4 MiB, the default limit of gRPC clients.
+	// maxGRPCResponseSize is the default limit of gRPC clients.
+	maxGRPCResponseSize = 4 << 20
+	// fullPageSize keeps a page with one more entry, and its read token, below maxGRPCResponseSize.
 	fullPageSize = 2 << 20
 )
 
@@ -36,7 +41,20 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return response, checkGRPCResponseSize(ctx, response)
+}
+
+func checkGRPCResponseSize(ctx context.Context, response *api.ReadResponse) error {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); !ok || call.Peer().Protocol != connect.ProtocolGRPC {
+		return nil
+	}
+	if size := proto.Size(response); size > maxGRPCResponseSize {
+		return fmt.Errorf("read is %w: its response has %d bytes, the limit for gRPC is %d; request fewer keys", coordinator.ErrTooLarge, size, maxGRPCResponseSize)
+	}
+	return nil
 }
 
 func selectKeys(request *api.ReadRequest) ([][]byte, error) {
@@ -126,6 +144,9 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 			return nil, nil, err
 		}
 		entries = append(entries, newEntry(request.Format, entry.Key, entry.Value))
+		if request.SkipLocked {
+			size += len(entry.Key) // The read token lists it.
+		}
 		if size += len(entry.Key) + len(entry.Value); size >= fullPageSize || len(entries) == options.Limit {
 			return entries, cursorFormat.encode(entry.Key), nil
 		}

@@ -23,17 +23,20 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
+	// maxPeerRedialDelay is below that of clients, so that a restarted node hears from its few peers first.
+	maxPeerRedialDelay = 100 * time.Millisecond
 )
 
 // network is a node's listener and its connections to other nodes. It runs before the node exists,
 // so that a peer is refused at once instead of waiting for the node's recovery.
 type network struct {
-	logger     *slog.Logger
-	pool       *transport.Pool
-	gateway    *gateway.Gateway
-	httpServer *http.Server
-	serving    sync.WaitGroup
-	attached   atomic.Pointer[attachedNode] // Nil while the node starts.
+	logger      *slog.Logger
+	bufferLimit int64
+	pool        *transport.Pool
+	gateway     *gateway.Gateway
+	httpServer  *http.Server
+	serving     sync.WaitGroup
+	attached    atomic.Pointer[attachedNode] // Nil while the node starts.
 	// Closing started lets the pool connect. Before the node is attached, a handshake would lack the
 	// cluster ID, and a peer of another cluster would accept it.
 	started chan struct{}
@@ -59,8 +62,10 @@ func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
-	n := &network{logger: config.Logger, started: make(chan struct{})}
-	n.pool = transport.NewPool(transport.PoolConfig{Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger})
+	n := &network{logger: config.Logger, bufferLimit: splitMemory(config.MemoryLimit).network, started: make(chan struct{})}
+	n.pool = transport.NewPool(transport.PoolConfig{
+		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, MaxRedialDelay: maxPeerRedialDelay,
+	})
 	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -84,9 +89,11 @@ func startNetwork(listener net.Listener, address string, config Config, onFailur
 // attachNode mounts the node's endpoints.
 func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringConfig monitoring.Config) {
 	attached := &attachedNode{
-		node:      started,
-		transport: transport.NewServer(transport.ServerConfig{Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger}),
-		mux:       http.NewServeMux(),
+		node: started,
+		transport: transport.NewServer(transport.ServerConfig{
+			Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger, BufferLimit: n.bufferLimit,
+		}),
+		mux: http.NewServeMux(),
 	}
 	attached.mux.Handle(transport.Path, attached.transport)
 	attached.mux.Handle(gateway.Path, n.gateway)
