@@ -10,12 +10,12 @@ import (
 
 // LoopMeter measures the delays of one event loop for a Monitor. Its methods run on that loop.
 type LoopMeter struct {
-	loop         eventloop.Loop
-	ticks, syncs history
-	syncStarts   []time.Duration // Of the syncs in progress, the oldest first.
+	loop                   eventloop.Loop
+	ticks, syncs, queueing history
+	syncStarts             []time.Duration // Of the syncs in progress, the oldest first.
 
-	mutex     sync.Mutex // Guards the summaries as of the last tick.
-	cpu, disk [timescaleCount]summary
+	mutex  sync.Mutex // Guards the delays as of the last tick.
+	delays [timescaleCount]nodeDelays
 }
 
 // BeginSync records the start of a sync of the log.
@@ -25,6 +25,13 @@ func (m *LoopMeter) BeginSync() { m.syncStarts = append(m.syncStarts, m.loop.Now
 func (m *LoopMeter) EndSync() {
 	m.syncs.recordDelay(m.syncStarts[0], m.loop.Now())
 	m.syncStarts = slices.Delete(m.syncStarts, 0, 1)
+}
+
+// RecordQueueing records that a request or a log entry has waited for delay. That depends on the load as
+// much as on the node, so it raises the delay that other nodes may have, but never makes this one slow.
+func (m *LoopMeter) RecordQueueing(delay time.Duration) {
+	now := m.loop.Now()
+	m.queueing.recordDelay(now-delay, now)
 }
 
 // RecordTick records that a timer with the period Config.Interval, which was due at dueAt, runs now.
@@ -37,12 +44,12 @@ func (m *LoopMeter) RecordTick(dueAt time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for scale := range timescaleCount {
-		m.cpu[scale], m.disk[scale] = m.ticks[scale].summarize(now), m.syncs[scale].summarize(now)
+		m.delays[scale] = nodeDelays{cpu: m.ticks[scale].summarize(now), disk: m.syncs[scale].summarize(now), queueing: m.queueing[scale].summarize(now)}
 	}
 }
 
-func (m *LoopMeter) getSummaries(scale timescale) (cpu, disk summary) {
+func (m *LoopMeter) getDelays(scale timescale) nodeDelays {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.cpu[scale], m.disk[scale]
+	return m.delays[scale]
 }

@@ -58,8 +58,12 @@ type assessment struct {
 }
 
 // nodeDelays holds the delays of one node by cause.
-type nodeDelays struct{ cpu, disk, network summary }
+type nodeDelays struct{ cpu, disk, network, queueing summary }
 
+// getPeak includes the delays that come from the load.
+func (d nodeDelays) getPeak() time.Duration { return d.merge().merge(d.queueing).peak }
+
+// merge combines the delays for which the node is responsible.
 func (d nodeDelays) merge() summary { return d.cpu.merge(d.disk).merge(d.network) }
 
 // findCause attributes the sustained delay. A late loop also prolongs the measured syncs and round
@@ -84,7 +88,7 @@ func NewMonitor(config Config) *Monitor {
 // AddLoop returns the meter of one of the node's loops. It is called before the loops use the monitor.
 func (m *Monitor) AddLoop(loop eventloop.Loop) *LoopMeter {
 	empty := newHistory(m.config.Interval)
-	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty}
+	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty, queueing: empty}
 	m.meters = append(m.meters, meter)
 	return meter
 }
@@ -107,7 +111,7 @@ func (m *Monitor) Tick() {
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	// The local node's own delays are part of each round trip.
-	reference, probe := m.delays[shortTerm].merge().peak, m.makeProbe(now)
+	reference, probe := m.delays[shortTerm].getPeak(), m.makeProbe(now)
 	for _, p := range m.peers {
 		p.unansweredTicks++
 		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
@@ -119,8 +123,8 @@ func (m *Monitor) Tick() {
 
 func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays nodeDelays) {
 	for _, meter := range m.meters {
-		cpu, disk := meter.getSummaries(scale)
-		delays.cpu, delays.disk = delays.cpu.merge(cpu), delays.disk.merge(disk)
+		loop := meter.getDelays(scale)
+		delays.cpu, delays.disk, delays.queueing = delays.cpu.merge(loop.cpu), delays.disk.merge(loop.disk), delays.queueing.merge(loop.queueing)
 	}
 	var sustained, peaks []time.Duration
 	for _, p := range m.peers {

@@ -88,6 +88,17 @@ func TestSyncDelaysAreComparedWithPeers(t *testing.T) {
 	}
 }
 
+func TestQueueingOnPeersRaisesTheThreshold(t *testing.T) {
+	scheduler, nodes := startNodes()
+	nodes[0].syncDelay = 90 * time.Millisecond
+	for range 100 {
+		nodes[1].meters[0].RecordQueueing(time.Second)
+		nodes[2].meters[0].RecordQueueing(50 * time.Millisecond)
+		scheduler.Advance(testInterval)
+	}
+	require.Equal(t, []wire.HealthCondition{normal, normal, normal}, listConditions(nodes[0]))
+}
+
 func TestSingleStallIsTolerated(t *testing.T) {
 	scheduler, nodes := startNodes()
 	nodes[0].syncDelay = 390 * time.Millisecond
