@@ -515,7 +515,9 @@ type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyValue            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The part of the range that was not examined. Absent if the scan reached its end.
-	Remainder     *KeyRange `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	Remainder *KeyRange `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	// The lowest possible key of the range has a retry queue. Not set for skip_locked.
+	Queued        bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +564,13 @@ func (x *ScanResponse) GetRemainder() *KeyRange {
 		return x.Remainder
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 type KeyValue struct {
@@ -1646,10 +1655,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1f\n" +
 	"\vskip_locked\x18\x06 \x01(\bR\n" +
-	"skipLocked\"v\n" +
+	"skipLocked\"\x8e\x01\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
-	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\"2\n" +
+	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
+	"\x06queued\x18\x03 \x01(\bR\x06queued\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +

@@ -57,6 +57,14 @@ func LocateRange(start, end []byte, shardCount int) (shard GroupID, ok bool) {
 	return LocateKey(start, shardCount), true
 }
 
+// GetLowestKey returns the lowest valid key that is not below start.
+func GetLowestKey(start []byte) []byte {
+	if len(start) == 0 {
+		return []byte{0}
+	}
+	return start
+}
+
 // findTag returns the first non-empty tag of key and the length of the prefix that ends with it.
 func findTag(key []byte) (tag []byte, prefixLength int, ok bool) {
 	for rest := key; ; {

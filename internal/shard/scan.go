@@ -33,7 +33,11 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 		return
 	}
 	l.counters.Scans++
-	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{Entries: entries, Remainder: remainder}}})
+	response := &wire.ScanResponse{Entries: entries, Remainder: remainder}
+	if !scan.SkipLocked {
+		_, response.Queued = l.turns.Get(aliasKey(keyspace.GetLowestKey(scan.Range.GetStart())))
+	}
+	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: response}})
 }
 
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
