@@ -18,6 +18,7 @@ func TestDataCommands(t *testing.T) {
 		"put, get and delete": testPutGetDelete,
 		"binary data":         testBinaryData,
 		"scan":                testScan,
+		"watch":               testWatch,
 		"txn":                 testTxn,
 		"refused txn":         testRefusedTxn,
 		"concurrent txns":     testConcurrentTxns,

@@ -33,7 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Run nodes:", newDemoCommand(), newLocalCommand(), newServerCommand())
 	addCommandGroup(root, "Read and write:",
-		newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newTxnCommand())
+		newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newWatchCommand(), newTxnCommand())
 	addCommandGroup(root, "Operate a cluster:",
 		newInitCommand(), newStatusCommand(), newNodeCommand(), newCertCommand(), newRecoverCommand())
 	addCommandGroup(root, "Back up and restore:", newBackupCommand(), newRestoreCommand())

@@ -28,16 +28,10 @@ either is quoted if it is not printable. --timeout limits the wait for each entr
   primakv scan --start a --end n --reverse --limit 10 --keys-only`,
 		Args: requireArguments(),
 	}
-	scan := &scanFlags{requestFlags: addRequestFlags(command, defaultRequestTimeout), encoding: addEncodingFlag(command)}
-	flags := command.Flags()
-	flags.StringVar(&scan.prefix, "prefix", "", "list only the keys that start with this `prefix`")
-	flags.StringVar(&scan.start, "start", "", "lowest `key` of the range")
-	flags.StringVar(&scan.end, "end", "", "first `key` after the range")
+	scan, flags := addRangeFlags(command), command.Flags()
 	flags.IntVar(&scan.options.Limit, "limit", 0, "maximum `number` of entries; 0 means all")
 	flags.BoolVar(&scan.options.Reverse, "reverse", false, "list in descending key order")
 	flags.BoolVar(&scan.options.KeysOnly, "keys-only", false, "omit the values")
-	command.MarkFlagsMutuallyExclusive("prefix", "start")
-	command.MarkFlagsMutuallyExclusive("prefix", "end")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if scan.options.Limit < 0 {
 			return newUsageError("--limit %d is negative", scan.options.Limit)
@@ -50,6 +44,17 @@ either is quoted if it is not printable. --timeout limits the wait for each entr
 		return errors.Join(scan.printRange(command.Context(), output, start, end), output.Flush())
 	}
 	return command
+}
+
+func addRangeFlags(command *cobra.Command) *scanFlags {
+	scan := &scanFlags{requestFlags: addRequestFlags(command, defaultRequestTimeout), encoding: addEncodingFlag(command)}
+	flags := command.Flags()
+	flags.StringVar(&scan.prefix, "prefix", "", "list only the keys that start with this `prefix`")
+	flags.StringVar(&scan.start, "start", "", "lowest `key` of the range")
+	flags.StringVar(&scan.end, "end", "", "first `key` after the range")
+	command.MarkFlagsMutuallyExclusive("prefix", "start")
+	command.MarkFlagsMutuallyExclusive("prefix", "end")
+	return scan
 }
 
 func (s *scanFlags) decodeRange() (start, end []byte, err error) {
@@ -93,9 +98,12 @@ func (s *scanFlags) printRange(ctx context.Context, output io.Writer, start, end
 }
 
 func (s *scanFlags) printEntry(output io.Writer, entry primakv.KeyValue) error {
-	key := s.encoding.format(entry.Key)
 	if s.options.KeysOnly {
-		return writeResult(output, s.json, s.encoding.newKeyJSON(entry.Key), key)
+		return s.printKey(output, entry.Key)
 	}
-	return writeResult(output, s.json, s.encoding.newEntryJSON(entry.Key, entry.Value), key+"\t"+s.encoding.format(entry.Value))
+	return writeResult(output, s.json, s.encoding.newEntryJSON(entry.Key, entry.Value), s.encoding.format(entry.Key)+"\t"+s.encoding.format(entry.Value))
+}
+
+func (s *scanFlags) printKey(output io.Writer, key []byte) error {
+	return writeResult(output, s.json, s.encoding.newKeyJSON(key), s.encoding.format(key))
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -50,6 +51,7 @@ type sample struct {
 	operation       operation
 	attemptCount    int
 	isBusiestTenant bool
+	startedAt       time.Time // If it is not zero, the latency starts here instead of at the scheduled time.
 }
 
 // recorder accumulates samples. Counts cover those that end in [start, end). Latencies also cover
@@ -91,7 +93,7 @@ func (r *recorder) record(stripeIndex int, s sample, scheduled, ended time.Time)
 	if !s.operation.hasLatency() {
 		return
 	}
-	latency := ended.Sub(scheduled)
+	latency := ended.Sub(cmp.Or(s.startedAt, scheduled))
 	if r.onLatency != nil {
 		r.onLatency(latency, s.operation == operationFailed)
 	}

@@ -79,7 +79,7 @@ func (w *worker) newSample(kind operation, tenant int, result txnResult) sample 
 		kind = operationFailed
 		w.logFailure(result.err)
 	}
-	return sample{kind, result.attemptCount, tenant == busiestTenant}
+	return sample{operation: kind, attemptCount: result.attemptCount, isBusiestTenant: tenant == busiestTenant}
 }
 
 func abandonTxn(ctx context.Context, client *primakv.Client, body func(*primakv.Txn) error, phase coordinator.Phase) error {

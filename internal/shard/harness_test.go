@@ -184,6 +184,7 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		h.loop.Advance(0) // Completes a preload.
 	}
 	h.replicate()
+	h.loop.Advance(0) // Sends the events of watches.
 	return strings.Join(h.output, "\n")
 }
 
@@ -299,6 +300,8 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared")}}
 	case "release-turn":
 		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS}}
+	case "watch":
+		request.Body = &wire.Request_Watch{Watch: a.buildWatchRequest()}
 	case "release-reservations":
 		request.Body = &wire.Request_ReleaseReservations{ReleaseReservations: &wire.ReleaseReservationsRequest{StartTs: startTS, Keys: keys}}
 	default:
@@ -330,6 +333,7 @@ func describeResponse(response *wire.Response) string {
 	}
 	remainder := response.GetScan().GetRemainder()
 	addIf(remainder != nil, fmt.Sprintf("remainder=[%q, %q)", remainder.GetStart(), remainder.GetEnd()))
+	addIf(len(response.GetWatch().GetFiredIds()) > 0, fmt.Sprint("fired=", response.GetWatch().GetFiredIds()))
 	addIf(len(words) == 0, "ok")
 	return strings.ReplaceAll(strings.Join(words, " "), localTag, "")
 }
