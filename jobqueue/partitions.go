@@ -26,6 +26,22 @@ type partitionCache struct {
 	// latestWriterTS is the highest start timestamp of a transaction in which the Queue has raised a
 	// count. A transaction above it cannot read such a write before it is committed.
 	latestWriterTS uint64
+	// generation ends, and is replaced, when a count increases.
+	generation    context.Context
+	endGeneration context.CancelFunc
+}
+
+func newPartitionCache() *partitionCache {
+	c := &partitionCache{counts: map[string]int{}}
+	c.generation, c.endGeneration = context.WithCancel(context.Background())
+	return c
+}
+
+// afterIncrease calls callback once any count has increased, unless unsubscribe is called first.
+func (c *partitionCache) afterIncrease(callback func()) (unsubscribe func() bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return context.AfterFunc(c.generation, callback)
 }
 
 func (c *partitionCache) getCount(tenant string) (count int, refreshAt time.Time) {
@@ -39,8 +55,10 @@ func (c *partitionCache) storeCount(txn *primakv.Txn, tenant string, count int) 
 	startTS := txn.ID().StartTS
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if startTS > c.latestWriterTS {
-		c.counts[tenant] = max(c.counts[tenant], count)
+	if startTS > c.latestWriterTS && count > c.counts[tenant] {
+		c.counts[tenant] = count
+		c.endGeneration()
+		c.generation, c.endGeneration = context.WithCancel(context.Background())
 	}
 }
 
@@ -99,20 +117,25 @@ func (q *Queue) getCachedPartitionCount(ctx context.Context, txn *primakv.Txn, t
 	if time.Until(refreshAt) > 0 {
 		return count, nil
 	}
-	prefix := q.encodePartitionCountKey("")
 	if !refreshAt.IsZero() {
-		// Concurrent claims use the cached counts, also while the shard of prefix is unavailable.
+		// Concurrent claims use the cached counts, also while their shard is unavailable.
 		q.partitions.postponeRefresh()
 	}
+	err := q.loadPartitionCounts(ctx, txn)
+	count, _ = q.partitions.getCount(tenant)
+	return count, err
+}
+
+func (q *Queue) loadPartitionCounts(ctx context.Context, txn *primakv.Txn) error {
+	prefix := q.encodePartitionCountKey("")
 	for pair, err := range scanPrefix(ctx, txn, prefix) {
 		if err != nil {
-			return 0, err
+			return err
 		}
 		q.partitions.storeCount(txn, string(pair.Key[len(prefix):]), decodePartitionCount(pair.Value))
 	}
 	q.partitions.postponeRefresh()
-	count, _ = q.partitions.getCount(tenant)
-	return count, nil
+	return nil
 }
 
 // iterateServedPartitions yields partition and those below storedCount that equal it modulo

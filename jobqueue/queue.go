@@ -7,7 +7,8 @@
 // A job past its deadline or attempt limit expires: the operation that would run or requeue it
 // makes it Dead instead. Each state has an index in time order, and a counter per tenant.
 //
-// Every operation takes a transaction, so it commits together with the application's own writes.
+// A worker blocks in [Queue.WaitAndClaim]. Every other operation takes a transaction, so it commits
+// together with the application's own writes.
 // It writes each job key that it reads, so its commit needs no validation round. An operation that
 // fails has changed no job, or has rolled the transaction back.
 //
@@ -20,6 +21,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -60,7 +62,10 @@ type Config struct {
 // counts of the queue's other users.
 type Queue struct {
 	config     Config
-	partitions partitionCache
+	partitions *partitionCache
+	refresher  partitionRefresher
+
+	claimAttemptCount atomic.Int64
 }
 
 // New validates config and returns its queue.
@@ -77,7 +82,7 @@ func New(config Config) (*Queue, error) {
 		}
 	}
 	config.Partitions = maps.Clone(config.Partitions)
-	return &Queue{config: config, partitions: partitionCache{counts: map[string]int{}}}, nil
+	return &Queue{config: config, partitions: newPartitionCache()}, nil
 }
 
 // PartitionCount returns the number of partitions of the Ready index of tenant.
