@@ -15,6 +15,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/bench"
+	"github.com/primakv/primakv/jobqueue"
 )
 
 const benchDescription = `Run a workload, verify what it stored and print its throughput and latency.
@@ -41,6 +42,8 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(
 		newWorkloadCommand("claim", "Read 3 keys and write 5 per transaction", connection, bench.RunClaim, addClaimFlags),
 		newWorkloadCommand("jobqueue", "Run jobs through the reference job queue", connection, bench.RunJobQueue, addJobQueueFlags),
+		newWorkloadCommand("wakeup", "Time how soon an enqueue wakes a waiting worker", connection, bench.RunWakeup, addWakeupFlags),
+		newWorkloadCommand("batch", "Run every operation of the job queue in batches", connection, bench.RunBatch, addBatchFlags),
 		newWorkloadCommand("load", "Write the resident keys for jobqueue", connection, bench.RunLoad, addLoadFlags),
 		newMergeCommand(connection))
 	return command
@@ -107,10 +110,14 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 	return command
 }
 
-func addTrafficFlags(flags *pflag.FlagSet, options *bench.Options, defaultAbandon float64) {
+func addTimeFlags(flags *pflag.FlagSet, options *bench.Options) {
 	flags.DurationVar(&options.Duration, "duration", bench.DefaultDuration, "measured time")
 	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "unmeasured time before --duration")
 	flags.DurationVar(&options.Timeout, "timeout", bench.DefaultTimeout, "time after which a transaction counts as failed")
+}
+
+func addTrafficFlags(flags *pflag.FlagSet, options *bench.Options, defaultAbandon float64) {
+	addTimeFlags(flags, options)
 	flags.Float64Var(&options.Rate, "rate", 0, "open loop: write transactions per second, of all generators together")
 	flags.IntVar(&options.Workers, "workers", 0, fmt.Sprintf(
 		"transactions in flight per generator: exactly (default %d), or with --rate at most (default %d)", bench.DefaultWorkers, bench.DefaultMaxInFlight))
@@ -130,6 +137,20 @@ func addJobQueueFlags(flags *pflag.FlagSet, options *bench.Options) {
 	flags.DurationVar(&options.EndedRetention, "retention", bench.DefaultEndedRetention, "time until a finished job is deleted")
 	flags.Int64Var(&options.ResidentKeys, "resident-keys", 0, "number of keys from \"bench load\"; 10% of transactions rewrite one")
 	flags.BoolVar(&options.Plain, "plain", false, "use plain scans, reads and puts instead of SkipLocked and Add")
+}
+
+func addWakeupFlags(flags *pflag.FlagSet, options *bench.Options) {
+	addTimeFlags(flags, options)
+	flags.Float64Var(&options.Rate, "rate", 50, "jobs per second, of all generators together; 0 measures only the CPU time of waiting")
+	flags.IntVar(&options.Workers, "workers", bench.DefaultWorkers, "waiting workers per generator")
+	flags.IntVar(&options.Tenants, "tenants", 0, "queues that those workers share (default and maximum: one for each)")
+}
+
+func addBatchFlags(flags *pflag.FlagSet, options *bench.Options) {
+	addTimeFlags(flags, options)
+	options.BatchSize = bench.DefaultBatchSize
+	flags.Var(boundedCount{&options.BatchSize, jobqueue.MaxBatchSize}, "batch-size", "jobs per transaction")
+	flags.IntVar(&options.Workers, "workers", bench.DefaultLoadWorkers, "transactions in flight per generator, each on a queue of its own")
 }
 
 func addLoadFlags(flags *pflag.FlagSet, options *bench.Options) {

@@ -27,6 +27,7 @@ func Merge(results []Result) (Result, error) {
 		merged.Acknowledged += result.Acknowledged
 		merged.Attempts += result.Attempts
 		merged.KeysWritten += result.KeysWritten
+		merged.JobsPerSecond += result.JobsPerSecond
 		merged.Failed += result.Failed
 		merged.ClientCores += result.ClientCores
 		merged.ServerCores += result.ServerCores

@@ -68,7 +68,8 @@ type Options struct {
 	LeaseDuration  time.Duration
 	EndedRetention time.Duration // How long finished and dead jobs stay.
 
-	Keys int64 // The resident keys that RunLoad writes, over all generators.
+	BatchSize int   // The jobs per transaction of RunBatch.
+	Keys      int64 // The resident keys that RunLoad writes, over all generators.
 
 	GeneratorIndex int
 	GeneratorCount int       // 1 if zero.

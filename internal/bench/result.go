@@ -34,6 +34,7 @@ type Result struct {
 
 	TxnPerSecond     float64 `json:"txn_per_s"`
 	KeysPerSecond    float64 `json:"keys_per_s,omitempty"`
+	JobsPerSecond    float64 `json:"jobs_per_s,omitempty"` // Whole life cycles, in RunBatch.
 	AttemptsPerTxn   float64 `json:"attempts_per_txn"`
 	P50Milliseconds  float64 `json:"p50_ms"`
 	P99Milliseconds  float64 `json:"p99_ms"`
@@ -93,6 +94,8 @@ func (r Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "latency\tp50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms\n", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
 	if r.KeysWritten > 0 {
 		fmt.Fprintf(table, "keys\t%d at %.0f keys/s\n", r.KeysWritten, r.KeysPerSecond)
+	} else if r.JobsPerSecond > 0 {
+		fmt.Fprintf(table, "jobs\t%.0f jobs/s\n", r.JobsPerSecond)
 	} else {
 		fmt.Fprintf(table, "p99 by tenant\tbusiest %.2f ms, others %.2f ms\n", r.BusiestTenantP99, r.OtherTenantsP99)
 	}
