@@ -17,6 +17,8 @@ type client struct {
 	seeds       []string
 	router      *router.Router
 	coordinator *coordinator.Coordinator
+
+	monitoredJobCount int
 }
 
 func (s *simulation) startClient() *client {
@@ -34,6 +36,8 @@ func (s *simulation) startWorkloadClient() *client {
 	for range s.settings.workersPerClient {
 		c.scheduleTxn()
 	}
+	c.startWaiters()
+	c.scheduleEnqueue()
 	return c
 }
 

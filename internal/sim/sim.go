@@ -131,7 +131,11 @@ func (s *simulation) run() error {
 	}
 	s.injectFaults()
 	s.isWorkloadStopped = true
-	return errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeaders())
+	err := s.checkRecovery()
+	if err == nil {
+		err = s.waitForWakeups()
+	}
+	return errors.Join(err, s.checkHistory(), s.checkLeaders())
 }
 
 func (s *simulation) logf(format string, arguments ...any) {

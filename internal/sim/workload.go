@@ -205,7 +205,17 @@ func newScanStep(prefix string, options coordinator.ScanOptions) step {
 }
 
 func (a *attempt) collectScan(keyRange coordinator.KeyRange, options coordinator.ScanOptions, done func([]history.Entry)) {
-	scan, err := a.txn.NewScan(keyRange, options)
+	collectEntries(a.txn, keyRange, options, func(entries []history.Entry, err error) {
+		if err != nil {
+			a.fail(err)
+		} else {
+			done(entries)
+		}
+	})
+}
+
+func collectEntries(txn *coordinator.Txn, keyRange coordinator.KeyRange, options coordinator.ScanOptions, done func([]history.Entry, error)) {
+	scan, err := txn.NewScan(keyRange, options)
 	mustSucceed(err)
 	var entries []history.Entry
 	var drain func(error)
@@ -218,12 +228,12 @@ func (a *attempt) collectScan(keyRange coordinator.KeyRange, options coordinator
 				scan.Fetch(drain)
 				return
 			case coordinator.Exhausted:
-				done(entries)
+				done(entries, nil)
 				return
 			}
 			entries = append(entries, history.Entry{Key: string(entry.Key), Value: string(entry.Value)})
 		}
-		a.fail(err)
+		done(nil, err)
 	}
 	drain(nil)
 }
