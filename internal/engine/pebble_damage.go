@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -44,8 +45,11 @@ func (p *Pebble) handleDamagedTable(firstStoredKey []byte, cause error) {
 
 // handleBackgroundError receives each failed flush or compaction, which Pebble retries without limit.
 func (p *Pebble) handleBackgroundError(err error, scheduler *compactionScheduler) {
-	if !pebble.IsCorruptionError(err) {
+	switch {
+	case errors.Is(err, pebble.ErrCancelledCompaction): // An excision cancels the flushes that overlap it.
+	case pebble.IsCorruptionError(err):
+		scheduler.hasFailed.Store(true)
+	default:
 		p.check(err)
 	}
-	scheduler.hasFailed.Store(true)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -176,4 +177,28 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 		require.NotErrorIs(t, err, ErrCorrupt)
 		require.Equal(t, files, listFiles(t, config.Directory, "*"))
 	}
+}
+
+func TestDropSpaceDuringFlushesLosesNothing(t *testing.T) {
+	const roundCount = 100
+	engine := openEngine(t, PebbleConfig{Directory: "engine", fileSystem: vfs.NewMem()})
+	var writers sync.WaitGroup
+	for id := range SpaceID(5) {
+		writers.Go(func() {
+			for round := range roundCount {
+				if setKey(engine.Space(id), fmt.Sprint(round)); id%2 == 1 {
+					engine.DropSpace(id)
+				} else {
+					engine.Flush()
+				}
+			}
+		})
+	}
+	writers.Wait()
+	require.Equal(t, []SpaceID{0, 2, 4}, engine.ListSpaces())
+	for round := range roundCount {
+		_, found := engine.Space(2).Get(fmt.Append(nil, round), nil)
+		require.True(t, found, "round %d", round)
+	}
+	require.NoError(t, engine.Close())
 }
