@@ -63,6 +63,9 @@ func (f *faultInjector) sleepForOutage() {
 func (f *faultInjector) restartNodes(nodes []*node, signal syscall.Signal) {
 	for _, n := range nodes {
 		n.stop(signal)
+		if f.random.IntN(2) == 0 {
+			n.simulateReboot()
+		}
 	}
 	f.sleepForOutage()
 	f.startNodes(nodes)

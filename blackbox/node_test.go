@@ -26,7 +26,7 @@ func (n *node) start(joinAddresses []string) {
 	requireNoError(n.t, err)
 	defer logFile.Close()
 	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.listenAddress, "--advertise", n.address,
-		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit)
+		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit, "--runtime-dir", n.getRuntimeDirectory())
 	command.Env, command.Stderr = []string{}, logFile
 	requireNoError(n.t, command.Start())
 	exited := make(chan struct{})
@@ -36,6 +36,11 @@ func (n *node) start(joinAddresses []string) {
 		close(exited)
 	}()
 }
+
+func (n *node) getRuntimeDirectory() string { return n.dataDirectory + ".runtime" }
+
+// simulateReboot makes the stopped node lose what it keeps outside its data directory.
+func (n *node) simulateReboot() { requireNoError(n.t, os.RemoveAll(n.getRuntimeDirectory())) }
 
 // sendSignal fails the test if the process has exited by itself.
 func (n *node) sendSignal(signal syscall.Signal) {

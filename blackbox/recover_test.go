@@ -34,7 +34,7 @@ func TestOldDiskIsNotTrusted(t *testing.T) {
 	}
 }
 
-// TestRecover restarts one node while another is dead, and then declares its disk current.
+// TestRecover reboots one node while another is dead, and then declares its disk current.
 func TestRecover(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
@@ -42,6 +42,7 @@ func TestRecover(t *testing.T) {
 	c.mustRun("put", "key", "value")
 	dead.stop(syscall.SIGKILL)
 	restarted.stop(syscall.SIGKILL)
+	restarted.simulateReboot()
 	restarted.start(c.getEndpoints())
 	var result commandResult
 	waitUntil(t, "the restarted node answers", func() error {

@@ -46,7 +46,8 @@ func TestStatusFollowsAPausedNode(t *testing.T) {
 
 func TestRecoverAfterOverlappingFailures(t *testing.T) {
 	t.Parallel()
-	cluster, cli := startCluster(t, localcluster.Config{})
+	runtimeDirectory := t.TempDir()
+	cluster, cli := startCluster(t, localcluster.Config{ServerArguments: []string{"--runtime-dir", runtimeDirectory}})
 	cli.withInput(spreadScript).requireSuccess("txn")
 	expected := cli.requireSuccess("scan")
 	address := cluster.Endpoints()[1]
@@ -54,6 +55,7 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 
 	require.NoError(t, cluster.Kill(0))
 	require.NoError(t, cluster.Kill(1))
+	require.NoError(t, os.RemoveAll(runtimeDirectory)) // As a reboot does.
 	require.NoError(t, cluster.Restart(1))
 	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "primakv recover").exitCode)
 

@@ -34,23 +34,16 @@ const (
 	RaftMessageType_RAFT_VOTE               RaftMessageType = 7
 	RaftMessageType_RAFT_VOTE_RESPONSE      RaftMessageType = 8
 	RaftMessageType_RAFT_TIMEOUT_NOW        RaftMessageType = 9
-	// A recovering replica asks the leader of term for admission.
-	RaftMessageType_RAFT_REJOIN          RaftMessageType = 10
+	// A replica that is not trusted asks the leader of term to accept it. Its log ends at index and log_term.
+	RaftMessageType_RAFT_REJOIN RaftMessageType = 10
+	// The recipient is trusted once it has the log through index.
 	RaftMessageType_RAFT_REJOIN_RESPONSE RaftMessageType = 11
 	RaftMessageType_RAFT_SNAPSHOT_CHUNK  RaftMessageType = 12
 	RaftMessageType_RAFT_SNAPSHOT_ACK    RaftMessageType = 13
-	// Asks the group's replica on a node, whatever its incarnation, whether the sender was removed.
-	RaftMessageType_RAFT_REMOVAL_QUERY RaftMessageType = 14
-	// The sender has applied the removal of the recipient.
-	RaftMessageType_RAFT_REMOVAL_PROOF RaftMessageType = 15
-	// A candidate that has enough votes asks a voter whether it has restarted since its vote.
-	RaftMessageType_RAFT_VOTE_QUERY RaftMessageType = 16
-	// Counts if its run_id is that of the vote.
-	RaftMessageType_RAFT_VOTE_PROOF RaftMessageType = 17
-	// An empty replica asks a node about a candidate's log, which ends at index and log_term.
-	RaftMessageType_RAFT_LOG_QUERY RaftMessageType = 18
-	// The sending node knows of no committed entry that this log lacks.
-	RaftMessageType_RAFT_LOG_PROOF RaftMessageType = 19
+	// Asks a node to describe its replica of the group, whatever its incarnation.
+	RaftMessageType_RAFT_PROBE RaftMessageType = 14
+	// commit is 0 if the node has no data of the group.
+	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
 )
 
 // Enum value maps for RaftMessageType.
@@ -70,12 +63,8 @@ var (
 		11: "RAFT_REJOIN_RESPONSE",
 		12: "RAFT_SNAPSHOT_CHUNK",
 		13: "RAFT_SNAPSHOT_ACK",
-		14: "RAFT_REMOVAL_QUERY",
-		15: "RAFT_REMOVAL_PROOF",
-		16: "RAFT_VOTE_QUERY",
-		17: "RAFT_VOTE_PROOF",
-		18: "RAFT_LOG_QUERY",
-		19: "RAFT_LOG_PROOF",
+		14: "RAFT_PROBE",
+		15: "RAFT_PROBE_RESPONSE",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -92,12 +81,8 @@ var (
 		"RAFT_REJOIN_RESPONSE":    11,
 		"RAFT_SNAPSHOT_CHUNK":     12,
 		"RAFT_SNAPSHOT_ACK":       13,
-		"RAFT_REMOVAL_QUERY":      14,
-		"RAFT_REMOVAL_PROOF":      15,
-		"RAFT_VOTE_QUERY":         16,
-		"RAFT_VOTE_PROOF":         17,
-		"RAFT_LOG_QUERY":          18,
-		"RAFT_LOG_PROOF":          19,
+		"RAFT_PROBE":              14,
+		"RAFT_PROBE_RESPONSE":     15,
 	}
 )
 
@@ -126,6 +111,63 @@ func (x RaftMessageType) Number() protoreflect.EnumNumber {
 // Deprecated: Use RaftMessageType.Descriptor instead.
 func (RaftMessageType) EnumDescriptor() ([]byte, []int) {
 	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+}
+
+// ReplicaTrust is what a replica knows about its own disk.
+type ReplicaTrust int32
+
+const (
+	// A quorum or an operator has confirmed it since the replica started.
+	ReplicaTrust_TRUST_CONFIRMED ReplicaTrust = 0
+	// It matches the restart marker.
+	ReplicaTrust_TRUST_RESUMED ReplicaTrust = 1
+	// It may be a stale copy.
+	ReplicaTrust_TRUST_RECOVERING ReplicaTrust = 2
+	// It has no data of the group.
+	ReplicaTrust_TRUST_EMPTY ReplicaTrust = 3
+)
+
+// Enum value maps for ReplicaTrust.
+var (
+	ReplicaTrust_name = map[int32]string{
+		0: "TRUST_CONFIRMED",
+		1: "TRUST_RESUMED",
+		2: "TRUST_RECOVERING",
+		3: "TRUST_EMPTY",
+	}
+	ReplicaTrust_value = map[string]int32{
+		"TRUST_CONFIRMED":  0,
+		"TRUST_RESUMED":    1,
+		"TRUST_RECOVERING": 2,
+		"TRUST_EMPTY":      3,
+	}
+)
+
+func (x ReplicaTrust) Enum() *ReplicaTrust {
+	p := new(ReplicaTrust)
+	*p = x
+	return p
+}
+
+func (x ReplicaTrust) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplicaTrust) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_raft_proto_enumTypes[1].Descriptor()
+}
+
+func (ReplicaTrust) Type() protoreflect.EnumType {
+	return &file_wire_raft_proto_enumTypes[1]
+}
+
+func (x ReplicaTrust) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplicaTrust.Descriptor instead.
+func (ReplicaTrust) EnumDescriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
 }
 
 type SnapshotResult int32
@@ -164,11 +206,11 @@ func (x SnapshotResult) String() string {
 }
 
 func (SnapshotResult) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[1].Descriptor()
+	return file_wire_raft_proto_enumTypes[2].Descriptor()
 }
 
 func (SnapshotResult) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[1]
+	return &file_wire_raft_proto_enumTypes[2]
 }
 
 func (x SnapshotResult) Number() protoreflect.EnumNumber {
@@ -177,7 +219,7 @@ func (x SnapshotResult) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotResult.Descriptor instead.
 func (SnapshotResult) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 type ReplicaRole int32
@@ -216,11 +258,11 @@ func (x ReplicaRole) String() string {
 }
 
 func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[2].Descriptor()
+	return file_wire_raft_proto_enumTypes[3].Descriptor()
 }
 
 func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[2]
+	return &file_wire_raft_proto_enumTypes[3]
 }
 
 func (x ReplicaRole) Number() protoreflect.EnumNumber {
@@ -229,7 +271,7 @@ func (x ReplicaRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaRole.Descriptor instead.
 func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 // RaftMessage travels between two replicas of one group. It gets no response. A field without a
@@ -250,24 +292,26 @@ type RaftMessage struct {
 	Reject     bool         `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64       `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
-	// Identifies the sender's recovery. It is 0 if the sender is trusted.
-	Nonce uint64 `protobuf:"fixed64,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// In a vote or pre-vote response: the sender has no state, and neither grants nor rejects.
-	Abstains bool           `protobuf:"varint,14,opt,name=abstains,proto3" json:"abstains,omitempty"`
-	Rejoin   *Rejoin        `protobuf:"bytes,15,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
-	Chunk    *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Ack      *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
+	Trust      ReplicaTrust `protobuf:"varint,13,opt,name=trust,proto3,enum=primakv.wire.ReplicaTrust" json:"trust,omitempty"`
+	// The sender's fence: a log position that a resumed replica must have reached. See package recovery.
+	FenceTerm  uint64         `protobuf:"varint,14,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex uint64         `protobuf:"varint,15,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Chunk      *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Ack        *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
 	// The sender has recently been overloaded, and should not be given the leadership.
 	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
-	// A random number that the reply repeats, which proves that the reply is not a delayed one. A
-	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, a vote or pre-vote response that of its request,
-	// and a RAFT_VOTE_PROOF or RAFT_LOG_PROOF that of its query.
+	// A random number that the reply repeats, which shows that the reply is not a delayed one. A
+	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, and a RAFT_REJOIN_RESPONSE the run_id of its request.
 	Challenge uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	// With abstains: the sender lacks the RAFT_LOG_PROOF messages for the candidate's log.
-	IsProvisional bool `protobuf:"varint,20,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	// In a RAFT_LOG_QUERY: the version of the sender's cluster map.
+	// If it is not 0, commit and commit_term name the sender's last committed entry.
+	CommitTerm uint64 `protobuf:"varint,20,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// In a RAFT_PROBE_RESPONSE, or the vote or pre-vote of an empty replica: the version of the sender's cluster map.
 	MapVersion uint64 `protobuf:"varint,21,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// In a vote response, RAFT_VOTE_PROOF or RAFT_LOG_PROOF: a random number that changes when the sender restarts.
+	// In the vote or pre-vote of an empty replica: the nodes that this map names for the group.
+	DesiredNodeIds []uint32 `protobuf:"varint,22,rep,packed,name=desired_node_ids,json=desiredNodeIds,proto3" json:"desired_node_ids,omitempty"`
+	// In a RAFT_PROBE_RESPONSE: the sender has durably applied the removal of the recipient.
+	IsRecipientRemoved bool `protobuf:"varint,23,opt,name=is_recipient_removed,json=isRecipientRemoved,proto3" json:"is_recipient_removed,omitempty"`
+	// A random number that changes when the sender restarts.
 	RunId uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
 	RepairIndex   uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
@@ -389,25 +433,25 @@ func (x *RaftMessage) GetContext() []byte {
 	return nil
 }
 
-func (x *RaftMessage) GetNonce() uint64 {
+func (x *RaftMessage) GetTrust() ReplicaTrust {
 	if x != nil {
-		return x.Nonce
+		return x.Trust
+	}
+	return ReplicaTrust_TRUST_CONFIRMED
+}
+
+func (x *RaftMessage) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
 	}
 	return 0
 }
 
-func (x *RaftMessage) GetAbstains() bool {
+func (x *RaftMessage) GetFenceIndex() uint64 {
 	if x != nil {
-		return x.Abstains
+		return x.FenceIndex
 	}
-	return false
-}
-
-func (x *RaftMessage) GetRejoin() *Rejoin {
-	if x != nil {
-		return x.Rejoin
-	}
-	return nil
+	return 0
 }
 
 func (x *RaftMessage) GetChunk() *SnapshotChunk {
@@ -438,11 +482,11 @@ func (x *RaftMessage) GetChallenge() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetIsProvisional() bool {
+func (x *RaftMessage) GetCommitTerm() uint64 {
 	if x != nil {
-		return x.IsProvisional
+		return x.CommitTerm
 	}
-	return false
+	return 0
 }
 
 func (x *RaftMessage) GetMapVersion() uint64 {
@@ -450,6 +494,20 @@ func (x *RaftMessage) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetDesiredNodeIds() []uint32 {
+	if x != nil {
+		return x.DesiredNodeIds
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetIsRecipientRemoved() bool {
+	if x != nil {
+		return x.IsRecipientRemoved
+	}
+	return false
 }
 
 func (x *RaftMessage) GetRunId() uint64 {
@@ -470,10 +528,10 @@ type RaftEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// data is a raftpb.ConfChange.
-	IsConfigurationChange bool `protobuf:"varint,3,opt,name=is_configuration_change,json=isConfigurationChange,proto3" json:"is_configuration_change,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A raftpb.EntryType. Only a log of data format 1 has an EntryConfChange.
+	Type          int32 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftEntry) Reset() {
@@ -520,88 +578,9 @@ func (x *RaftEntry) GetData() []byte {
 	return nil
 }
 
-func (x *RaftEntry) GetIsConfigurationChange() bool {
+func (x *RaftEntry) GetType() int32 {
 	if x != nil {
-		return x.IsConfigurationChange
-	}
-	return false
-}
-
-// Rejoin describes the sender's log. A response sets only nonce and last_index.
-type Rejoin struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nonce of the recovering replica.
-	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// 0 if the replica is empty.
-	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	CommitTerm    uint64 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Rejoin) Reset() {
-	*x = Rejoin{}
-	mi := &file_wire_raft_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Rejoin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Rejoin) ProtoMessage() {}
-
-func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
-func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Rejoin) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *Rejoin) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *Rejoin) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
-}
-
-func (x *Rejoin) GetCommitIndex() uint64 {
-	if x != nil {
-		return x.CommitIndex
-	}
-	return 0
-}
-
-func (x *Rejoin) GetCommitTerm() uint64 {
-	if x != nil {
-		return x.CommitTerm
+		return x.Type
 	}
 	return 0
 }
@@ -630,7 +609,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +621,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +634,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -730,7 +709,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +721,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +734,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -804,6 +783,8 @@ type ReplicaState struct {
 	// The replica IDs of the configuration at applied_index, in ascending order.
 	Voters   []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint64 `protobuf:"varint,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// In a joint configuration, the voters before the change. A quorum needs a majority of both sets.
+	OutgoingVoters []uint64 `protobuf:"varint,12,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	// The highest version of the cluster map that a configuration change was based on.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The hard state. The write-ahead log may have a later one.
@@ -817,7 +798,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +810,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +823,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -894,6 +875,13 @@ func (x *ReplicaState) GetLearners() []uint64 {
 	return nil
 }
 
+func (x *ReplicaState) GetOutgoingVoters() []uint64 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
 func (x *ReplicaState) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -940,7 +928,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +940,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +953,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1049,7 +1037,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1049,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1062,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1186,7 +1174,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xe4\x05\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xcc\x06\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1201,31 +1189,28 @@ const file_wire_raft_proto_rawDesc = "" +
 	" \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\v \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
-	"\acontext\x18\f \x01(\fR\acontext\x12\x14\n" +
-	"\x05nonce\x18\r \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\babstains\x18\x0e \x01(\bR\babstains\x12,\n" +
-	"\x06rejoin\x18\x0f \x01(\v2\x14.primakv.wire.RejoinR\x06rejoin\x121\n" +
+	"\acontext\x18\f \x01(\fR\acontext\x120\n" +
+	"\x05trust\x18\r \x01(\x0e2\x1a.primakv.wire.ReplicaTrustR\x05trust\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\x0e \x01(\x04R\tfenceTerm\x12\x1f\n" +
+	"\vfence_index\x18\x0f \x01(\x04R\n" +
+	"fenceIndex\x121\n" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
 	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12%\n" +
 	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\x12\x1c\n" +
-	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\x12%\n" +
-	"\x0eis_provisional\x18\x14 \x01(\bR\risProvisional\x12\x1f\n" +
+	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\x12\x1f\n" +
+	"\vcommit_term\x18\x14 \x01(\x04R\n" +
+	"commitTerm\x12\x1f\n" +
 	"\vmap_version\x18\x15 \x01(\x04R\n" +
-	"mapVersion\x12\x15\n" +
+	"mapVersion\x12(\n" +
+	"\x10desired_node_ids\x18\x16 \x03(\rR\x0edesiredNodeIds\x120\n" +
+	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
 	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12!\n" +
-	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"k\n" +
+	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x126\n" +
-	"\x17is_configuration_change\x18\x03 \x01(\bR\x15isConfigurationChange\"\x9e\x01\n" +
-	"\x06Rejoin\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12\x1f\n" +
-	"\vcommit_term\x18\x05 \x01(\x04R\n" +
-	"commitTerm\"\xff\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\xff\x01\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12\x1a\n" +
@@ -1242,7 +1227,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
 	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xcc\x02\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xf5\x02\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1251,7 +1236,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\a \x03(\x04R\blearners\x12\x1f\n" +
+	"\blearners\x18\a \x03(\x04R\blearners\x12'\n" +
+	"\x0foutgoing_voters\x18\f \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x12\n" +
@@ -1288,7 +1274,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
 	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls\x12\x16\n" +
-	"\x06damage\x18( \x01(\tR\x06damage*\xcc\x03\n" +
+	"\x06damage\x18( \x01(\tR\x06damage*\xf3\x02\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1304,13 +1290,15 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14RAFT_REJOIN_RESPONSE\x10\v\x12\x17\n" +
 	"\x13RAFT_SNAPSHOT_CHUNK\x10\f\x12\x15\n" +
-	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x16\n" +
-	"\x12RAFT_REMOVAL_QUERY\x10\x0e\x12\x16\n" +
-	"\x12RAFT_REMOVAL_PROOF\x10\x0f\x12\x13\n" +
-	"\x0fRAFT_VOTE_QUERY\x10\x10\x12\x13\n" +
-	"\x0fRAFT_VOTE_PROOF\x10\x11\x12\x12\n" +
-	"\x0eRAFT_LOG_QUERY\x10\x12\x12\x12\n" +
-	"\x0eRAFT_LOG_PROOF\x10\x13*Z\n" +
+	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x0e\n" +
+	"\n" +
+	"RAFT_PROBE\x10\x0e\x12\x17\n" +
+	"\x13RAFT_PROBE_RESPONSE\x10\x0f*]\n" +
+	"\fReplicaTrust\x12\x13\n" +
+	"\x0fTRUST_CONFIRMED\x10\x00\x12\x11\n" +
+	"\rTRUST_RESUMED\x10\x01\x12\x14\n" +
+	"\x10TRUST_RECOVERING\x10\x02\x12\x0f\n" +
+	"\vTRUST_EMPTY\x10\x03*Z\n" +
 	"\x0eSnapshotResult\x12\x1a\n" +
 	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
 	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +
@@ -1333,15 +1321,15 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 	return file_wire_raft_proto_rawDescData
 }
 
-var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_raft_proto_goTypes = []any{
 	(RaftMessageType)(0),  // 0: primakv.wire.RaftMessageType
-	(SnapshotResult)(0),   // 1: primakv.wire.SnapshotResult
-	(ReplicaRole)(0),      // 2: primakv.wire.ReplicaRole
-	(*RaftMessage)(nil),   // 3: primakv.wire.RaftMessage
-	(*RaftEntry)(nil),     // 4: primakv.wire.RaftEntry
-	(*Rejoin)(nil),        // 5: primakv.wire.Rejoin
+	(ReplicaTrust)(0),     // 1: primakv.wire.ReplicaTrust
+	(SnapshotResult)(0),   // 2: primakv.wire.SnapshotResult
+	(ReplicaRole)(0),      // 3: primakv.wire.ReplicaRole
+	(*RaftMessage)(nil),   // 4: primakv.wire.RaftMessage
+	(*RaftEntry)(nil),     // 5: primakv.wire.RaftEntry
 	(*SnapshotChunk)(nil), // 6: primakv.wire.SnapshotChunk
 	(*SnapshotAck)(nil),   // 7: primakv.wire.SnapshotAck
 	(*ReplicaState)(nil),  // 8: primakv.wire.ReplicaState
@@ -1350,14 +1338,14 @@ var file_wire_raft_proto_goTypes = []any{
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	0, // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	4, // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
-	5, // 2: primakv.wire.RaftMessage.rejoin:type_name -> primakv.wire.Rejoin
+	5, // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	1, // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
 	6, // 3: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
 	7, // 4: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
 	8, // 5: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	1, // 6: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	4, // 7: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	2, // 8: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	2, // 6: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	5, // 7: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	3, // 8: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
 	9, // [9:9] is the sub-list for extension type_name
@@ -1375,8 +1363,8 @@ func file_wire_raft_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   8,
+			NumEnums:      4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,10 +1,7 @@
 package multiraft
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // leaderCacheSize bounds the applied entries that a leader caches for its slower followers.
@@ -61,7 +58,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 		}
 		isOwnTerm := r.leadership != nil && entry.GetTerm() == r.store.term
 		switch {
-		case entry.GetType() == raftpb.EntryConfChange:
+		case entry.GetType() != raftpb.EntryNormal:
 			r.applyConfigurationChange(entry)
 		case len(entry.Data) == 0:
 		case r.machine.IsFull():
@@ -82,25 +79,5 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 func (r *replica) resumeApplying() {
 	if len(r.pendingApplies) > 0 {
 		r.worker.markDirty(r)
-	}
-}
-
-func (r *replica) decodeChange(entry *raftpb.Entry) *raftpb.ConfChange {
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		panic(fmt.Sprintf("decode configuration change at index %d of group %d: %v", entry.GetIndex(), r.group, err))
-	}
-	return change
-}
-
-func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
-	change := r.decodeChange(entry)
-	configuration := r.raft.ApplyConfChange(change)
-	r.applied.Voters, r.applied.Learners = configuration.Voters, configuration.Learners
-	r.applied.MapVersion = max(r.applied.MapVersion, change.GetId())
-	// Saving the commit index keeps a restart from returning to a configuration whose nodes are gone.
-	r.writeRecord(nil)
-	if r.leadership != nil {
-		r.updatePeers()
 	}
 }

@@ -16,10 +16,10 @@ func (r *replica) countUnappliedEntries() uint64 { return r.store.lastIndex() - 
 
 // acknowledgeAppend sends response, an accepting MsgAppResp, unless a later one replaces it first.
 func (r *replica) acknowledgeAppend(response *raftpb.Message) {
-	if !r.recovery.isTrusted() {
+	if !r.recovery.IsTrusted() {
 		r.allowedBacklogLength = r.countUnappliedEntries()
 	}
-	r.recovery.recordMatch(response.GetTerm(), response.GetIndex())
+	r.recovery.RecordMatch(response.GetTerm(), response.GetIndex())
 	if held := r.heldAcknowledgement; held.GetTerm() != response.GetTerm() || held.GetIndex() < response.GetIndex() {
 		r.heldAcknowledgement = response
 	}

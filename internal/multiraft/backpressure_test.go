@@ -69,7 +69,7 @@ func startWithRecoveredFollower(t *testing.T, backlogLength int) (*testCluster, 
 	c.Advance(0)
 	follower := c.getReplica(3, 0)
 	follower.machine.wrapped.(*listMachine).isBlocked = true
-	c.waitUntil(5*time.Second, follower.recovery.isTrusted)
+	c.waitUntil(5*time.Second, follower.recovery.IsTrusted)
 	return c, follower
 }
 

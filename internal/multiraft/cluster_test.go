@@ -15,6 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -47,6 +48,7 @@ type testNode struct {
 	log        *wal.Memory
 	engine     *engine.Memory
 	process    *testProcess // nil while the node is down.
+	marker     recovery.Marker
 	isIsolated bool
 	syncCount  int
 }
@@ -158,9 +160,12 @@ func (c *testCluster) start(ids ...uint32) {
 		node := c.getNode(id)
 		p := &testProcess{testCluster: c, node: node}
 		node.process = p
+		if node.marker == nil {
+			node.marker = make(recovery.Marker, len(c.clusterMap.Groups))
+		}
 		var err error
 		p.host, err = Open(Config{
-			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Timing: c.timing,
+			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Marker: node.marker, Timing: c.timing,
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)
 			},
@@ -169,11 +174,11 @@ func (c *testCluster) start(ids ...uint32) {
 	}
 }
 
-// crash stops nodes and drops a random part of their unsynced writes.
+// crash stops nodes as a power loss does: it drops their markers and a random part of their unsynced writes.
 func (c *testCluster) crash(ids ...uint32) {
 	for _, id := range ids {
 		node := c.getNode(id)
-		node.process = nil
+		node.process, node.marker = nil, nil
 		node.log, node.engine = node.log.Crash(c.Rand(), c.makeSyncScheduler(node)), node.engine.Crash(c.Rand())
 	}
 }
@@ -208,7 +213,7 @@ func (c *testCluster) setPlacement(group keyspace.GroupID, nodeIDs ...uint32) {
 	c.forEachHost(func(host *Host) { host.SetClusterMap(c.clusterMap) })
 }
 
-func (c *testCluster) vouch(id uint32) { c.getNode(id).process.host.Vouch(func() {}) }
+func (c *testCluster) forceTrust(id uint32) { c.getNode(id).process.host.ForceTrust(func() {}) }
 
 // getReplica returns nil if the node is down or has no replica of group.
 func (c *testCluster) getReplica(id uint32, group keyspace.GroupID) *replica {
@@ -325,7 +330,7 @@ func (c *testCluster) isConverged(group keyspace.GroupID) bool {
 		if (r != nil) != slices.Contains(desired, node.id) {
 			return false
 		}
-		if r != nil && (!r.recovery.isTrusted() || r.needsRepair() || !leader.isVoter(r.id) || r.applied.AppliedIndex != leader.store.lastIndex() ||
+		if r != nil && (!r.recovery.IsTrusted() || r.needsRepair() || !leader.isVoter(r.id) || r.applied.AppliedIndex != leader.store.lastIndex() ||
 			len(r.machine.wrapped.(*listMachine).values) != len(c.histories[group])) {
 			return false
 		}

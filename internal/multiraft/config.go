@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
 )
@@ -19,6 +20,7 @@ type Config struct {
 	Engine           engine.Engine
 	Sender           rpc.Sender
 	OpenStateMachine OpenStateMachine
+	Marker           recovery.Marker // With a slot for each group, or nil.
 	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64

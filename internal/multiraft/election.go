@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // startupElectionTicks is the election timeout of the preferred node until it sees an election or
@@ -58,7 +59,7 @@ func (r *replica) forgetLeader() {
 func (r *replica) campaign() {
 	r.resetElectionTimer()
 	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
-		r.ballots = ballotBox{}
+		r.recovery.BeginCampaign()
 		_ = r.raft.Campaign() // It has no failure case.
 		r.worker.markDirty(r)
 	}
@@ -92,39 +93,75 @@ func (r *replica) campaignSoon() {
 	})
 }
 
-// isLogBehind reports whether the log that ends at the Index and LogTerm of message is less up to date
-// than this replica's log through index.
-func (r *replica) isLogBehind(message *wire.RaftMessage, index uint64) bool {
-	term := r.store.termAt(index)
-	return message.LogTerm < term || message.LogTerm == term && message.Index < index
+// getCampaign reports false unless the replica is a candidate.
+func (r *replica) getCampaign() (recovery.Campaign, bool) {
+	status := r.raft.BasicStatus()
+	campaign := recovery.Campaign{
+		CandidateID: r.id, Term: status.GetTerm(), IsPreVote: status.RaftState == raft.StatePreCandidate, VoterSets: r.listVoterSets(),
+	}
+	if campaign.IsPreVote {
+		campaign.Term++
+	}
+	return campaign, campaign.IsPreVote || status.RaftState == raft.StateCandidate
 }
 
-// isUnpromotedLearner reports whether the replica is a learner as of its commit index. No entry has then
-// been committed with its help, because a leader that counts it sends a commit index that covers its promotion.
-func (r *replica) isUnpromotedLearner() bool {
-	return r.isLearner(r.id) && r.applied.AppliedIndex == r.store.commit && !r.raft.HasReady()
+// receiveVote handles a vote or pre-vote response, the replica's own included.
+func (r *replica) receiveVote(vote *wire.RaftMessage) {
+	campaign, isCandidate := r.getCampaign()
+	if vote.Reject {
+		if campaign.IsPreVote {
+			r.adoptCommit(vote)
+		}
+		r.step(decodeMessage(vote))
+	} else if isCandidate {
+		r.advanceCampaign(r.recovery.HandleVote(vote, campaign))
+	}
+}
+
+func (r *replica) advanceCampaign(progress recovery.Progress) {
+	for _, probe := range progress.Probes {
+		r.timer.isStarting = false
+		r.send(probe)
+	}
+	for _, vote := range progress.WinningVotes {
+		r.timer.isStarting = false
+		r.step(decodeMessage(vote))
+	}
+}
+
+// adoptCommit commits the entry that message names, if the log has it. A candidate may need the vote of a replica
+// that has a longer log but cannot campaign. One of the two has then missed the commit of a configuration change:
+// the candidate that of the replica's removal, or the replica that of its promotion.
+func (r *replica) adoptCommit(message *wire.RaftMessage) {
+	s, isStoreCurrent := r.store, !r.raft.HasReady()
+	if isStoreCurrent && r.leaderID == 0 && message.Commit > s.commit && message.CommitTerm != 0 && s.termAt(message.Commit) == message.CommitTerm {
+		// Raft takes a commit index only from a leader.
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: message.From, To: r.id, Term: s.term, Commit: message.Commit}))
+		_ = r.raft.ForgetLeader() // It has no failure case.
+	}
+}
+
+func (r *replica) requestVote(request *wire.RaftMessage) {
+	request.Commit, request.CommitTerm = r.store.commit, r.store.termAt(r.store.commit)
+	r.send(request)
 }
 
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	if r.store.isEmpty() {
-		r.timer.silentTicks = 0
-		r.beginAbstention(request)
-		return
+		r.timer.silentTicks = 0 // Its timeout could destroy it during the election.
 	}
-	if r.isUnpromotedLearner() && !r.isLogBehind(request, r.store.commit) && r.store.lastTerm() < request.Term {
-		// It cannot campaign, so its uncommitted entries must not make Raft refuse every candidate. One of
-		// the requested term must, since it may be all that shows a vote that the replica has lost.
-		request = request.CloneVT()
-		request.Index, request.LogTerm = r.store.lastIndex(), r.store.lastTerm()
-	}
-	isCandidateBehind := r.isLogBehind(request, r.store.lastIndex())
+	isCandidateBehind := recovery.Position{Term: request.LogTerm, Index: request.Index}.IsBefore(r.store.getLast())
 	switch {
 	case request.Type == wire.RaftMessageType_RAFT_VOTE:
 		if !isCandidateBehind && request.Term > r.store.term {
 			r.timer.silentTicks, r.timer.isStarting = 0, false
 		}
-	case isCandidateBehind && r.hasRemoved(r.id):
-		r.rejectAsRemoved(request)
+	case isCandidateBehind && !r.isVoter(r.id):
+		r.adoptCommit(request)
+		r.send(&wire.RaftMessage{
+			Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true,
+			Commit: r.store.commit, CommitTerm: r.store.termAt(r.store.commit),
+		})
 		return
 	case request.Term <= r.store.term:
 		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
@@ -136,7 +173,7 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	r.stepVoteRequest(request)
 }
 
-// stepVoteRequest passes request to Raft, and sends its response with the challenge of request. Raft's
+// stepVoteRequest passes request to Raft, and sends its response with the run ID of request. Raft's
 // responses do not name their requests, so no Ready may hold those of two.
 func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 	r.step(decodeMessage(request))
@@ -144,19 +181,22 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 		return
 	}
 	ready := r.raft.Ready()
-	var ballot *wire.RaftMessage
+	var vote *wire.RaftMessage
 	for _, message := range ready.Messages {
 		index := slices.IndexFunc(message.Responses, func(response *raftpb.Message) bool {
 			return response.GetTo() == request.From && (response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp)
 		})
 		if index >= 0 {
-			ballot = encodeMessage(message.Responses[index])
+			vote = encodeMessage(message.Responses[index])
 			message.Responses = slices.Delete(message.Responses, index, index+1)
 		}
 	}
 	r.handleReady(ready)
-	if ballot != nil {
-		ballot.Challenge, ballot.RunId = request.Challenge, r.runID
-		r.runWhenDurable(func() { r.send(ballot) })
+	if vote != nil {
+		vote.Challenge = request.RunId
+		if r.store.isEmpty() {
+			vote.DesiredNodeIds, vote.MapVersion = r.getDesiredNodes(), r.worker.topology.version
+		}
+		r.runWhenDurable(func() { r.send(vote) })
 	}
 }

@@ -29,14 +29,13 @@ func startScript(t *testing.T, nodeCount uint32, voterIDs ...uint32) *electionSc
 	return s
 }
 
-// startScriptAtPromotion returns once all nodes hold the promotion of node 4. Only node 1 has applied it.
+// startScriptAtPromotion returns once all nodes hold the entry that completes the promotion of node 4. Only node 1 has applied it.
 func startScriptAtPromotion(t *testing.T) *electionScript {
 	s := startScript(t, 4, 1, 2, 3)
 	s.filter = nil
 	s.setPlacement(0, 1, 2, 3, 4)
 	leader := s.getReplica(1, 0)
-	s.waitUntil(time.Minute, func() bool { return len(leader.applied.Learners) == 1 })
-	index := leader.store.lastIndex() + 1
+	index := s.waitUntilPromotionIsNext(leader) + 1
 	s.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
 	s.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 	s.Advance(10 * time.Millisecond)
@@ -61,6 +60,18 @@ func (s *electionScript) findLastSent(kind wire.RaftMessageType, fromID, toID ui
 	}
 	s.t.Fatalf("node %d has sent no %v to node %d", fromID, kind, toID)
 	return nil
+}
+
+// countGrants returns the number of nodes that have granted candidateID their vote in its term, itself included.
+func (s *electionScript) countGrants(candidateID uint32) int {
+	candidate := s.getReplica(candidateID, 0)
+	voterIDs := map[uint64]bool{candidate.id: true}
+	for _, message := range s.sent {
+		if message.Type == wire.RaftMessageType_RAFT_VOTE_RESPONSE && !message.Reject && message.To == candidate.id && message.Term == candidate.store.term {
+			voterIDs[message.From] = true
+		}
+	}
+	return len(voterIDs)
 }
 
 // deliver passes message to its recipient, which has first timed out on its leader.
@@ -98,6 +109,16 @@ func (s *electionScript) requestVotes(candidateID uint32, voterIDs ...uint32) {
 	}
 }
 
+// requestVoteDespiteRejoin makes voterID grant its vote although a rejoin has lengthened its log, which would
+// otherwise hide whether the candidate probes its voters.
+func (s *electionScript) requestVoteDespiteRejoin(candidateID, voterID uint32) {
+	s.t.Helper()
+	request := s.findLastSent(wire.RaftMessageType_RAFT_VOTE, candidateID, voterID).CloneVT()
+	request.Index = s.getReplica(voterID, 0).store.lastIndex()
+	s.deliver(request)
+	require.EqualValues(s.t, candidateID, s.getReplica(voterID, 0).store.vote)
+}
+
 func (s *electionScript) elect(candidateID uint32, voterIDs ...uint32) {
 	s.t.Helper()
 	s.campaign(candidateID, voterIDs...)
@@ -113,7 +134,7 @@ func (s *electionScript) replicate(leaderID uint32, followerIDs ...uint32) {
 	s.waitUntil(5*time.Second, func() bool {
 		return !slices.ContainsFunc(followerIDs, func(id uint32) bool {
 			r := s.getReplica(id, 0)
-			return r == nil || !r.recovery.isTrusted() || r.store.lastIndex() != s.getReplica(leaderID, 0).store.lastIndex()
+			return r == nil || !r.recovery.IsTrusted() || r.store.lastIndex() != s.getReplica(leaderID, 0).store.lastIndex()
 		})
 	})
 	s.leaderID = 0

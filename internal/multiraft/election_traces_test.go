@@ -62,7 +62,7 @@ func TestForgottenVoteDoesNotCountAmongFourVoters(t *testing.T) {
 	s.restartOn(1, restore1)
 	s.elect(1, 3, 4)
 	s.requestVotes(2, 3)
-	require.Len(t, s.getReplica(2, 0).ballots.votes, 3)
+	require.Equal(t, 3, s.countGrants(2))
 
 	s.restartOn(2, restore2)
 	s.failQuorumCheck(1)
@@ -70,8 +70,8 @@ func TestForgottenVoteDoesNotCountAmongFourVoters(t *testing.T) {
 	s.requireRecovery(0)
 }
 
-// As above, but the wiped node 4 forgets an abstention when it restarts, and catches up in an earlier term.
-func TestForgottenAbstentionDoesNotCount(t *testing.T) {
+// As above, but the wiped node 4 forgets its vote when it restarts, and catches up in an earlier term.
+func TestForgottenEmptyVoteDoesNotCount(t *testing.T) {
 	s := startScriptAtPromotion(t)
 	restore := s.copyDisk(2)
 	s.restartOn(4, func() { s.wipe(4) })
@@ -83,7 +83,7 @@ func TestForgottenAbstentionDoesNotCount(t *testing.T) {
 	s.elect(1, 3, 4)
 	s.replicate(1, 4)
 	s.requestVotes(2, 3)
-	require.Len(t, s.getReplica(2, 0).ballots.votes, 3)
+	require.Equal(t, 3, s.countGrants(2))
 
 	s.restartOn(2, restore)
 	s.failQuorumCheck(1)
@@ -91,9 +91,9 @@ func TestForgottenAbstentionDoesNotCount(t *testing.T) {
 	s.requireRecovery(0)
 }
 
-// The wiped node 1 abstains in a term, and then receives a snapshot and an append of the term before. If they
+// The wiped node 1 votes in a term, and then receives a snapshot and an append of the term before. If they
 // ended its recovery, node 2 could lose its disk and win the later term again.
-func TestAbstainingReplicaFollowsNoEarlierTerm(t *testing.T) {
+func TestEmptyVoterFollowsNoEarlierTerm(t *testing.T) {
 	s := startScript(t, 2, 1, 2)
 	s.replicate(1, 2)
 	s.getReplica(2, 0).startCheckpoint()
@@ -116,7 +116,7 @@ func TestAbstainingReplicaFollowsNoEarlierTerm(t *testing.T) {
 	s.deliver(delayedChunk)
 	s.Advance(50 * time.Millisecond)
 	s.deliver(delayedAppend)
-	require.False(t, s.getReplica(1, 0).recovery.isTrusted())
+	require.False(t, s.getReplica(1, 0).recovery.IsTrusted())
 	s.requireRecovery(0)
 }
 
@@ -130,7 +130,6 @@ func TestLearnerDoesNotVoteInATermThatHasALeader(t *testing.T) {
 	s.campaign(1, 4)
 	s.elect(2, 3, 4)
 	s.replicate(2, 4)
-	s.waitUntil(time.Second, s.getReplica(4, 0).isUnpromotedLearner)
 
 	s.restartOn(2, restore)
 	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PRE_VOTE, 1, 2))
@@ -139,7 +138,7 @@ func TestLearnerDoesNotVoteInATermThatHasALeader(t *testing.T) {
 }
 
 // Node 3 forgets its vote for node 2 and elects node 1 in the same term. It returns to the disk with the
-// first vote and catches up with node 1, so that its nonce is 0 again when the query of node 2 arrives.
+// first vote and catches up with node 1, so that it is trusted again when the probe of node 2 arrives.
 func TestFollowerOfAnotherLeaderOfTheTermProvesNoVote(t *testing.T) {
 	s := startScript(t, 5, 1, 2, 3, 4, 5)
 	restore := s.copyDisk(3)
@@ -152,26 +151,27 @@ func TestFollowerOfAnotherLeaderOfTheTermProvesNoVote(t *testing.T) {
 	s.elect(1, 3, 5)
 
 	restoreVote()
-	s.requestVotes(2, 4)
+	s.requestVoteDespiteRejoin(2, 4)
 	s.start(3)
 	s.replicate(1, 3, 4, 5)
 	require.EqualValues(t, 2, s.getReplica(3, 0).store.vote)
-	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_VOTE_QUERY, 2, 3))
+	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PROBE, 2, 3))
 	s.requireRecovery(0)
 }
 
-// Nodes 3 and 4 forget their votes in turn, the second after its proof. Node 3 is trusted again when a copy
-// of the request makes it vote again, so neither its disk nor its nonce shows that it had no vote in between.
+// Nodes 3 and 4 forget their votes in turn, the second after its probe response. Node 3 is trusted again when a copy
+// of the request makes it vote again, so neither its disk nor its trust shows that it had no vote in between.
 func TestRepeatedVoteDoesNotProveAForgottenOne(t *testing.T) {
 	s := startScript(t, 5, 1, 2, 3, 4, 5)
-	restore3, restore4 := s.copyDisk(3), s.copyDisk(4)
+	restore3 := s.copyDisk(3)
 	s.campaign(2, 3, 4)
 	s.requestVotes(2, 3)
 	s.restartOn(3, restore3)
 	s.replicate(1, 3, 4, 5)
+	restore4 := s.copyDisk(4)
 	s.filter = func(message *wire.RaftMessage) bool { return s.recordMessage(message) && message.To != 3 }
-	s.requestVotes(2, 4)
-	require.Equal(t, []uint64{3}, s.getReplica(2, 0).ballots.unproven)
+	s.requestVoteDespiteRejoin(2, 4)
+	s.findLastSent(wire.RaftMessageType_RAFT_PROBE_RESPONSE, 4, 2)
 	s.filter = s.recordMessage
 	s.restartOn(4, restore4)
 	s.replicate(1, 3, 4, 5)
@@ -180,8 +180,8 @@ func TestRepeatedVoteDoesNotProveAForgottenOne(t *testing.T) {
 	require.NotNil(t, *response)
 	require.Nil(t, (*response).Error)
 
-	s.requestVotes(2, 3)
-	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_VOTE_QUERY, 2, 3))
+	s.requestVoteDespiteRejoin(2, 3)
+	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PROBE, 2, 3))
 	require.NotEqual(t, raft.StateLeader, s.getReplica(2, 0).role, "node 2 leads without the acknowledged value")
 	s.requireRecovery(1)
 }

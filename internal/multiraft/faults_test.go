@@ -65,7 +65,7 @@ func (c *testCluster) injectFault() {
 	node := c.drawNode()
 	switch choice := c.Rand().IntN(10); {
 	case choice < 3 && node.process != nil:
-		c.crash(node.id)
+		c.crashOrKillProcess(node.id)
 		c.forEachHost(func(host *Host) { host.HandleDisconnect(fmt.Sprint(node.id)) })
 	case choice == 3:
 		node.isIsolated = true

@@ -2,8 +2,8 @@
 // log and one storage engine.
 //
 // It elects leaders, replicates and applies entries, checkpoints state machines, truncates logs,
-// streams snapshots, and moves each group to the nodes that the cluster map names. No replica is
-// trusted after a restart, because its disk may be an old copy: see recovery.go and ballots.go.
+// streams snapshots, and moves each group to the nodes that the cluster map names. Package recovery
+// decides when a restarted replica counts, because its disk may be a stale copy.
 //
 // Time, randomness and concurrency come from the loops alone, so a Host is deterministic under
 // eventloop.Scheduler. It ends when its loops stop.
@@ -19,6 +19,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -51,6 +52,9 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h.releaser = newLogReleaser(h)
 	h.lastSpace.Store(uint32(lastSpace))
 	topology := newTopology(clusterMap)
+	if topology.isReplicated && len(topology.addresses) == 1 {
+		config.Logger.Warn(recovery.SingleVoterAdvice)
+	}
 	h.loopIndexes = assignLoops(topology, config.NodeID, len(config.Loops))
 	for index, loop := range config.Loops {
 		h.workers = append(h.workers, newWorker(h, index, loop, topology))
@@ -109,11 +113,11 @@ func (h *Host) GetStatus(done func([]*wire.ReplicaStatus)) {
 	})
 }
 
-// Vouch declares that the local disk is not an old copy. If it is, committed entries can be lost.
-func (h *Host) Vouch(done func()) {
+// ForceTrust declares that the local disk is not a stale copy. If it is, committed entries can be lost.
+func (h *Host) ForceTrust(done func()) {
 	h.runOnWorkers(func(w *worker, finish func()) {
 		for _, r := range w.replicas {
-			r.vouch()
+			r.forceTrust()
 		}
 		finish()
 	}, done)

@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 const (
@@ -54,10 +56,7 @@ type peer struct {
 	isTrusted     bool
 	wasOverloaded bool
 
-	pendingNonce, admittedNonce uint64
-	// challenge is 0 or was drawn after the peer's last response, and so after its Match last changed.
-	challenge    uint64
-	hasLostState bool
+	recovery recovery.Peer
 
 	repairIndex uint64            // From its last response.
 	snapshot    *outgoingSnapshot // nil unless a snapshot is being sent.
@@ -69,13 +68,12 @@ func (r *replica) isServing() bool {
 	return r.leadership != nil && r.leadership.isServing && r.machine.isOpen()
 }
 
-// awaitsOwnChange reports whether the leader has proposed a configuration change that it has not
-// applied. Unlike hasUnappliedChange, it ignores a change that an earlier leader proposed.
+// awaitsOwnChange reports whether the leader has proposed a configuration change that it has not applied.
 func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.applied.AppliedIndex }
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
-	r.recovery.nonce = 0
+	r.recovery.Trust()
 	r.leadership = &leadership{}
 	r.updatePeers()
 }
@@ -104,7 +102,7 @@ func (r *replica) updatePeers() {
 		}
 		return isRemoved
 	})
-	for _, id := range slices.Concat(r.applied.Voters, r.applied.Learners) {
+	for _, id := range slices.Concat(r.applied.Voters, r.applied.OutgoingVoters, r.applied.Learners) {
 		if id != r.id && l.getPeer(id) == nil {
 			l.peers = append(l.peers, &peer{id: id})
 		}
@@ -160,14 +158,14 @@ func (r *replica) tickLeader() {
 // receiveFromFollower handles an append or heartbeat response.
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
-		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Nonce == 0, response.WasOverloaded
+		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.WasOverloaded
 		p.repairIndex = response.RepairIndex
-		p.challenge, p.hasLostState = 0, false // Such a replica only repeats its rejoin request.
+		p.recovery.RecordResponse()
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 			r.leadership.isProbeDue = true
-			if r.isServing() && p.isTrusted && r.isVoter(p.id) {
-				r.recovery.isVouched = false
+			if r.isServing() && p.isTrusted && r.isVoter(p.id) && !r.isJoint() {
+				r.recovery.EndForce() // No inherited change can remove this voter any more.
 			}
 			if !p.isTrusted && r.getProgress(p.id).Match == r.store.lastIndex() {
 				// A recovering peer learns that its log is complete only from an append.
@@ -219,29 +217,54 @@ func (l *leadership) getProposalWindow() uint64 {
 	return proposalWindow
 }
 
+// proposeControlEntry reports whether it appended an entry that the replica itself needs. Raft must have no Ready.
+func (r *replica) proposeControlEntry() bool {
+	switch {
+	case !r.mayPropose():
+		return false
+	case r.isJoint() && !r.awaitsOwnChange():
+		r.proposeConfiguration(new(raftpb.ConfChangeV2))
+	case r.needsFenceEntry():
+		r.appendEntry(nil)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *replica) mayPropose() bool {
+	return r.leadership.isServing && !r.leadership.isTransferring && len(r.pendingApplies) == 0
+}
+
+func (r *replica) appendEntry(data []byte) {
+	if err := r.raft.Propose(data); err != nil {
+		panic(fmt.Sprintf("leader of group %d in term %d cannot propose: %v", r.group, r.store.term, err))
+	}
+	// reconcile takes the index of a change from the store, and may run before the next round of process.
+	r.handleReady(r.raft.Ready())
+}
+
 // propose reports whether it asked the state machine for an entry. Raft must have no Ready.
 func (r *replica) propose() bool {
 	l := r.leadership
-	// An entry after an unapplied change could commit on a majority of the old voters, which may share
-	// only one disk with a majority of the new ones.
-	if !l.hasProposal || !l.isServing || l.isTransferring || len(r.pendingApplies) > 0 || r.awaitsOwnChange() ||
-		r.store.lastIndex()-r.store.commit >= l.getProposalWindow() {
+	if !l.hasProposal || !r.mayPropose() || r.store.lastIndex()-r.store.commit >= l.getProposalWindow() {
 		return false
 	}
 	l.hasProposal, l.isUrgent = false, false
 	if data := r.machine.TakeProposal(); len(data) > 0 {
 		l.hasProposal = true
-		if err := r.raft.Propose(data); err != nil {
-			panic(fmt.Sprintf("leader of group %d in term %d cannot propose: %v", r.group, r.store.term, err))
-		}
-		// reconcile takes the index of a change from the store, and may run before the next round of process.
-		r.handleReady(r.raft.Ready())
+		r.appendEntry(data)
 	}
 	return true
 }
 
 // ConfirmLeadership implements Replica. The calls of one loop batch share a round of heartbeats.
 func (r *replica) ConfirmLeadership(done func()) {
+	r.awaitReadRound(func() { r.getMachineLoop().Run(done) })
+}
+
+// awaitReadRound is ConfirmLeadership for a callback that must also run if the state machine is closed.
+func (r *replica) awaitReadRound(done func()) {
 	if r.leadership != nil {
 		r.leadership.nextReadCallbacks = append(r.leadership.nextReadCallbacks, done)
 		r.worker.markDirty(r)
@@ -269,7 +292,7 @@ func (r *replica) completeReadRounds(states []raft.ReadState) {
 			callbacks := l.readRounds[0].callbacks
 			l.readRounds = slices.Delete(l.readRounds, 0, 1)
 			for _, callback := range callbacks {
-				r.getMachineLoop().Run(callback)
+				callback()
 			}
 		}
 	}

@@ -136,7 +136,7 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 
 // replay applies record and reports whether entries are missing before it. A gap is normal if the
 // missing entries were released because a later record replaces them. Otherwise the log ends before
-// the gap, like an old copy.
+// the gap, like a stale copy.
 func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap bool) (hasGap bool) {
 	s.recordPosition = position
 	if record.Term > s.term || record.Term == s.term && s.vote == 0 {
@@ -151,7 +151,6 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	for _, entry := range decodeEntries(record.FirstIndex, record.Entries) {
 		if entry.GetIndex() > s.baseIndex {
 			s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
-			s.trackChange(entry)
 		}
 	}
 	s.commit = min(max(s.commit, record.Commit), s.lastIndex())

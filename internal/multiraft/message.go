@@ -49,9 +49,7 @@ func decodeMessage(message *wire.RaftMessage) *raftpb.Message {
 func encodeEntries(entries []*raftpb.Entry) []*wire.RaftEntry {
 	encoded := make([]*wire.RaftEntry, len(entries))
 	for offset, entry := range entries {
-		encoded[offset] = &wire.RaftEntry{
-			Term: entry.GetTerm(), Data: entry.Data, IsConfigurationChange: entry.GetType() == raftpb.EntryConfChange,
-		}
+		encoded[offset] = &wire.RaftEntry{Term: entry.GetTerm(), Data: entry.Data, Type: int32(entry.GetType())}
 	}
 	return encoded
 }
@@ -60,8 +58,8 @@ func decodeEntries(firstIndex uint64, encoded []*wire.RaftEntry) []*raftpb.Entry
 	entries := make([]*raftpb.Entry, len(encoded))
 	for offset, entry := range encoded {
 		entries[offset] = &raftpb.Entry{Index: new(firstIndex + uint64(offset)), Term: &entry.Term, Data: entry.Data}
-		if entry.IsConfigurationChange {
-			entries[offset].Type = raftpb.EntryConfChange.Enum()
+		if entry.Type != 0 {
+			entries[offset].Type = raftpb.EntryType(entry.Type).Enum()
 		}
 	}
 	return entries
@@ -73,12 +71,10 @@ func isWellFormed(message *wire.RaftMessage) bool {
 		return false
 	}
 	switch message.Type {
-	case wire.RaftMessageType_RAFT_REMOVAL_QUERY, wire.RaftMessageType_RAFT_REMOVAL_PROOF,
-		wire.RaftMessageType_RAFT_VOTE_QUERY, wire.RaftMessageType_RAFT_VOTE_PROOF,
-		wire.RaftMessageType_RAFT_LOG_QUERY, wire.RaftMessageType_RAFT_LOG_PROOF:
+	case wire.RaftMessageType_RAFT_PROBE, wire.RaftMessageType_RAFT_PROBE_RESPONSE:
 		return true
 	case wire.RaftMessageType_RAFT_REJOIN, wire.RaftMessageType_RAFT_REJOIN_RESPONSE:
-		return message.Term != 0 && message.Rejoin.GetNonce() != 0
+		return message.Term != 0 && message.RunId != 0
 	case wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
 		return message.Term != 0 && message.Chunk.GetState().GetFormatVersion() == formatVersion
 	case wire.RaftMessageType_RAFT_SNAPSHOT_ACK:
@@ -102,16 +98,4 @@ func isFromLeader(message *wire.RaftMessage) bool {
 		return true
 	}
 	return false
-}
-
-// makeAbstention answers a vote or pre-vote request on behalf of a replica without state.
-func makeAbstention(request *wire.RaftMessage, runID uint64) *wire.RaftMessage {
-	responseType := wire.RaftMessageType_RAFT_VOTE_RESPONSE
-	if request.Type == wire.RaftMessageType_RAFT_PRE_VOTE {
-		responseType = wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE
-	}
-	return &wire.RaftMessage{
-		Type: responseType, Group: request.Group, From: request.To, To: request.From, Term: request.Term, Abstains: true,
-		Challenge: request.Challenge, RunId: runID,
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -53,7 +55,7 @@ type moveFaults struct {
 	lostNodeID uint32   // The last node that lost state, or 0.
 }
 
-// injectSequentialLoss keeps one node stopped, so that it misses moves, until another gets an old copy.
+// injectSequentialLoss keeps one node stopped, so that it misses moves, until another gets a stale copy.
 func (f *moveFaults) injectSequentialLoss() {
 	node := f.drawNode()
 	switch choice := f.Rand().IntN(10); {
@@ -62,7 +64,7 @@ func (f *moveFaults) injectSequentialLoss() {
 		for _, other := range f.nodes {
 			f.copies = append(f.copies, f.copyDisk(other.id))
 		}
-		f.crash(node.id)
+		f.crashOrKillProcess(node.id)
 	case choice < 5:
 		f.moveReplica(node.id)
 		f.Advance(f.drawDelay(2 * time.Second))
@@ -78,7 +80,7 @@ func (f *moveFaults) injectSequentialLoss() {
 	default:
 		f.copies[node.id-1]()
 		f.lostNodeID, f.copies = node.id, nil
-		// The old copy meets the stopped node, and none of the desired nodes that could refute it.
+		// The stale copy meets the stopped node, and none of the desired nodes that could refute it.
 		for _, nodeID := range f.clusterMap.Groups[0].NodeIds {
 			if nodeID != node.id {
 				f.cutLinks |= getLinkMask(nodeID)
@@ -103,7 +105,7 @@ func (f *moveFaults) isLossRepaired() bool {
 	for _, node := range f.nodes {
 		r := f.getReplica(node.id, 0)
 		if slices.Contains(desired, node.id) {
-			if r == nil || !r.recovery.isTrusted() || !r.isVoter(r.id) || !slices.Equal(r.applied.Voters, voters) {
+			if r == nil || !r.recovery.IsTrusted() || !r.isVoter(r.id) || !slices.Equal(r.applied.Voters, voters) {
 				return false
 			}
 		} else if node.id == f.lostNodeID && (node.process == nil || r != nil) {
@@ -119,7 +121,7 @@ func getLinkMask(nodeID uint32) uint64 { return 0xff<<(nodeID*8) | 0x01010101010
 func (f *moveFaults) injectFault() {
 	random := f.Rand()
 	node := f.nodes[random.IntN(len(f.nodes))]
-	switch random.IntN(15) {
+	switch random.IntN(16) {
 	case 0, 1, 2:
 		f.moveReplica(node.id)
 	case 3:
@@ -130,10 +132,12 @@ func (f *moveFaults) injectFault() {
 		f.forEachHost(func(host *Host) { host.HandleDisconnect(fmt.Sprint(node.id)) })
 	case 6:
 		if node.process != nil {
-			f.crash(node.id)
+			f.crashOrKillProcess(node.id)
 		}
 	case 7, 8:
 		f.startStoppedNodes()
+	case 14:
+		f.restores = append(f.restores, f.moveToAnotherHost(1))
 	case 9, 10:
 		f.restores = append(f.restores, f.copyDisk(1))
 	case 11, 12:
@@ -165,12 +169,21 @@ func (f *moveFaults) moveReplica(nodeID uint32) {
 func (f *moveFaults) cutAtChange() {
 	id := f.nodes[f.Rand().IntN(len(f.nodes))].id
 	for range 3000 {
-		if r := f.getReplica(id, 0); r != nil && r.store.lastChange.GetIndex() > r.store.commit {
+		if r := f.getReplica(id, 0); r != nil && hasUncommittedChange(r) {
 			f.cutLinks = 0x0101010101010101 << id
 			return
 		}
 		f.Advance(100 * time.Microsecond)
 	}
+}
+
+func hasUncommittedChange(r *replica) bool {
+	for index := r.store.commit + 1; index <= r.store.lastIndex() && !r.lastWrite.isPending(); index++ {
+		if mustSucceed(r.store.Entries(index, index+1, 1))[0].GetType() != raftpb.EntryNormal {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *moveFaults) sendWrites() {

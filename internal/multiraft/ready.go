@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -17,7 +18,7 @@ func (r *replica) process() {
 		case r.raft.HasReady():
 			r.handleReady(r.raft.Ready())
 		case r.isApplyDue() && r.applyCommitted():
-		case r.leadership != nil && (r.startReadRound() || r.propose()):
+		case r.leadership != nil && (r.proposeControlEntry() || r.startReadRound() || r.propose()):
 		default:
 			return
 		}
@@ -43,6 +44,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	if r.leadership != nil {
 		r.leadership.isProbeDue = false
+		for _, p := range r.leadership.peers {
+			r.recovery.AdvanceRejoin(&p.recovery, r.store.commit)
+		}
 		r.completeReadRounds(ready.ReadStates)
 	}
 }
@@ -50,22 +54,30 @@ func (r *replica) handleReady(ready raft.Ready) {
 // writeRecord appends the hard state and entries to the write-ahead log. The worker's next batch
 // starts the sync.
 func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		r.recovery.RecordWrite(recovery.Position{Term: last.GetTerm(), Index: last.GetIndex()})
+	}
 	r.store.recordPosition, r.lastWrite = r.worker.writer.append(r.store.makeRecord(entries))
 	r.worker.markDirty(r)
 	return r.store.recordPosition
 }
 
-// runWhenDurable calls callback once the replica's records are durable, unless it is closed by then.
+// runWhenDurable calls callback once the replica's records are durable and in the restart marker, unless the
+// replica is closed by then.
 func (r *replica) runWhenDurable(callback func()) {
-	if !r.lastWrite.isPending() {
-		callback()
-		return
-	}
-	r.lastWrite.callbacks = append(r.lastWrite.callbacks, func() {
+	disk := r.store.getDiskState()
+	complete := func() {
 		if !r.isClosed {
+			r.recovery.RecordSync(disk)
 			callback()
 		}
-	})
+	}
+	if r.lastWrite.isPending() {
+		r.lastWrite.callbacks = append(r.lastWrite.callbacks, complete)
+	} else {
+		complete()
+	}
 }
 
 func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
@@ -92,11 +104,11 @@ func (r *replica) dispatch(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startOutgoingSnapshot(message.GetTo())
 	case raftpb.MsgApp:
-		if len(message.Entries) > 0 || r.needsEmptyAppends() {
+		if (len(message.Entries) > 0 || r.needsEmptyAppends()) && !r.hasPendingFence(message.GetTo()) {
 			r.send(encodeMessage(message))
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.requestVote(message)
+		r.requestVote(encodeMessage(message))
 	default:
 		r.send(encodeMessage(message))
 	}

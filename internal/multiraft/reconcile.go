@@ -12,7 +12,7 @@ import (
 func (r *replica) reconcile() {
 	l, desired := r.leadership, r.getDesiredNodes()
 	isMapUsable := len(desired) > 0 && r.worker.topology.version >= r.applied.MapVersion
-	if !isMapUsable || !l.isServing || l.isTransferring || r.awaitsOwnChange() || r.worker.isShuttingDown {
+	if !isMapUsable || !l.isServing || l.isTransferring || r.awaitsOwnChange() || r.isJoint() || r.worker.isShuttingDown {
 		return
 	}
 	if kind, id := r.planChange(desired); id != 0 {
@@ -35,10 +35,13 @@ func (r *replica) reconcile() {
 func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 	peers := r.leadership.peers
 	for _, p := range peers {
-		if p.hasLostState && !r.hasQuorumWithout(p) {
+		switch {
+		case p.recovery.HasLostState && !r.hasQuorumWithout(p):
 			return 0, 0 // The steps below would take p for a working replica.
-		}
-		if p.hasLostState || r.isLearner(p.id) && !r.isDesired(p.id) {
+		case p.recovery.HasLostState:
+			r.logger.Warn("replacing a replica that lost state", "node", keyspace.GetNodeID(p.id))
+			return raftpb.ConfChangeRemoveNode, p.id
+		case r.isLearner(p.id) && !r.isDesired(p.id):
 			return raftpb.ConfChangeRemoveNode, p.id
 		}
 	}
@@ -79,16 +82,6 @@ func (r *replica) hasQuorumWithout(excluded *peer) bool {
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {
 	voterNodes := listNodes(r.applied.Voters)
 	return !slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return !slices.Contains(voterNodes, nodeID) })
-}
-
-// proposeChange proposes a change whose Id is the version of the cluster map that it is based on.
-func (r *replica) proposeChange(kind raftpb.ConfChangeType, id uint64) {
-	change := &raftpb.ConfChange{Type: &kind, NodeId: &id, Id: new(r.worker.topology.version)}
-	// The proposal is dropped if this tick has ended the leadership.
-	if r.raft.ProposeConfChange(change) == nil {
-		r.logger.Info("changing configuration", "change", kind.String(), "node", keyspace.GetNodeID(id))
-		r.leadership.changeIndex = r.store.lastIndex() + 1
-	}
 }
 
 // resign transfers the leadership to the best responsive voter, and reports whether there is one.

@@ -22,7 +22,7 @@ func TestGroupFollowsTheClusterMap(t *testing.T) {
 	}
 }
 
-func TestReplicaThatWasRemovedWhileDownIsDestroyedOnlyWithProof(t *testing.T) {
+func TestReplicaThatWasRemovedWhileDownIsDestroyedOnlyAfterItsPeersAnswer(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 4, threeNodes)
 	c.crash(3)
 	c.setPlacement(0, 1, 2, 4)
@@ -52,7 +52,7 @@ func TestMoveKeepsItsSourceWhileAnotherVoterHasLostState(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, threeNodes)
 	c.setPlacement(0, 1, 2, 4)
 	leader := c.getReplica(1, 0)
-	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
+	c.waitUntilRemovalIsNext(leader)
 	// The leader makes no change while its cluster map is older than its configuration.
 	currentTopology := leader.worker.topology
 	leader.worker.topology = &topology{groups: currentTopology.groups, addresses: currentTopology.addresses}
@@ -61,7 +61,7 @@ func TestMoveKeepsItsSourceWhileAnotherVoterHasLostState(t *testing.T) {
 	c.start(4)
 	c.getNode(3).isIsolated = true
 	c.Advance(500 * time.Millisecond)
-	require.True(t, target.hasLostState)
+	require.True(t, target.recovery.HasLostState)
 
 	leader.worker.topology = currentTopology
 	leader.reconcile()

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func runWithEachLoss(t *testing.T, test func(t *testing.T, c *testCluster, loseS
 		c := startCluster(t, 1, Timing{}, 3, threeNodes)
 		test(t, c, func() { c.wipe(3) })
 	})
-	t.Run("old copy", func(t *testing.T) {
+	t.Run("stale copy", func(t *testing.T) {
 		c := startCluster(t, 1, Timing{}, 3, threeNodes)
 		test(t, c, c.copyDisk(3))
 	})
@@ -48,7 +49,7 @@ func TestGroupWaitsForTheOnlyCompleteReplica(t *testing.T) {
 	})
 }
 
-func TestDeposedLeaderCannotAdmitAReplica(t *testing.T) {
+func TestDeposedLeaderCannotAcceptAReplica(t *testing.T) {
 	runWithEachLoss(t, func(t *testing.T, c *testCluster, loseState func()) {
 		c.filter = func(message *wire.RaftMessage) bool {
 			return keyspace.GetNodeID(message.From) != 1 && keyspace.GetNodeID(message.To) != 1
@@ -101,8 +102,9 @@ func TestReplicaIsNotTrustedBeforeItHasCaughtUp(t *testing.T) {
 	c.write(0, 200)
 	c.Advance(time.Second)
 	c.filter = func(message *wire.RaftMessage) bool {
-		// Appends end at index 100.
-		message.Entries = message.Entries[:min(len(message.Entries), max(0, 100-int(message.Index)))]
+		if message.To == 3 { // Its appends end at index 100.
+			message.Entries = message.Entries[:min(len(message.Entries), max(0, 100-int(message.Index)))]
+		}
 		return true
 	}
 	c.start(3)
@@ -124,14 +126,14 @@ func TestFourOfFiveRestartedVotersElectALeader(t *testing.T) {
 	c.write(0, 1)
 }
 
-func TestVouchEndsTheWaitForADeadNode(t *testing.T) {
+func TestForcedTrustEndsTheWaitForADeadNode(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.write(0, 10)
 	c.crash(2, 3)
 	c.start(3)
 	c.requireNoLeader()
-	require.Contains(t, c.getReplica(3, 0).getStatus().WaitReason, "primakv recover")
-	c.vouch(3)
+	require.Contains(t, c.getReplica(1, 0).getStatus().WaitReason, "primakv recover")
+	c.forceTrust(3)
 	c.write(0, 1)
 }
 
@@ -142,12 +144,12 @@ func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
 	c.start(2, 3)
 	c.requireNoLeader()
 	r := c.getReplica(1, 0)
-	c.waitUntil(time.Minute, func() bool { return len(r.ballots.preVotes) == 3 })
+	c.waitUntil(time.Minute, func() bool { return strings.Contains(r.explainWait(), "2 have no data") })
 	require.Equal(t, "no leader: of 3 voters, 0 have restarted and may have an old disk, and 2 have no data; "+
 		"run `primakv recover` on the restarted nodes whose disks are current", r.getStatus().WaitReason)
 }
 
-func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
+func TestForcedTrustRestoresAGroupFromOneDisk(t *testing.T) {
 	for _, nodeIDs := range [][]uint32{{1, 2, 3}, {1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		c := startCluster(t, 1, smallTiming, uint32(len(nodeIDs)), nodeIDs)
 		c.write(0, 100)
@@ -155,26 +157,26 @@ func TestVouchRestoresAGroupFromOneDisk(t *testing.T) {
 		c.wipe(nodeIDs[1:]...)
 		c.start(nodeIDs...)
 		c.requireNoLeader()
-		c.vouch(1)
+		c.forceTrust(1)
 		c.waitUntilConverged()
 	}
 }
 
-func TestVouchRestoresAGroupAfterTwoDisksAreWipedUnderItsLeader(t *testing.T) {
+func TestForcedTrustRestoresAGroupAfterTwoDisksAreWipedUnderItsLeader(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startCluster(t, seed, Timing{}, 3, threeNodes)
 		c.write(0, 10)
 		c.wipe(2, 3)
 		c.start(2, 3)
 		c.requireNoLeader()
-		c.vouch(1)
+		c.forceTrust(1)
 		c.waitUntilConverged()
 	}
 }
 
 // The leader proposes to remove one of the wiped voters before it loses its quorum. That voter may
 // later be the only one that elects it.
-func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
+func TestForcedTrustOutlastsThePendingRemovalOfItsElector(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startCluster(t, seed, Timing{}, 3, threeNodes)
 		c.write(0, 10)
@@ -182,53 +184,28 @@ func TestVouchOutlastsThePendingRemovalOfItsElector(t *testing.T) {
 		c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_APPEND }
 		c.wipe(2)
 		c.start(2)
-		c.waitUntil(time.Second, func() bool { return leader.store.lastChange != nil })
+		c.waitUntil(time.Second, func() bool { return leader.awaitsOwnChange() })
 		c.wipe(3)
 		c.start(3)
-		// No abstention becomes final, so node 3 can elect the leader again only while it is vouched.
-		c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_LOG_PROOF }
+		// No empty vote passes its log check, so node 3 can elect the leader again only while it is forced.
+		c.filter = func(message *wire.RaftMessage) bool {
+			return message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE || message.Challenge == 0
+		}
 		c.requireNoLeader()
-		require.Equal(t, []uint64{1, 3}, leader.listNextVoters())
-		c.vouch(1)
+		require.True(t, hasUncommittedChange(leader))
+		c.forceTrust(1)
 		c.waitUntilConverged()
 	}
 }
 
-func TestVouchedOldCopyIsReplacedByALiveLeader(t *testing.T) {
+func TestForcedStaleCopyIsReplacedByALiveLeader(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	restore := c.copyDisk(3)
 	c.write(0, 10)
 	restore()
 	c.start(3)
-	c.vouch(3)
+	c.forceTrust(3)
 	c.waitUntilConverged()
-}
-
-func TestQuorumRule(t *testing.T) {
-	for _, test := range []struct {
-		tally    tally
-		expected bool
-	}{
-		{tally{voterCount: 1, grantCount: 1}, false},
-		{tally{voterCount: 1, abstentionCount: 1}, false},
-		{tally{voterCount: 2, grantCount: 2}, true},
-		{tally{voterCount: 2, grantCount: 1, trustedCount: 1}, false},
-		{tally{voterCount: 2, grantCount: 1, abstentionCount: 1}, true},
-		{tally{voterCount: 2, grantCount: 1, trustedCount: 1, abstentionCount: 1, provisionalCount: 1}, false},
-		{tally{voterCount: 3, grantCount: 2, trustedCount: 2}, true},
-		{tally{voterCount: 3, grantCount: 2, trustedCount: 1}, false},
-		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1}, true},
-		{tally{voterCount: 3, grantCount: 2, abstentionCount: 1, provisionalCount: 1}, false},
-		{tally{voterCount: 3, grantCount: 1, trustedCount: 1, abstentionCount: 2}, false},
-		{tally{voterCount: 4, grantCount: 2, trustedCount: 2}, false},
-		{tally{voterCount: 4, grantCount: 2, abstentionCount: 1}, true},
-		{tally{voterCount: 4, grantCount: 1, abstentionCount: 2}, false},
-		{tally{voterCount: 5, grantCount: 3, trustedCount: 2}, false},
-		{tally{voterCount: 5, grantCount: 3, abstentionCount: 1}, true},
-		{tally{voterCount: 5, grantCount: 4}, true},
-	} {
-		require.Equal(t, test.expected, test.tally.isWon(false), "%+v", test.tally)
-	}
 }
 
 func TestDelayedRejoinRequestRemovesNoHealthyReplica(t *testing.T) {
@@ -238,7 +215,7 @@ func TestDelayedRejoinRequestRemovesNoHealthyReplica(t *testing.T) {
 	c.crash(3)
 	leader.receive(&wire.RaftMessage{
 		Type: wire.RaftMessageType_RAFT_REJOIN, From: healthy.id, To: leader.id, Term: leader.store.term,
-		Rejoin: &wire.Rejoin{Nonce: 1, LastIndex: 1, LastTerm: 1, CommitIndex: 1, CommitTerm: 1},
+		Trust: wire.ReplicaTrust_TRUST_RECOVERING, RunId: 1, Index: 1, LogTerm: 1, Commit: 1, CommitTerm: 1,
 	})
 	c.Advance(5 * time.Second)
 	require.Contains(t, leader.applied.Voters, healthy.id)
@@ -253,7 +230,7 @@ func TestSuspectedReplicaIsNotRemovedWithoutAnotherQuorum(t *testing.T) {
 	c.Advance(time.Second)
 	// The verdict is wrong, or the node has since returned to its current disk.
 	suspected := leader.leadership.getPeer(healthy.id)
-	suspected.hasLostState, suspected.silentTicks = true, maxSilentTicks+1
+	suspected.recovery.HasLostState, suspected.silentTicks = true, maxSilentTicks+1
 	leader.reconcile()
 	c.Advance(5 * time.Second)
 	require.Contains(t, leader.applied.Voters, healthy.id)
@@ -265,7 +242,7 @@ func TestResponseClearsAVerdictOfLostState(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, threeNodes)
 	c.crash(3)
 	c.Advance(time.Second)
-	c.getReplica(1, 0).leadership.getPeer(2).hasLostState = true
+	c.getReplica(1, 0).leadership.getPeer(2).recovery.HasLostState = true
 	c.setPlacement(0, 1, 2, 4)
 	c.waitUntilConverged()
 }
@@ -292,7 +269,7 @@ func TestDelayedRejoinRequestAndLostHeartbeatsRemoveNoHealthyReplica(t *testing.
 	require.Equal(t, []uint64{1, 2, 3}, c.getReplica(1, 0).applied.Voters)
 }
 
-// Node 2 starts once on an old copy, and is back on its current disk when its reply arrives.
+// Node 2 starts once on a stale copy, and is back on its current disk when its reply arrives.
 func TestDelayedReplyToAChallengeRemovesNoHealthyReplica(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	restoreOldDisk := c.copyDisk(2)

@@ -2,10 +2,12 @@ package multiraft
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -20,8 +22,7 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 			c.write(0, 10)
 			c.setPlacement(0, 1, 3, 4)
 			leader, removed := c.getReplica(1, 0), c.getReplica(2, 0)
-			c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 })
-			index := leader.store.lastIndex() + 1
+			index := c.waitUntilRemovalIsNext(leader) + 1
 			c.filter = func(message *wire.RaftMessage) bool {
 				return message.Commit < index && message.Term == leader.store.term
 			}
@@ -50,13 +51,13 @@ func TestGroupSurvivesALostDiskDuringARemoval(t *testing.T) {
 	}
 }
 
-// Nodes 1 and 2 commit values and the removal of node 2, which then cannot campaign. Node 1 is wiped.
-func TestRemovedReplicaPassesOnItsCommittedEntries(t *testing.T) {
+// Nodes 1 and 2 commit values and begin the removal of node 2, which cannot end without node 3. Node 1 is wiped.
+func TestLeavingReplicaPassesOnItsCommittedEntries(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.filter = func(message *wire.RaftMessage) bool { return message.To != 3 }
 	c.write(0, 100)
 	c.setPlacement(0, 1, 3)
-	c.waitUntil(time.Second, func() bool { return c.getReplica(2, 0).hasRemoved(2) })
+	c.waitUntil(time.Second, func() bool { return c.getReplica(2, 0).isJoint() })
 	c.wipe(1)
 	c.filter = nil
 	c.start(1)
@@ -65,7 +66,7 @@ func TestRemovedReplicaPassesOnItsCommittedEntries(t *testing.T) {
 }
 
 // Node 2 misses two moves, which remove it and node 3. Node 1 then returns to the same old state.
-func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+func TestRemovedReplicaDoesNotVoteForAnOldConfiguration(t *testing.T) {
 	for name, finalNodes := range map[string][]uint32{"node has no replica": {1, 4, 5}, "node has a later incarnation": {1, 4, 3}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 5, threeNodes)
@@ -81,7 +82,7 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 			c.crash(3, 4, 5)
 			restore()
 			c.filter = func(message *wire.RaftMessage) bool {
-				require.False(t, message.Abstains, "a vouched candidate would count even a provisional abstention")
+				require.NotEqual(t, wire.ReplicaTrust_TRUST_EMPTY, message.Trust, "a forced candidate would count this vote without a log check")
 				return true
 			}
 			c.start(1, 2, 3)
@@ -94,7 +95,7 @@ func TestRemovedReplicaDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 }
 
 // As above, but node 3 has lost its tombstone with its disk, long before node 1 returns to its old state.
-func TestWipedNodeDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+func TestWipedNodeDoesNotVoteForAnOldConfiguration(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstNodes []uint32
 		moves      [][]uint32
@@ -140,7 +141,7 @@ func TestWipedNodeDoesNotAbstainForAnOldConfiguration(t *testing.T) {
 }
 
 // The cluster map of the wiped node 3 names nodes 4 and 5, which have since deleted their replicas.
-func TestWipedNodeWithAnOldMapDoesNotAbstainForAnOldConfiguration(t *testing.T) {
+func TestWipedNodeWithAnOldMapDoesNotVoteForAnOldConfiguration(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 7, threeNodes)
 	c.crash(2)
 	restore := c.copyDisk(1)
@@ -166,7 +167,7 @@ func TestWipedNodeWithAnOldMapDoesNotAbstainForAnOldConfiguration(t *testing.T) 
 	c.waitUntilConverged()
 }
 
-func TestAbstentionWaitsForTheTargetOfAMove(t *testing.T) {
+func TestEmptyVoteWaitsForTheTargetOfAMove(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, threeNodes)
 	c.crash(1, 2, 4)
 	c.wipe(3)
@@ -174,13 +175,14 @@ func TestAbstentionWaitsForTheTargetOfAMove(t *testing.T) {
 	c.start(1, 2, 3)
 	c.requireNoLeader()
 	candidate := c.getReplica(1, 0)
-	c.waitUntil(time.Minute, func() bool { return len(candidate.ballots.preVotes) == 3 })
-	require.Contains(t, candidate.getStatus().WaitReason, "start all nodes that are down")
+	c.waitUntil(time.Minute, func() bool {
+		return strings.Contains(candidate.getStatus().WaitReason, "start all nodes that are down")
+	})
 	c.start(4)
 	c.waitUntilConverged()
 }
 
-func TestWipedVoterAbstainsDuringAMove(t *testing.T) {
+func TestWipedVoterVotesDuringAMove(t *testing.T) {
 	for name, nodeIDs := range map[string][]uint32{"source is wiped": {1, 2, 4}, "other voter is wiped": {1, 3, 4}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 4, threeNodes)
@@ -194,35 +196,35 @@ func TestWipedVoterAbstainsDuringAMove(t *testing.T) {
 	}
 }
 
-// The replies of nodes 1 and 2 to an earlier query arrive, but node 2 is down.
-func TestDelayedLogProofLeavesAnAbstentionProvisional(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	var delayedProofs []*wire.RaftMessage
-	c.filter = func(message *wire.RaftMessage) bool {
-		require.Equal(t, message.Abstains, message.IsProvisional)
-		if message.Type == wire.RaftMessageType_RAFT_LOG_PROOF {
-			delayedProofs = append(delayedProofs, message)
-		}
-		return message.Type != wire.RaftMessageType_RAFT_LOG_PROOF
+// Each probe of node 1 is answered with the responses to its first probe.
+func TestDelayedProbeResponseConfirmsNoEmptyVote(t *testing.T) {
+	s := startScript(t, 3, 1, 2, 3)
+	s.filter = func(message *wire.RaftMessage) bool {
+		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE
 	}
-	c.crash(1, 2)
-	c.wipe(3)
-	c.start(1, 2, 3)
-	c.waitUntil(time.Second, func() bool { return len(delayedProofs) == 2 })
-	c.crash(2)
-	c.Advance(time.Second)
-	c.getNode(3).process.host.HandleFrame(&wire.Frame{RaftMessages: delayedProofs}, nil)
-	c.requireNoLeader()
+	s.failQuorumCheck(1)
+	s.restartOn(2, func() { s.crash(2) })
+	s.restartOn(3, func() { s.wipe(3) })
+	var responses []*wire.RaftMessage
+	for range 2 {
+		s.campaign(1, 2, 3)
+		responses = append(responses, s.findLastSent(wire.RaftMessageType_RAFT_PROBE_RESPONSE, 2, 1), s.findLastSent(wire.RaftMessageType_RAFT_PROBE_RESPONSE, 3, 1))
+	}
+	for _, response := range responses {
+		require.Equal(t, raft.StatePreCandidate, s.getReplica(1, 0).role)
+		s.deliver(response)
+	}
+	require.Equal(t, raft.StateCandidate, s.getReplica(1, 0).role)
 }
 
-func TestVouchCountsAnAbstentionWhileADesiredNodeIsDown(t *testing.T) {
+func TestForcedTrustCountsAnEmptyVoteWhileADesiredNodeIsDown(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.write(0, 10)
 	c.crash(1, 2)
 	c.wipe(3)
 	c.start(1, 3)
 	c.requireNoLeader()
-	c.vouch(1)
+	c.forceTrust(1)
 	c.write(0, 1)
 }
 
@@ -230,18 +232,18 @@ func TestVouchCountsAnAbstentionWhileADesiredNodeIsDown(t *testing.T) {
 // then forgets them, so an election must wait for node 4.
 func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstNodes []uint32
-		isDue      func(leader *replica) bool // The next entry makes the voters 1, 2 and 4.
+		firstNodes            []uint32
+		waitUntilChangeIsNext func(*testCluster, *replica) uint64 // The change makes the voters 1, 2 and 4.
 	}{
-		"removal":   {threeNodes, func(leader *replica) bool { return len(leader.applied.Voters) == 4 }},
-		"promotion": {[]uint32{1, 2}, func(leader *replica) bool { return len(leader.applied.Learners) == 1 }},
+		"removal":   {threeNodes, (*testCluster).waitUntilRemovalIsNext},
+		"promotion": {[]uint32{1, 2}, (*testCluster).waitUntilPromotionIsNext},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 4, test.firstNodes)
 			c.setPlacement(0, 1, 2, 4)
 			leader := c.getReplica(1, 0)
-			c.waitUntil(time.Minute, func() bool { return test.isDue(leader) })
-			restore, index := c.copyDisk(1), leader.store.lastIndex()+1
+			index := test.waitUntilChangeIsNext(c, leader) + 1
+			restore := c.copyDisk(1)
 			c.filter = func(message *wire.RaftMessage) bool {
 				return message.Commit < index || keyspace.GetNodeID(message.To) == 4
 			}
@@ -259,8 +261,8 @@ func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 }
 
 // Node 2 has its own current disk, with a replica that was removed while it was stopped. It keeps that
-// replica because node 1 is down, and the wiped node 3 abstains for the same old configuration.
-func TestVouchSkipsARemovedReplica(t *testing.T) {
+// replica because node 1 is down, and the wiped node 3 votes for the same old configuration.
+func TestForcedTrustSkipsARemovedReplica(t *testing.T) {
 	for name, lastMove := range map[string][]uint32{"node is not desired": {1, 4, 5}, "node is desired again": {1, 4, 2}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 5, threeNodes)
@@ -275,9 +277,9 @@ func TestVouchSkipsARemovedReplica(t *testing.T) {
 			c.setPlacement(0, lastMove...)
 			c.start(2, 3, 5)
 			c.requireNoLeader()
-			c.vouch(2)
+			c.forceTrust(2)
 			c.requireNoLeader()
-			c.vouch(5)
+			c.forceTrust(5)
 			c.write(0, 1)
 			require.Len(t, c.histories[0], 11)
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // Flow control per follower. A message exceeds maxMessageSize only if it has a single entry.
@@ -25,9 +26,6 @@ type replica struct {
 	logger *slog.Logger
 	group  keyspace.GroupID
 	id     uint64
-	// runID is random, and unlike the nonce it outlasts the recovery. It tells this replica's requests
-	// and ballots from those that it sent before a restart, possibly on another disk.
-	runID uint64
 
 	raft    *raft.RawNode
 	store   *store
@@ -52,14 +50,11 @@ type replica struct {
 	readRound  uint64         // The ID of the last ReadIndex round.
 
 	timer    electionTimer
-	ballots  ballotBox
-	recovery recovery
+	recovery *recovery.State
 	damage   damage
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
-	// removalWitnesses holds the nodes that have durably applied the removal of this replica.
-	removalWitnesses []uint32
-	abstentions      []*pendingAbstention // The oldest first.
-	witnessRunIDs    []uint64             // From each RAFT_LOG_PROOF. It is append-only.
+	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
+	removalAppliedNodeIDs []uint32
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
@@ -74,10 +69,12 @@ type replica struct {
 	isClosed bool
 }
 
-func newReplica(w *worker, s *store, recovery recovery) *replica {
+func newReplica(w *worker, s *store, state *recovery.State) *replica {
+	state.RecordWrite(s.getLast())
+	state.RecordSync(s.getDiskState())
 	r := &replica{
-		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: recovery,
-		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId), runID: drawNonce(w.loop),
+		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: state,
+		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId),
 	}
 	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
 		ID:      r.id,
@@ -125,7 +122,7 @@ func (r *replica) tick() {
 	if r.tickDamage(); r.isClosed {
 		return
 	}
-	r.recovery.requestedTerm = 0
+	r.recovery.Tick()
 	r.tickIncomingSnapshot()
 	r.resumeApplying()
 	if r.leadership != nil {
@@ -137,6 +134,7 @@ func (r *replica) tick() {
 
 // receive handles a well-formed message from another replica.
 func (r *replica) receive(message *wire.RaftMessage) {
+	r.recovery.MergeFence(message)
 	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
 		return // The log and the hard state must not change.
 	}
@@ -144,11 +142,7 @@ func (r *replica) receive(message *wire.RaftMessage) {
 	case wire.RaftMessageType_RAFT_PRE_VOTE, wire.RaftMessageType_RAFT_VOTE:
 		r.receiveVoteRequest(message)
 	case wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, wire.RaftMessageType_RAFT_VOTE_RESPONSE:
-		r.receiveBallot(message)
-	case wire.RaftMessageType_RAFT_VOTE_QUERY:
-		r.receiveVoteQuery(message)
-	case wire.RaftMessageType_RAFT_VOTE_PROOF:
-		r.receiveVoteProof(message)
+		r.receiveVote(message)
 	case wire.RaftMessageType_RAFT_APPEND_RESPONSE, wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 		r.receiveFromFollower(message)
 	case wire.RaftMessageType_RAFT_REJOIN:
@@ -157,12 +151,8 @@ func (r *replica) receive(message *wire.RaftMessage) {
 		r.receiveRejoinResponse(message)
 	case wire.RaftMessageType_RAFT_SNAPSHOT_ACK:
 		r.receiveSnapshotAck(message)
-	case wire.RaftMessageType_RAFT_REMOVAL_QUERY:
-		r.receiveRemovalQuery(message)
-	case wire.RaftMessageType_RAFT_REMOVAL_PROOF:
-		r.receiveRemovalProof(message)
-	case wire.RaftMessageType_RAFT_LOG_PROOF:
-		r.receiveLogProof(message)
+	case wire.RaftMessageType_RAFT_PROBE_RESPONSE:
+		r.receiveProbeResponse(message)
 	default:
 		r.receiveFromLeader(message)
 	}
@@ -177,10 +167,8 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 	}
 	r.recordLeaderContact(message.From)
 	isHeartbeat := message.Type == wire.RaftMessageType_RAFT_HEARTBEAT
-	r.checkLog(message)
 	switch {
-	case !r.recovery.mayFollow(message.Term):
-		r.requestRejoin(message)
+	case !r.checkLeaderMessage(message):
 	case isHeartbeat:
 		r.stepHeartbeat(message)
 	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
@@ -193,9 +181,9 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 }
 
 // stepHeartbeat accepts the commit index of heartbeat only if the log is a prefix of the leader's.
-// Raft relies on earlier acknowledgements for that, which an old copy of the disk does not honour.
+// Raft relies on earlier acknowledgements for that, which a stale copy of the disk does not honour.
 func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
-	r.recovery.isVouched = false
+	r.recovery.EndForce()
 	decoded := decodeMessage(heartbeat)
 	if r.store.lastTerm() != heartbeat.Term || heartbeat.Commit > r.store.lastIndex() {
 		decoded.Commit = nil
@@ -209,28 +197,17 @@ func (r *replica) step(message *raftpb.Message) {
 	r.worker.markDirty(r)
 }
 
-// stepAsLeader passes message to Raft as if its sender led, since Raft takes a commit index and entries
-// only from a leader.
-func (r *replica) stepAsLeader(message *wire.RaftMessage) {
-	message.To = r.id
-	r.step(decodeMessage(message))
-	_ = r.raft.ForgetLeader() // It has no failure case.
-}
-
 func (r *replica) send(message *wire.RaftMessage) {
-	message.Group, message.From, message.Nonce = r.group, r.id, r.recovery.nonce
+	message.Group, message.From = r.group, r.id
+	r.recovery.Stamp(message)
 	message.WasOverloaded = r.worker.overload.wasOverloaded()
 	message.RepairIndex = r.getRepairIndex()
 	if message.To == r.id {
-		r.receiveBallot(message)
+		r.receiveVote(message)
 	} else {
 		r.worker.send(message)
 	}
 }
-
-func (r *replica) isVoter(id uint64) bool { return slices.Contains(r.applied.Voters, id) }
-
-func (r *replica) isLearner(id uint64) bool { return slices.Contains(r.applied.Learners, id) }
 
 func (r *replica) getDesiredNodes() []uint32 { return r.worker.topology.getDesiredNodes(r.group) }
 

@@ -144,7 +144,7 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 		r.handleReady(r.raft.Ready()) // Brings the store up to date with the stepped messages.
 	}
 	if message.Term != r.store.term {
-		// A later leader may have replaced the snapshot's last entry: see conflictsWithCommitted.
+		// The replica may since have acknowledged entries of a later leader.
 		r.abortIncomingSnapshot()
 		return
 	}

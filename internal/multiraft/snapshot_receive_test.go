@@ -9,7 +9,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // stalledLoop holds the work of Go.
@@ -22,34 +21,39 @@ func (l *stalledLoop) Go(work, done func()) {
 	l.resumeCallbacks = append(l.resumeCallbacks, func() { l.Loop.Go(work, done) })
 }
 
-// The snapshot of node 2 ends with a committed entry that the next leader replaces. While node 4 writes the last
-// chunk, it helps that leader to commit an inherited value.
+// Node 3 writes the last chunk of a snapshot from node 1. Meanwhile an operator makes node 2 continue from a
+// stale copy, which replaces the snapshot's last entry, and node 3 acknowledges a value after that entry.
 func TestSnapshotOfAnEarlierTermDiscardsNoAcknowledgedEntry(t *testing.T) {
-	c, successor, restore := commitReplaceableEntry(t)
-	index := successor.store.commit
-	c.call(1, c.makeWrite(0, 0))
-	successor.startCheckpoint()
-	c.Advance(50 * time.Millisecond)
-	successor.store.truncatePrefix(index, math.MaxInt64)
-	w := c.getReplica(4, 0).worker
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	leader, restore, w := c.getReplica(1, 0), c.copyDisk(2), c.getReplica(3, 0).worker
 	loop := &stalledLoop{Loop: w.loop}
 	c.filter = func(message *wire.RaftMessage) bool {
 		if message.Chunk.GetIsLast() {
 			w.loop = loop
 		}
-		return !involvesNode(message, 1) && (keyspace.GetNodeID(message.To) != 4 || len(message.Entries) == 0)
+		return message.To != 3 || len(message.Entries) == 0
 	}
+	leader.appendEntry(nil)
+	c.Advance(10 * time.Millisecond)
+	index := leader.store.commit
+	leader.startCheckpoint()
+	c.Advance(50 * time.Millisecond)
+	leader.store.truncatePrefix(index, math.MaxInt64)
 	c.waitUntil(time.Second, func() bool { return len(loop.resumeCallbacks) == 1 })
 	w.loop = loop.Loop
 
-	c.getNode(2).isIsolated = true
+	c.getNode(1).isIsolated = true
 	restore()
-	c.start(3)
-	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || !involvesNode(message, 4) }
-	c.waitUntil(time.Minute, func() bool { return len(c.histories[0]) == 1 })
+	c.start(2)
+	c.forceTrust(2)
+	c.filter = func(message *wire.RaftMessage) bool {
+		message.Commit = 0
+		return !isVoteRequest(message) || message.From == 2
+	}
+	c.write(0, 1)
 	loop.resumeCallbacks[0]()
 	c.Advance(50 * time.Millisecond)
-	require.Equal(t, index+1, c.getReplica(4, 0).store.lastIndex())
-	c.getNode(2).isIsolated, c.filter = false, nil
+	require.Equal(t, index+1, c.getReplica(3, 0).store.lastIndex())
+	c.getNode(1).isIsolated, c.filter = false, nil
 	c.waitUntilConverged()
 }

@@ -136,7 +136,7 @@ func (r *replica) receiveSnapshotAck(message *wire.RaftMessage) {
 	case wire.SnapshotResult_SNAPSHOT_INSTALLED:
 		r.receiveFromFollower(&wire.RaftMessage{
 			Type: wire.RaftMessageType_RAFT_APPEND_RESPONSE, From: p.id, To: r.id,
-			Term: message.Term, Nonce: message.Nonce, Index: transfer.state.AppliedIndex,
+			Term: message.Term, Trust: message.Trust, Index: transfer.state.AppliedIndex,
 		})
 		r.endOutgoingSnapshot(p)
 	default:

@@ -39,8 +39,6 @@ type store struct {
 	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
 	baseIndex, baseTerm uint64
 	locations           []entryLocation // Invariant: positions never fall as the index rises.
-	// lastChange is the last configuration change in the log, or nil. Earlier ones are committed.
-	lastChange *raftpb.Entry
 
 	cache                 []*raftpb.Entry // A suffix of the log.
 	cacheSize, cacheLimit int
@@ -89,11 +87,6 @@ func (s *store) termAt(index uint64) uint64 {
 	return s.locate(index).term
 }
 
-// contradicts reports whether the log provably lacks the entry with index and term.
-func (s *store) contradicts(index, term uint64) bool {
-	return index >= s.baseIndex && s.termAt(index) != term
-}
-
 func (s *store) locate(index uint64) *entryLocation { return &s.locations[index-s.baseIndex-1] }
 
 // makeRecord returns the record of the hard state and of entries, which may be empty.
@@ -117,16 +110,9 @@ func (s *store) append(entries []*raftpb.Entry, position wal.Position) {
 	for _, entry := range entries {
 		s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
 		s.cacheSize += measureEntry(entry)
-		s.trackChange(entry)
 	}
 	s.cache = append(s.cache, entries...)
 	s.evict(s.lastIndex()-1, s.cacheLimit)
-}
-
-func (s *store) trackChange(entry *raftpb.Entry) {
-	if entry.GetType() == raftpb.EntryConfChange {
-		s.lastChange = &raftpb.Entry{Index: new(entry.GetIndex()), Data: slices.Clone(entry.Data)}
-	}
 }
 
 // truncateSuffix removes the entries from index onward.
@@ -134,9 +120,6 @@ func (s *store) truncateSuffix(index uint64) {
 	if index <= s.lastIndex() {
 		s.locations = s.locations[:index-s.baseIndex-1]
 		s.cache, s.cacheSize = nil, 0
-	}
-	if index <= s.lastChange.GetIndex() {
-		s.lastChange = nil
 	}
 }
 
@@ -184,7 +167,7 @@ func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
 // InitialState implements raft.Storage.
 func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)},
-		&raftpb.ConfState{Voters: s.checkpoint.Voters, Learners: s.checkpoint.Learners, AutoLeave: new(false)}, nil
+		&raftpb.ConfState{Voters: s.checkpoint.Voters, VotersOutgoing: s.checkpoint.OutgoingVoters, Learners: s.checkpoint.Learners, AutoLeave: new(false)}, nil
 }
 
 // Entries implements raft.Storage. Raft asks only for durable entries, as wal.Log.Read requires.

@@ -17,7 +17,7 @@ func (r *replica) GetTerm() *wire.ReplicaTerm {
 // reportTerm answers a GetTermRequest, which stands in for a heartbeat of the leader. A recovering
 // replica refuses it, because it may have forgotten a vote in a higher term.
 func (r *replica) reportTerm(call rpc.Call) {
-	if !r.recovery.isTrusted() {
+	if !r.recovery.IsTrusted() {
 		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "replica %d of group %d is recovering", r.id, r.group))
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -28,7 +29,7 @@ type worker struct {
 	overload        overloadDetector
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
-	runID           uint64                      // Random, and 0 before the first RAFT_LOG_PROOF.
+	runID           uint64                      // Random. It stands for that of a replica that the node does not have.
 
 	nextTickAt      time.Duration
 	checkpointCount int // The checkpoints in progress.
@@ -50,9 +51,10 @@ func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(grou
 
 // start opens the worker's share of stores and starts its timer at a random phase.
 func (w *worker) start(stores []*store) {
+	w.runID = w.loop.Rand().Uint64()
 	for _, s := range stores {
 		if w.owns(s.group) {
-			w.addReplica(s, w.decideInitialRecovery(s)).campaignAtStartup()
+			w.startReplica(s).campaignAtStartup()
 		}
 	}
 	w.scheduleTick(w.drawDuration(w.config.Timing.HeartbeatInterval))
@@ -80,9 +82,9 @@ func (w *worker) tick() {
 	w.maintainLog()
 }
 
-func (w *worker) addReplica(s *store, recovery recovery) *replica {
+func (w *worker) addReplica(s *store, state *recovery.State) *replica {
 	w.host.replicaCount.Add(1)
-	r := newReplica(w, s, recovery)
+	r := newReplica(w, s, state)
 	w.replicas = append(w.replicas, r)
 	w.replicasByGroup[s.group] = r
 	r.openStateMachine()
@@ -156,9 +158,9 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	}
 	r := w.replicasByGroup[message.Group]
 	switch {
-	case message.Type == wire.RaftMessageType_RAFT_LOG_QUERY:
-		w.receiveLogQuery(r, message)
-	case r != nil && (r.id == message.To || message.Type == wire.RaftMessageType_RAFT_REMOVAL_QUERY):
+	case message.Type == wire.RaftMessageType_RAFT_PROBE:
+		w.receiveProbe(r, message)
+	case r != nil && r.id == message.To:
 		r.receive(message)
 	case r != nil && r.id > message.To, message.To <= w.removedIDs[message.Group]:
 		// The sender has not applied the removal of that incarnation. A replica that can win has.
@@ -169,7 +171,7 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 			w.destroyRemovedReplica(r)
 		}
 		state := &wire.ReplicaState{Group: message.Group, ReplicaId: message.To}
-		w.addReplica(newStore(w.config, w.host.allocateSpace(), state), newRecovery(w.loop)).receive(message)
+		w.startReplica(newStore(w.config, w.host.allocateSpace(), state)).receive(message)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
 )
@@ -27,6 +28,9 @@ type Config struct {
 	// VersionMemoryLimit is the budget of all shards' stores, in bytes. It must be positive.
 	VersionMemoryLimit int64
 	Logger             *slog.Logger
+	// OpenMarker returns the restart marker of the node, with groupCount slots, or nil. It is called at most once,
+	// outside the loops, and may be nil itself.
+	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
 	// cluster, Join names another cluster, or the cluster refuses new nodes. If it is nil, the node panics.
 	OnFailure func(error)

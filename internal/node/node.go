@@ -21,6 +21,7 @@ import (
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 )
 
@@ -112,9 +113,13 @@ func (n *Node) resume() {
 
 // openHost recovers the stored replicas. It may block.
 func (n *Node) openHost(record *wire.NodeIdentity) error {
+	var marker recovery.Marker
+	if n.config.OpenMarker != nil {
+		marker = n.config.OpenMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
+	}
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
-		OpenStateMachine: n.openStateMachine, MemoryLimit: n.config.MemoryLimit,
+		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit,
 		Logger: n.config.Logger, Timing: n.config.Timing,
 	}, record.ClusterMap)
 	if err != nil {

@@ -59,7 +59,7 @@ func (n *Node) handleAdmin(call rpc.Call) {
 func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
 	response := new(wire.RecoverResponse)
 	for _, replica := range report.Replicas {
-		// A replica whose peers have lost their disks is trusted, but finds no leader. Vouch skips an empty one.
+		// A replica whose peers have lost their disks is trusted, but finds no leader. ForceTrust skips an empty one.
 		if replica.Status.LastIndex > 0 && (replica.Status.Recovering || replica.Status.LeaderNodeId == 0) {
 			response.Replicas = append(response.Replicas, replica.Status)
 			response.Warnings = append(response.Warnings, describePossibleLoss(replica.Status))
@@ -70,8 +70,8 @@ func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.N
 		reply()
 		return
 	}
-	n.config.Logger.Warn("an operator vouched for this node's disk", "replica_count", len(response.Replicas))
-	host.Vouch(func() {
+	n.config.Logger.Warn("an operator declared this node's disk current", "replica_count", len(response.Replicas))
+	host.ForceTrust(func() {
 		n.loop.Post(func() {
 			reply()
 			n.reportSoon()

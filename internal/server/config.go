@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 )
 
@@ -19,6 +20,10 @@ type Config struct {
 	Advertise     string   // The host:port by which others reach the node. Defaults to Listen.
 	Zone          string   // The failure domain. May be empty.
 	Join          []string // Some nodes of the cluster. May include this one.
+
+	// RuntimeDirectory holds the restart marker, in a subdirectory of the user. It must not be copied or restored
+	// with DataDirectory. If it is empty, every restart counts as a reboot.
+	RuntimeDirectory string
 
 	// MemoryLimit is the budget of the process in bytes. Zero selects DefaultMemoryLimit. It covers
 	// garbage only if the process has called TuneGarbageCollector.
@@ -42,8 +47,18 @@ func (c *Config) complete() error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("no data directory is set")
+	case c.RuntimeDirectory != "" && isWithin(c.RuntimeDirectory, c.DataDirectory):
+		return fmt.Errorf("runtime directory %s is within data directory %s, so it could not reveal a stale copy", c.RuntimeDirectory, c.DataDirectory)
 	case c.MemoryLimit < MinMemoryLimit:
 		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d MiB", c.MemoryLimit, MinMemoryLimit>>20)
 	}
 	return nil
+}
+
+// isWithin compares absolute paths, without following symbolic links.
+func isWithin(path, directory string) bool {
+	path, pathErr := filepath.Abs(path)
+	directory, directoryErr := filepath.Abs(directory)
+	relativePath, err := filepath.Rel(directory, path)
+	return cmp.Or(pathErr, directoryErr, err) == nil && filepath.IsLocal(relativePath)
 }

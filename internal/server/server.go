@@ -13,6 +13,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/eventloop"
@@ -33,6 +34,7 @@ type Server struct {
 	store     *store
 	loops     []*eventloop.Runner
 	node      *node.Node
+	marker    atomic.Pointer[markerFile]
 
 	closeOnce      sync.Once
 	closeRequested chan struct{}
@@ -130,6 +132,7 @@ func (s *Server) startNode() error {
 		VersionMemoryLimit: memory.versions,
 		Logger:             s.config.Logger,
 		OnFailure:          s.reportFailure,
+		OpenMarker:         s.openMarker,
 		MarkOnlyCopy:       s.markOnlyCopy,
 		OutcomeRetention:   s.config.OutcomeRetention,
 		ReplaceAfter:       s.config.ReplaceAfter,
@@ -198,5 +201,5 @@ func (s *Server) stopNode() error {
 	if isClosed(s.halted) {
 		return nil // A failed log or engine cannot be closed.
 	}
-	return s.store.close()
+	return errors.Join(s.store.close(), s.marker.Swap(nil).close())
 }

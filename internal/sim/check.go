@@ -35,6 +35,9 @@ func (s *simulation) checkRecovery() error {
 	if err := s.waitUntil(recoveryTimeout, s.commitFinalTxn); err != nil {
 		return fmt.Errorf("no progress: %w", err)
 	}
+	if err := s.checkRestart(); err != nil {
+		return err
+	}
 	if count := s.coverage["log: invariant violation"]; count > 0 {
 		return fmt.Errorf("shards logged %d invariant violations", count)
 	}
@@ -42,13 +45,13 @@ func (s *simulation) checkRecovery() error {
 }
 
 // waitForRecovery intervenes only where that is documented as necessary, after a machine is gone for good:
-// a group with a restarted replica needs `primakv recover`. All other disks are current.
+// a group with a rebooted replica needs `primakv recover`. All other disks are current.
 func (s *simulation) waitForRecovery() error {
 	if s.detectRepair() || !s.damaged.isLost {
 		return s.waitUntil(recoveryTimeout, s.checkReplicas)
 	}
 	s.addSpareMachines()
-	if s.waitUntil(vouchDelay, s.checkReplicas) != nil {
+	if s.waitUntil(recoverDelay, s.checkReplicas) != nil {
 		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
 		for _, m := range s.machines {
 			if !m.isLost && slices.ContainsFunc(m.node.GetStatus().Report.Replicas, isUnconfirmed) {

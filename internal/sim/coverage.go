@@ -40,8 +40,8 @@ func (o *observer) countRaftMessage(sender string, message *wire.RaftMessage) {
 		o.coverage["raft: new leader"]++
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		o.coverage["raft: leadership transfer"]++
-	case message.Abstains:
-		o.coverage["raft: abstention"]++
+	case len(message.DesiredNodeIds) > 0:
+		o.coverage["raft: vote of an empty replica"]++
 	case message.Chunk.GetIsLast() && message.Chunk.Sequence > 1:
 		o.coverage["raft: snapshot of several chunks"]++
 	}

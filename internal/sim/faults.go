@@ -27,6 +27,7 @@ var faults = []fault{
 	{"graceful restart", (*simulation).restartGracefully},
 	{"lost machine", (*simulation).loseMachine},
 	{"stale majority", (*simulation).assembleStaleMajority},
+	{"former host", (*simulation).returnToFormerHost},
 	{"partition", (*simulation).partitionNetwork},
 	{"isolated node", (*simulation).isolateNode},
 	{"isolated node", (*simulation).isolateNode},

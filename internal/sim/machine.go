@@ -11,6 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -22,14 +23,16 @@ type disk struct {
 
 // machine runs one node at a time.
 type machine struct {
-	sim      *simulation
-	address  string
-	disk     disk
-	oldCopy  *disk      // An earlier crash-consistent state of disk, or nil.
-	endpoint *endpoint  // The latest process.
-	loops    []*process // Those of endpoint.
-	node     *node.Node // Runs on loops.
-	isLost   bool       // The machine never starts again.
+	sim        *simulation
+	address    string
+	disk       disk
+	oldCopy    *disk           // An earlier crash-consistent state of disk, or nil.
+	marker     recovery.Marker // nil until the node opens it on its present host.
+	formerHost *formerHost     // May be nil.
+	endpoint   *endpoint       // The latest process.
+	loops      []*process      // Those of endpoint.
+	node       *node.Node      // Runs on loops.
+	isLost     bool            // The machine never starts again.
 }
 
 func (s *simulation) addMachine() *machine {
@@ -86,6 +89,7 @@ func (m *machine) start() {
 		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,
 		Logger:             slog.New(logCounter{s, m.address}),
 		OnFailure:          func(err error) { panic(err) },
+		OpenMarker:         m.openMarker,
 		VersionRetention:   s.settings.versionRetention,
 		OutcomeRetention:   s.settings.outcomeRetention,
 		ReportInterval:     s.settings.reportInterval,
@@ -98,8 +102,16 @@ func (m *machine) start() {
 	m.node, m.endpoint.handler, m.endpoint.receiver = started, started, started
 }
 
-// crash kills the node and drops a random part of its unsynced writes.
+// crash is killProcess, and in half of the cases also loses the marker.
 func (m *machine) crash() {
+	m.killProcess()
+	if m.sim.scheduler.Rand().IntN(2) == 0 {
+		m.leaveHost()
+	}
+}
+
+// killProcess kills the node and drops a random part of its unsynced writes.
+func (m *machine) killProcess() {
 	m.endpoint.kill(m.endpoint.Rand().IntN(2) == 0)
 	m.disk = m.captureDisk()
 }

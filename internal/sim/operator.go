@@ -12,8 +12,8 @@ const (
 	operatorTimeout = 2 * time.Second
 	// recoveryTimeout is how long the cluster may take to reach each goal once faults have stopped.
 	recoveryTimeout = time.Minute
-	// vouchDelay is how long the operator waits for the replacement of a lost machine.
-	vouchDelay = 10 * time.Second
+	// recoverDelay is how long the operator waits for the replacement of a lost machine.
+	recoverDelay = 10 * time.Second
 )
 
 // runUntilDone calls start and advances time until the operation that it starts calls done.

@@ -15,8 +15,8 @@ func involvesNode(message *wire.RaftMessage, nodeID uint32) bool {
 	return keyspace.GetNodeID(message.From) == nodeID || keyspace.GetNodeID(message.To) == nodeID
 }
 
-// forgottenVote is an election in which node 3 votes for node 2 and forgets it. Node 1 then admits
-// node 3 in the previous term, and they commit a value that the node lateID lacks.
+// forgottenVote is an election in which node 3 votes for node 2 and forgets it. Node 1 then accepts
+// node 3 in the previous term, and they commit a value that node 2 lacks.
 type forgottenVote struct {
 	*testCluster
 	candidate      *replica
@@ -38,17 +38,16 @@ func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
 	c.Advance(time.Millisecond)
 	c.getReplica(3, 0).forgetLeader()
 	c.getReplica(lateID, 0).forgetLeader()
+	clear(c.sentCounts)
 	f.candidate.campaign()
-	c.waitUntil(time.Second, func() bool { return len(f.candidate.ballots.votes) == 2 })
+	c.waitUntil(time.Second, func() bool { return c.sentCounts[wire.RaftMessageType_RAFT_VOTE_RESPONSE] == 1 })
 
 	f.restoreVote = c.copyDisk(3)
 	restore()
 	c.start(3)
-	c.filter = func(message *wire.RaftMessage) bool {
-		return !involvesNode(message, 2) && (!involvesNode(message, lateID) || message.Type != wire.RaftMessageType_RAFT_APPEND)
-	}
+	c.filter = func(message *wire.RaftMessage) bool { return !involvesNode(message, 2) }
 	c.Advance(0)
-	c.waitUntil(time.Second, c.getReplica(3, 0).recovery.isTrusted)
+	c.waitUntil(time.Second, c.getReplica(3, 0).recovery.IsTrusted)
 	c.write(0, 1)
 	require.True(c.t, c.getReplica(1, 0).isServing())
 	require.Equal(c.t, raft.StateCandidate, f.candidate.role)
@@ -60,9 +59,10 @@ func (f *forgottenVote) requireLateVoteElectsNobody() {
 	f.filter = func(message *wire.RaftMessage) bool { return !involvesNode(message, 1) }
 	f.Advance(time.Millisecond)
 	f.getReplica(f.lateID, 0).forgetLeader()
+	f.delayedRequest.Index = f.getReplica(f.lateID, 0).store.lastIndex() // See requestVoteDespiteRejoin.
 	f.getReplica(f.lateID, 0).receive(f.delayedRequest)
 	f.Advance(10 * time.Millisecond)
-	require.Len(f.t, f.candidate.ballots.votes, 3)
+	require.Equal(f.t, 2, f.sentCounts[wire.RaftMessageType_RAFT_PROBE], "node 2 does not have 3 votes")
 	require.Nil(f.t, f.candidate.leadership)
 	require.Less(f.t, f.candidate.store.lastTerm(), f.candidate.store.term, "node 2 has led its term")
 }
@@ -87,11 +87,11 @@ func TestRestoredVoteDoesNotElectACandidate(t *testing.T) {
 	f.write(0, 1)
 }
 
-// Node 2 has not applied its own removal, after which nodes 1 and 4 can admit node 3 without it.
+// Node 2 has not applied its own removal, after which nodes 1 and 4 can accept node 3 without it.
 func TestForgottenVoteDoesNotElectARemovedCandidate(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, []uint32{1, 2, 3, 4})
 	leader := c.getReplica(1, 0)
-	index := leader.store.lastIndex() + 1
+	index := leader.store.lastIndex() + 2
 	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || message.To != 2 }
 	c.setPlacement(0, 1, 3, 4)
 	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })

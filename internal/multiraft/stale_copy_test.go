@@ -16,7 +16,7 @@ func TestVoteFromAnotherRestartThanThePreVoteDoesNotCount(t *testing.T) {
 	c.crash(1, 2, 3)
 	c.filter = func(message *wire.RaftMessage) bool {
 		if message.Type == wire.RaftMessageType_RAFT_VOTE_RESPONSE {
-			message.Nonce += 2
+			message.RunId += 2
 		}
 		return true
 	}
@@ -27,7 +27,7 @@ func TestVoteFromAnotherRestartThanThePreVoteDoesNotCount(t *testing.T) {
 	c.waitUntilConverged()
 }
 
-func TestLeaderOnAnOldCopyCannotWinItsTermAgain(t *testing.T) {
+func TestLeaderOnAStaleCopyCannotWinItsTermAgain(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.crash(1)
 	voter := c.getReplica(2, 0)
@@ -62,25 +62,39 @@ func TestHeartbeatDoesNotCommitAConflictingSuffix(t *testing.T) {
 	require.Equal(t, commit, stale.store.commit)
 }
 
-// startPromotion returns once the learner 4 has caught up. Its promotion is the entry at index.
+// startPromotion returns once the learner 4 has rejoined. Its promotion begins at index.
 func startPromotion(t *testing.T) (c *testCluster, leader *replica, index uint64) {
 	c = startCluster(t, 1, Timing{}, 4, threeNodes)
 	c.setPlacement(0, 1, 2, 3, 4)
 	leader = c.getReplica(1, 0)
-	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Learners) == 1 })
-	return c, leader, leader.store.lastIndex() + 1
+	return c, leader, c.waitUntilPromotionIsNext(leader)
+}
+
+// waitUntilPromotionIsNext returns the index of the next entry, which begins the promotion of the leader's learner.
+func (c *testCluster) waitUntilPromotionIsNext(leader *replica) uint64 {
+	c.waitUntil(time.Minute, func() bool {
+		// The learner's rejoin appends an entry after the one that added it.
+		return len(leader.applied.Learners) == 1 && leader.store.commit > keyspace.GetIncarnation(leader.applied.Learners[0])
+	})
+	return leader.store.lastIndex() + 1
+}
+
+// waitUntilRemovalIsNext returns the index of the next entry, which begins the removal of a move's source.
+func (c *testCluster) waitUntilRemovalIsNext(leader *replica) uint64 {
+	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Voters) == 4 && !leader.isJoint() })
+	return leader.store.lastIndex() + 1
 }
 
 // Nodes 1 and 2 are a majority before the promotion, and nodes 1, 3 and 4 after it. They share only
 // node 1, which forgets an urgent write that followed the promotion and reached only node 2.
-func TestEntryAfterAChangeNeedsAMajorityOfTheNewVoters(t *testing.T) {
+func TestEntryAfterAnUnappliedChangeSurvivesALostDisk(t *testing.T) {
 	c, leader, index := startPromotion(t)
-	requireUrgentWriteAwaitsPromotion(t, c, leader, index)
+	requireUrgentWriteSurvives(t, c, leader, index)
 }
 
 // A batch can end with a proposal, at maxRoundsPerBatch, and the tick that proposes the promotion can
 // precede the next batch.
-func TestChangeAfterAProposalWithoutAReadyBlocksProposals(t *testing.T) {
+func TestChangeAfterAProposalWithoutAReadyLosesNoEntry(t *testing.T) {
 	c, leader, index := startPromotion(t)
 	c.waitUntil(time.Second, func() bool {
 		learner := leader.leadership.getPeer(leader.applied.Learners[0])
@@ -89,11 +103,11 @@ func TestChangeAfterAProposalWithoutAReadyBlocksProposals(t *testing.T) {
 	leader.machine.HandleCall(rpc.Call{Request: c.makeWrite(0, 0), Responder: newResponder(func(*wire.Response) {})})
 	require.True(t, leader.propose())
 	leader.tick()
-	requireUrgentWriteAwaitsPromotion(t, c, leader, index+1)
+	requireUrgentWriteSurvives(t, c, leader, index+1)
 }
 
-// requireUrgentWriteAwaitsPromotion takes the index of the promotion, of which leader has no acknowledgement.
-func requireUrgentWriteAwaitsPromotion(t *testing.T, c *testCluster, leader *replica, index uint64) {
+// requireUrgentWriteSurvives takes the index of the promotion, of which leader has no acknowledgement.
+func requireUrgentWriteSurvives(t *testing.T, c *testCluster, leader *replica, index uint64) {
 	c.filter = func(message *wire.RaftMessage) bool {
 		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.Index < index
 	}
@@ -117,13 +131,17 @@ func requireUrgentWriteAwaitsPromotion(t *testing.T, c *testCluster, leader *rep
 	restore()
 	c.filter = nil
 	c.start(1)
+	require.NotNil(t, *response)
+	require.Nil(t, (*response).Error)
+	c.requireNoLeader()
+	c.start(2)
+	c.waitUntilConverged()
 	c.write(0, 1)
-	require.Nil(t, *response)
 }
 
 // Nodes 2 and 3 are a majority before the promotion, which only nodes 1 and 4 have applied. If they
-// elect node 2 and node 3 forgets its vote, nodes 1, 3 and 4 elect another leader in the same term.
-func TestElectionNeedsAMajorityOfAnUnappliedConfiguration(t *testing.T) {
+// elect node 2 and node 3 forgets its vote, nodes 1, 3 and 4 must not elect another leader in the same term.
+func TestOldAndNewVotersElectNoTwoLeadersInOneTerm(t *testing.T) {
 	c, leader, index := startPromotion(t)
 	isWithLeader := func(id uint64) bool { return id == 1 || keyspace.GetNodeID(id) == 4 }
 	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || isWithLeader(message.To) }
@@ -143,81 +161,64 @@ func TestElectionNeedsAMajorityOfAnUnappliedConfiguration(t *testing.T) {
 	c.start(voterID)
 	c.Advance(3 * time.Second)
 	c.filter = nil
-	c.write(0, 1)
+	c.requireNoLeader()
 	c.getNode(candidateID).isIsolated = false
 	c.waitUntilConverged()
+	c.write(0, 1)
 }
 
-func TestLearnerHelpsToElectALeaderDuringItsPromotion(t *testing.T) {
+func TestLeaderCrashDuringAPromotion(t *testing.T) {
 	c, leader, index := startPromotion(t)
 	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
 	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
 	c.Advance(10 * time.Millisecond)
 	c.crash(1)
 	c.filter = nil
-	require.Len(t, c.getReplica(2, 0).listNextVoters(), 4)
+	require.True(t, hasUncommittedChange(c.getReplica(2, 0)))
 	require.Len(t, c.getReplica(2, 0).applied.Voters, 3)
 	c.write(0, 1)
 }
 
-// commitReplaceableEntry lets node 2 inherit the promotion, and commit its first entry with node 3, a majority
-// of the old voters. restore returns node 3 to a disk without that entry.
-func commitReplaceableEntry(t *testing.T) (c *testCluster, successor *replica, restore func()) {
-	c, leader, index := startPromotion(t)
-	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index || involvesNode(message, 4) }
-	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
-	c.Advance(10 * time.Millisecond)
-	restore, successor = c.copyDisk(3), c.getReplica(2, 0)
-	c.filter = func(message *wire.RaftMessage) bool {
-		return !involvesNode(message, 1) && (!involvesNode(message, 4) || !isFromLeader(message))
-	}
-	c.Advance(time.Millisecond)
-	c.getReplica(3, 0).forgetLeader()
-	c.getReplica(4, 0).forgetLeader()
-	successor.campaign()
-	c.waitUntil(time.Second, successor.isServing)
-	return c, successor, restore
-}
-
-// Node 3 forgets the first entry of node 2, and nodes 1, 3 and 4 commit another at its index.
+// Node 2 stays trusted while an operator makes nodes 1 and 3 continue from stale copies.
 func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
-	c, successor, restore := commitReplaceableEntry(t)
-	index := successor.store.lastIndex() - 1
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	restore1, restore3, diverged := c.copyDisk(1), c.copyDisk(3), c.getReplica(2, 0)
+	c.getReplica(1, 0).appendEntry(nil)
+	c.Advance(time.Second)
+	index := diverged.store.commit
 	c.getNode(2).isIsolated = true
-	restore()
-	c.start(3)
-	c.filter = nil
-	c.waitUntil(time.Minute, func() bool { return c.getReplica(4, 0).store.commit > index })
+	restore1()
+	restore3()
+	c.start(1, 3)
+	c.forceTrust(1)
+	c.forceTrust(3)
 	c.write(0, 1)
-	require.NotEqual(t, successor.store.termAt(index+1), c.getReplica(4, 0).store.termAt(index+1))
+	require.NotEqual(t, diverged.store.termAt(index), c.getReplica(1, 0).store.termAt(index))
 	c.getNode(2).isIsolated = false
 	c.waitUntilConverged()
 }
 
-// Only the learner keeps the first entry of a leader that inherited its promotion. It cannot campaign,
-// and the restarted node 1 needs its vote for the next configuration.
+// Only the learner keeps the first entry of a leader that inherited its promotion, so it does not know that it may
+// campaign. Node 2 knows that the joint configuration is committed, and needs the learner's vote.
 func TestLearnerWithTheLongestLogDoesNotBlockAnElection(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, []uint32{1, 2})
-	c.write(0, 10)
-	c.setPlacement(0, 1, 2, 3)
-	leader := c.getReplica(1, 0)
-	c.waitUntil(time.Minute, func() bool { return len(leader.applied.Learners) == 1 })
-	index := leader.store.lastIndex() + 1
-	c.filter = func(message *wire.RaftMessage) bool {
-		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.From != 2 || message.Index < index
+	s := startScript(t, 3, 1, 2)
+	s.filter = nil
+	s.write(0, 10)
+	s.setPlacement(0, 1, 2, 3)
+	leader := s.getReplica(1, 0)
+	index := s.waitUntilPromotionIsNext(leader)
+	s.filter = func(message *wire.RaftMessage) bool {
+		return message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE || message.Index < index
 	}
-	c.waitUntil(time.Second, func() bool { return leader.store.lastIndex() == index })
-	c.Advance(10 * time.Millisecond)
-	restore := c.copyDisk(1)
-	c.crash(1)
-	c.filter = func(message *wire.RaftMessage) bool {
-		return message.Type != wire.RaftMessageType_RAFT_APPEND || message.To != 2
-	}
-	c.start(1)
-	c.waitUntil(time.Minute, func() bool { return c.getReplica(3, 0).store.lastIndex() > index })
-	restore()
-	c.filter = nil
-	c.start(1)
-	c.waitUntilConverged()
-	require.Len(t, c.histories[0], 10)
+	s.waitUntil(time.Second, func() bool { return leader.store.lastIndex() == index })
+	s.Advance(10 * time.Millisecond)
+	s.filter = s.recordMessage
+	s.failQuorumCheck(1)
+	s.elect(1, 2)
+	s.replicate(1, 3)
+	s.deliver(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_APPEND, From: 1, To: 2, Term: leader.store.term, Index: index, LogTerm: leader.store.termAt(index), Commit: index})
+	s.restartOn(1, func() { s.wipe(1) })
+	require.True(t, s.getReplica(2, 0).isJoint())
+	require.False(t, s.getReplica(3, 0).isJoint())
+	s.requireRecovery(10)
 }

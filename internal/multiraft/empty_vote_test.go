@@ -13,7 +13,7 @@ import (
 )
 
 // Only node 1 has all entries. As the preferred leader, it repeats its pre-vote every 200 ms.
-func TestAbstentionBecomesFinalOnASlowNetwork(t *testing.T) {
+func TestEmptyVoteCountsOnASlowNetwork(t *testing.T) {
 	for _, nodeIDs := range [][]uint32{threeNodes, {1, 2, 3, 4, 5}} {
 		for roundTrip := 30 * time.Millisecond; roundTrip <= 270*time.Millisecond; roundTrip += 40 * time.Millisecond {
 			t.Run(fmt.Sprintf("%d voters, round trip of %v", len(nodeIDs), roundTrip), func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestOneOfTwoVotersMayBeWiped(t *testing.T) {
 }
 
 // Node 1 returns to a state in which its only other voter was node 2, which has since lost its tombstone.
-func TestWipedNodeDoesNotAbstainForAnOldConfigurationOfTwo(t *testing.T) {
+func TestWipedNodeDoesNotVoteForAnOldConfigurationOfTwo(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, []uint32{1, 2})
 	restore := c.copyDisk(1)
 	for _, nodeIDs := range [][]uint32{{1, 2, 3}, {1, 3, 4}} {
@@ -75,10 +75,10 @@ func TestWipedNodeDoesNotAbstainForAnOldConfigurationOfTwo(t *testing.T) {
 }
 
 // Node 2 has not applied its removal, after which node 1 has acknowledged values alone.
-func TestOnlyVoterOfTheNextConfigurationCannotAbstain(t *testing.T) {
+func TestOnlyVoterOfTheNextConfigurationCannotVoteWhenEmpty(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 2, []uint32{1, 2})
 	leader := c.getReplica(1, 0)
-	index := leader.store.lastIndex() + 1
+	index := leader.store.lastIndex() + 2
 	c.filter = func(message *wire.RaftMessage) bool { return message.Commit < index }
 	c.setPlacement(0, 1)
 	c.waitUntil(time.Second, func() bool { return leader.applied.AppliedIndex == index })
@@ -91,7 +91,7 @@ func TestOnlyVoterOfTheNextConfigurationCannotAbstain(t *testing.T) {
 
 // Nodes 2 and 3 have left the group, node 2 without knowing it and node 3 without a tombstone. Three desired
 // nodes lose their disks in sequence, and each confirms the log of node 2 before it is rebuilt.
-func TestWitnessesThatLoseTheirDisksInSequenceConfirmNoAbstention(t *testing.T) {
+func TestProbedNodesThatLoseTheirDisksInSequenceConfirmNoEmptyVote(t *testing.T) {
 	s := startScript(t, 6, 1, 2, 3)
 	s.filter = nil
 	restore := s.copyDisk(1)
@@ -102,17 +102,17 @@ func TestWitnessesThatLoseTheirDisksInSequenceConfirmNoAbstention(t *testing.T) 
 	s.write(0, 10)
 	s.waitUntilConverged()
 	s.filter = func(message *wire.RaftMessage) bool {
-		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_LOG_QUERY
+		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_PROBE
 	}
 	s.start(2, 3)
 	s.Advance(5 * time.Millisecond)
-	deliverQuery := func(id uint32) { s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_LOG_QUERY, 3, id)) }
+	deliverProbe := func(id uint32) { s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PROBE, 2, id)) }
 	awaitRebuild := func() {
 		s.leaderID, s.followerIDs = 4, []uint32{1, 5, 6}
 		s.waitUntil(10*time.Second, func() bool {
 			return !slices.ContainsFunc(s.followerIDs, func(id uint32) bool {
 				r := s.getReplica(id, 0)
-				return r == nil || !r.recovery.isTrusted() || !r.isVoter(r.id) || r.applied.AppliedIndex != s.getReplica(4, 0).store.lastIndex()
+				return r == nil || !r.recovery.IsTrusted() || !r.isVoter(r.id) || r.applied.AppliedIndex != s.getReplica(4, 0).store.lastIndex()
 			})
 		})
 		s.leaderID = 0
@@ -121,21 +121,28 @@ func TestWitnessesThatLoseTheirDisksInSequenceConfirmNoAbstention(t *testing.T) 
 	confirmOnWipedNodes := func() {
 		for _, id := range []uint32{5, 6} {
 			s.restartOn(id, func() { s.wipe(id) })
-			deliverQuery(id)
+			deliverProbe(id)
 			awaitRebuild()
 		}
 	}
 
-	s.campaign(2, 3)
-	confirmOnWipedNodes()
+	// The pre-vote passes its log check, as if it had preceded the removals.
 	s.restartOn(1, restore)
-	deliverQuery(1)
-	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PRE_VOTE, 2, 1))
+	s.campaign(2, 1, 3)
+	filter := s.filter
+	s.filter = func(message *wire.RaftMessage) bool {
+		message.Commit, message.CommitTerm = 0, 0
+		return filter(message)
+	}
+	for _, id := range []uint32{1, 5, 6} {
+		deliverProbe(id)
+	}
+	s.filter = filter
 	s.requestVotes(2, 1, 3)
-	deliverQuery(1)
+	deliverProbe(1)
 	awaitRebuild()
 	confirmOnWipedNodes()
-	require.Len(t, s.getReplica(2, 0).ballots.votes, 3)
+	require.Equal(t, 3, s.countGrants(2))
 	require.Nil(t, s.getReplica(2, 0).leadership, "node 2 leads without the acknowledged values")
 	s.requireRecovery(10)
 }

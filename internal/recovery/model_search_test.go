@@ -1,4 +1,4 @@
-package multiraft
+package recovery
 
 import (
 	"fmt"
@@ -26,7 +26,7 @@ type tracedState struct {
 
 // modelSearch visits every reachable state in breadth-first order, so a violation has a shortest trace.
 type modelSearch struct {
-	configurations []string // The voters before and after each change, one digit per replica.
+	configurations []string // The voters before and after each change, one digit per replica. "12&123" is a joint configuration.
 	limits         modelBudget
 	mutant         modelMutant
 
@@ -39,13 +39,21 @@ type modelSearch struct {
 
 // searchModel starts with replica 1 as the leader of term 1, and its first entry in every log.
 func searchModel(configurations []string, limits modelBudget, mutant modelMutant) (stateCount int, violation string) {
+	if mutant == changeIsASingleStep {
+		configurations = slices.DeleteFunc(configurations, func(voters string) bool { return strings.Contains(voters, "&") })
+	}
 	m := &modelSearch{configurations: configurations, limits: limits, mutant: mutant, seed: maphash.MakeSeed(), fingerprints: map[uint64]struct{}{}}
 	var initial modelState
 	initial.terms[1] = modelTerm{entries: [maxModelIndex + 1]modelEntry{1: {term: 1}}, lastIndex: 1, commit: 1}
 	for configuration, voters := range configurations {
-		for _, digit := range voters {
+		for _, digit := range strings.ReplaceAll(voters, "&", "") {
 			r := &initial.replicas[digit-'1']
 			r.membership, r.modelDisk = r.membership|1<<configuration, modelDisk{term: 1, last: logPosition{1, 1}}
+			if outgoing, incoming, isJoint := strings.Cut(voters, "&"); isJoint && !strings.ContainsRune(incoming, digit) {
+				r.outgoingOnly |= 1 << configuration
+			} else if !strings.ContainsRune(outgoing, digit) {
+				r.incomingOnly |= 1 << configuration
+			}
 		}
 	}
 	initial.replicas[0].role = modelLeader
@@ -60,6 +68,8 @@ func searchModel(configurations []string, limits modelBudget, mutant modelMutant
 
 func (m *modelSearch) getFinalConfiguration() uint8 { return uint8(len(m.configurations) - 1) }
 
+func (m *modelSearch) hasMarkers() bool { return m.limits.resumes > 0 }
+
 func (m *modelSearch) expand(s *modelState) {
 	for id := range s.replicas {
 		r := &s.replicas[id]
@@ -73,12 +83,13 @@ func (m *modelSearch) expand(s *modelState) {
 		case modelLeader:
 			m.proposeEntries(s, id)
 			m.applyChange(s, id)
+			m.acceptWithFence(s, id)
 		}
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
-		m.adoptEntries(s, id)
 		m.restartReplica(s, id)
 		m.loseDisk(s, id)
+		m.returnToOtherHost(s, id)
 		m.endLossOfRemovedReplica(s, id)
 	}
 }
@@ -87,11 +98,11 @@ func (m *modelSearch) expand(s *modelState) {
 func (m *modelSearch) visit(s *modelState, step modelStep) {
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if r.role == modelCandidate && s.campaigns[r.vote].isQuerying {
-			m.reportViolation(step, m.collectProofs(s, id))
+		if r.role == modelCandidate && s.campaigns[r.vote].isProbing {
+			m.reportViolation(step, m.confirmVotes(s, id))
 		}
 		if r.role == modelLeader {
-			m.commitAndAdmit(s, r.term)
+			m.commitAndAccept(s, r.term)
 		}
 	}
 	s.normalize()
@@ -104,15 +115,12 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 	m.reportViolation(step, s.findLostEntry())
 }
 
-// findLostEntry requires each committed command or change in the log of the leader of each later term.
+// findLostEntry requires each committed entry in the log of the leader of each later term.
 // With one leader per term, no two replicas then commit different commands at one index.
 func (s *modelState) findLostEntry() string {
 	for term := range s.terms {
 		t := &s.terms[term]
 		index := t.commit
-		for index > 0 && t.entries[index].term != t.entries[index-1].term {
-			index-- // An empty entry may be replaced: see conflictsWithCommitted.
-		}
 		for later := term + 1; later < len(s.terms); later++ {
 			if s.terms[later].lastIndex != 0 && !s.terms[later].contains(t.getPosition(index)) {
 				return fmt.Sprintf("the leader of term %d lacks index %d, which was committed in term %d", later, index, term)

@@ -1,4 +1,4 @@
-package multiraft
+package recovery
 
 import "hash/maphash"
 
@@ -11,7 +11,7 @@ const (
 	maxModelReplicas  = 5
 	maxModelCampaigns = 3
 	maxModelTerm      = 1 + maxModelCampaigns
-	maxModelIndex     = 8
+	maxModelIndex     = 9
 )
 
 // modelState has no pointers and no padding, so it is copied and hashed as plain memory. Nothing in it
@@ -27,8 +27,9 @@ type modelHistory struct {
 	used      modelBudget
 }
 
-// modelBudget counts the steps that a search bounds.
-type modelBudget struct{ campaigns, commands, restarts, losses uint8 }
+// modelBudget counts the steps that a search bounds. restarts are without a marker, and resumes are with one.
+// A search without resumes tracks no fence.
+type modelBudget struct{ campaigns, commands, restarts, losses, resumes uint8 }
 
 // modelTerm is the state of the leader of one term. It outlives the leader, as its messages do.
 type modelTerm struct {
@@ -44,6 +45,7 @@ type modelEntry struct {
 	configuration uint8 // After this entry.
 	// applied is the leader's configuration when it appended the entry. Each append with the entry commits it.
 	applied uint8
+	fence   logPosition // The lowest that the leader has sent with the entry.
 }
 
 // logPosition names an entry, and so the log that ends with it.
@@ -54,10 +56,12 @@ func (p logPosition) isBehind(other logPosition) bool {
 }
 
 type modelCampaign struct {
-	term          uint8
-	last          logPosition
-	applied, next uint8 // The candidate's configurations.
-	isQuerying    bool  // It has had enough votes, and counts no others.
+	term      uint8
+	last      logPosition
+	applied   uint8       // The candidate's configuration.
+	fence     logPosition // In the vote requests.
+	isFenced  bool        // It has raised the fence, so a recovery quorum counts.
+	isProbing bool        // It has had enough votes, and counts no others.
 }
 
 type modelRole uint8
@@ -77,30 +81,44 @@ type modelDisk struct {
 
 type modelReplica struct {
 	modelDisk
-	membership   uint8 // Has the bit of each configuration in which the replica is a voter.
-	role         modelRole
-	isRecovering bool
-	isLost       bool // Its disk counts against the fault model.
+	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
+	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
+	role                       modelRole
+	isRecovering               bool
+	isLost                     bool // Its disk counts against the fault model.
+	isResumed                  bool // Implies isRecovering.
+	fence                      logPosition
+	pendingFence               logPosition // The entry that a leader has appended for its rejoin request.
+	raisedFence                logPosition // The last pendingFence that took effect. Each append of that entry to this replica has the fence.
+	otherHost                  modelHost
 
-	targetIndexes [maxModelTerm + 1]uint8            // By term: 0, or the index in its leader's admission.
-	matchIndexes  [maxModelTerm + 1]uint8            // By term: the highest acknowledged index.
-	ballots       [maxModelCampaigns + 1]modelBallot // By campaign.
+	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
+	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
+	grants        [maxModelCampaigns + 1]modelGrant // By campaign.
 }
 
-type modelBallot struct {
-	kind         ballotKind
-	proven       ballotKind // kind, once the candidate has its proof or needs none.
+// modelHost is a marker and a matching disk that a replica has left on another host. It is zero if there is none.
+type modelHost struct {
+	disk  modelDisk
+	fence logPosition
+}
+
+type modelGrant struct {
+	fence        logPosition
+	kind         grantKind
+	confirmed    grantKind // kind, once the candidate has its probe response or needs none.
 	isCandidate  bool
-	hasRestarted bool // Since the pre-vote or the last ballot, so its nonce and its runID have changed.
+	hasRestarted bool // Since the pre-vote or the last grant, so its run ID has changed.
 }
 
-type ballotKind uint8
+type grantKind uint8
 
 const (
-	noBallot ballotKind = iota
+	noGrant grantKind = iota
 	trustedGrant
+	resumedGrant
 	recoveringGrant
-	finalAbstention
+	emptyGrant
 )
 
 func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>configuration&1 != 0 }
@@ -109,7 +127,17 @@ func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>
 func (r *modelReplica) isMember(configuration uint8) bool { return r.membership>>configuration != 0 }
 
 func (r *modelReplica) mayFollow(term uint8) bool {
-	return r.term <= term && (!r.isRecovering || r.targetIndexes[term] != 0)
+	return r.term <= term && (!r.isRecovering || r.isResumed || r.targetIndexes[term] != 0)
+}
+
+func (r *modelReplica) hasMarker() bool { return !r.isRecovering || r.isResumed }
+
+// raiseFence restates State.raiseFence.
+func (r *modelReplica) raiseFence(fence logPosition) {
+	if r.fence.isBehind(fence) {
+		r.fence = fence
+	}
+	r.isResumed = r.isResumed && !r.last.isBehind(r.fence)
 }
 
 func (r *modelReplica) enterTerm(term uint8) {
@@ -119,7 +147,8 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.isRecovering, r.isLost, r.targetIndexes = false, false, [maxModelTerm + 1]uint8{}
+	r.pendingFence = logPosition{}
+	r.isRecovering, r.isResumed, r.isLost, r.targetIndexes = false, false, false, [maxModelTerm + 1]uint8{}
 }
 
 func (t *modelTerm) getPosition(index uint8) logPosition {
@@ -166,19 +195,43 @@ func (s *modelState) isCommitted(position logPosition) bool {
 	return false
 }
 
-// hasMajority reports whether a majority of the voters of configuration satisfies condition.
-func (s *modelState) hasMajority(configuration uint8, condition func(r modelReplica) bool) bool {
-	margin := 0
-	for index := range s.replicas {
-		switch r := &s.replicas[index]; {
-		case !r.isVoter(configuration):
-		case condition(*r):
-			margin++
-		default:
-			margin--
+// hasQuorum reports whether the grants satisfy isQuorum in each set of voters of configuration.
+func (s *modelState) hasQuorum(configuration uint8, getGrant func(id int) grantKind, isQuorum func(tally) bool) bool {
+	var outgoing, incoming tally
+	for id := range s.replicas {
+		if r := &s.replicas[id]; r.isVoter(configuration) {
+			kind := getGrant(id)
+			if r.incomingOnly>>configuration&1 == 0 {
+				kind.addTo(&outgoing)
+			}
+			if r.outgoingOnly>>configuration&1 == 0 {
+				kind.addTo(&incoming)
+			}
 		}
 	}
-	return margin > 0
+	return isQuorum(outgoing) && isQuorum(incoming)
+}
+
+func (k grantKind) addTo(t *tally) {
+	t.voterCount++
+	switch k {
+	case trustedGrant, resumedGrant:
+		t.trustedCount++
+	case recoveringGrant:
+		t.recoveringCount++
+	case emptyGrant:
+		t.emptyCount++
+	}
+}
+
+// hasMajority reports whether a majority of the voters of configuration satisfies condition.
+func (s *modelState) hasMajority(configuration uint8, condition func(id int) bool) bool {
+	return s.hasQuorum(configuration, func(id int) grantKind {
+		if condition(id) {
+			return trustedGrant
+		}
+		return noGrant
+	}, tally.hasTrustedMajority)
 }
 
 // normalize clears what no later step reads, so that equivalent states are equal.
@@ -210,7 +263,7 @@ func (s *modelState) normalize() {
 		}
 		for number := range s.used.campaigns + 1 {
 			if !isRunning[number] {
-				r.ballots[number] = modelBallot{isCandidate: r.ballots[number].isCandidate}
+				r.grants[number] = modelGrant{isCandidate: r.grants[number].isCandidate}
 			}
 		}
 	}

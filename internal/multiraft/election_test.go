@@ -10,12 +10,12 @@ import (
 )
 
 // One frame holds the requests of two runs of a candidate, of which only the first has the voter's log.
-func TestBallotIsDurableAndRepeatsTheChallengeOfItsOwnRequest(t *testing.T) {
+func TestVoteIsDurableAndRepeatsTheChallengeOfItsOwnRequest(t *testing.T) {
 	s := startScript(t, 3, 1, 2, 3)
 	s.campaign(2, 3)
 	earlier := s.findLastSent(wire.RaftMessageType_RAFT_VOTE, 2, 3)
 	later := earlier.CloneVT()
-	later.Index, later.Challenge = earlier.Index-1, earlier.Challenge+2
+	later.Index, later.RunId = earlier.Index-1, earlier.RunId+2
 	voter, isGrantedByChallenge := s.getReplica(3, 0), map[uint64]bool{}
 	s.filter = func(message *wire.RaftMessage) bool {
 		if message.Type == wire.RaftMessageType_RAFT_VOTE_RESPONSE {
@@ -26,22 +26,22 @@ func TestBallotIsDurableAndRepeatsTheChallengeOfItsOwnRequest(t *testing.T) {
 	}
 	s.getNode(3).process.host.HandleFrame(&wire.Frame{RaftMessages: []*wire.RaftMessage{earlier, later}}, nil)
 	s.Advance(10 * time.Millisecond)
-	require.Equal(t, map[uint64]bool{earlier.Challenge: true, later.Challenge: false}, isGrantedByChallenge)
+	require.Equal(t, map[uint64]bool{earlier.RunId: true, later.RunId: false}, isGrantedByChallenge)
 }
 
-func TestVoteProofForAnotherRunOfTheCandidateDoesNotCount(t *testing.T) {
+func TestProbeResponseForAnotherRunOfTheCandidateDoesNotCount(t *testing.T) {
 	s := startScript(t, 4, 1, 2, 3, 4)
 	s.filter = func(message *wire.RaftMessage) bool {
-		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_VOTE_PROOF
+		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE
 	}
 	s.campaign(2, 3, 4)
 	s.requestVotes(2, 3, 4)
-	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_VOTE_PROOF, 3, 2))
-	proof := s.findLastSent(wire.RaftMessageType_RAFT_VOTE_PROOF, 4, 2)
-	delayed := proof.CloneVT()
+	s.deliver(s.findLastSent(wire.RaftMessageType_RAFT_PROBE_RESPONSE, 3, 2))
+	response := s.findLastSent(wire.RaftMessageType_RAFT_PROBE_RESPONSE, 4, 2)
+	delayed := response.CloneVT()
 	delayed.Challenge += 2
 	s.deliver(delayed)
-	require.Equal(t, []uint64{4}, s.getReplica(2, 0).ballots.unproven)
-	s.deliver(proof)
+	require.Nil(t, s.getReplica(2, 0).leadership)
+	s.deliver(response)
 	require.NotNil(t, s.getReplica(2, 0).leadership)
 }

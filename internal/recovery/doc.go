@@ -1,0 +1,30 @@
+// Package recovery keeps a Raft group safe when a replica restarts on an empty disk or a stale copy of its
+// disk. Raft assumes that a replica remembers its votes and its acknowledged entries. This package decides which
+// messages may reach Raft when that is in doubt. It performs no I/O and reads no clock.
+//
+// The fault model is one lost disk per group at a time, and any number of crashes. A replica starts in one of
+// three states, and is trusted once it has caught up with a leader or has won an election:
+//
+//   - resumed: its disk matches the [Marker] that its last process left outside the data directory;
+//   - recovering: it has data, but no matching marker;
+//   - empty: it has no data.
+//
+// The invariants, which the model in this package's tests checks:
+//
+//  1. Rejoin (rejoin.go). A recovering or empty replica follows a leader, and any replica becomes trusted, only
+//     after a quorum has confirmed that leader since the replica started. It has the leader's log of that
+//     time before it is trusted.
+//  2. Quorum (quorum.go). A leader has the votes of a majority of trusted or resumed replicas, or of a recovery
+//     quorum, which shares two voters with every majority. Joint consensus extends this to configuration changes.
+//  3. Freshness (election.go). A response counts only for the run that requested it. A vote that its sender may
+//     forget counts only if the sender has been in one run throughout the election.
+//  4. Empty voter (probe.go). An empty voter counts only if the group's desired nodes know of no committed entry
+//     that the candidate lacks, such as the removal of that voter.
+//  5. Fence (state.go). Before a replica without a valid marker affects the group, a quorum raises the fence to
+//     a log position that did not exist when that replica started. A marker is valid only if its log has reached
+//     the fence, so one that a node has left on another host is void.
+//  6. Replacement (rejoin.go). A replica that provably lacks acknowledged entries, or has other committed
+//     entries than the leader, rejoins only under a new replica ID.
+//
+// [State.Force] lets an operator override invariants 1, 2 and 4.
+package recovery

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// SingleVoterAdvice applies to a directory of data format 1, in which a cluster could grow from one node.
+const SingleVoterAdvice = "the data directory has a single voter, and may be a copy from before its cluster grew; if it is the node's current " +
+	"directory, run `primakv recover --node ADDRESS --yes`, and otherwise start the node on an empty directory with --join"
+
+// ExplainPreVote tells an operator why the pre-votes of c do not suffice, and what to do.
+func (s *State) ExplainPreVote(c Campaign) string {
+	votes := s.election.preVotes
+	var missingNodeIDs []uint32
+	for _, id := range slices.Concat(c.VoterSets...) {
+		if findSender(votes, id) == nil {
+			missingNodeIDs = append(missingNodeIDs, keyspace.GetNodeID(id))
+		}
+	}
+	slices.Sort(missingNodeIDs)
+	missingNodeIDs = slices.Compact(missingNodeIDs)
+	t := s.countVotes(votes, c.VoterSets[0])
+	action := "run `primakv recover` on the restarted nodes whose disks are current"
+	switch {
+	case t.voterCount == 1 && !s.IsTrusted():
+		return SingleVoterAdvice
+	case len(votes) < t.getMajority():
+		return fmt.Sprintf("nodes %v have not granted their vote; start them if they are down", missingNodeIDs)
+	case len(missingNodeIDs) > 0:
+		action = fmt.Sprintf("nodes %v have not granted their vote: start them, or %s", missingNodeIDs, action)
+	case t.emptyCount == 1:
+		action = "start all nodes that are down, which may have later entries, and only if that fails " + action
+	}
+	return fmt.Sprintf("of %d voters, %d have restarted and may have an old disk, and %d have no data; %s",
+		t.voterCount, t.recoveringCount, t.emptyCount, action)
+}

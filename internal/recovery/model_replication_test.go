@@ -1,0 +1,156 @@
+package recovery
+
+import (
+	"math"
+	"slices"
+)
+
+// appendEntry appends an entry to the log of the leader id, after which configuration holds.
+func (s *modelState) appendEntry(id int, configuration uint8) {
+	leader := &s.replicas[id]
+	t := &s.terms[leader.term]
+	t.lastIndex++
+	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration, fence: leader.fence}
+	leader.last, leader.matchIndexes[leader.term] = t.getPosition(t.lastIndex), t.lastIndex
+}
+
+// proposeEntries lets the leader id append a command or the next change. See propose and reconcile.
+func (m *modelSearch) proposeEntries(s *modelState, id int) {
+	leader := &s.replicas[id]
+	t := &s.terms[leader.term]
+	configuration := t.entries[t.lastIndex].configuration
+	if isServing := t.entries[t.commit].term == leader.term && t.entries[t.commit].configuration == t.configuration; !isServing {
+		return
+	}
+	if s.used.commands < m.limits.commands {
+		next := *s
+		next.used.commands++
+		next.appendEntry(id, configuration)
+		m.visit(&next, modelStep{"replica %d proposes a command at index %d", id, t.lastIndex + 1})
+	}
+	if configuration == t.configuration && configuration < m.getFinalConfiguration() && leader.outgoingOnly>>(configuration+1)&1 == 0 {
+		next := *s
+		next.appendEntry(id, configuration+1)
+		m.visit(&next, modelStep{"replica %d proposes a change at index %d", id, t.lastIndex + 1})
+	}
+}
+
+// applyChange lets the leader id apply a committed change.
+func (m *modelSearch) applyChange(s *modelState, id int) {
+	term := s.replicas[id].term
+	t := &s.terms[term]
+	if configuration := t.entries[t.commit].configuration; configuration != t.configuration {
+		next := *s
+		next.terms[term].configuration = configuration
+		if !s.replicas[id].isVoter(configuration) {
+			next.replicas[id].role = modelFollower
+		}
+		m.visit(&next, modelStep{"replica %d applies configuration %d", id, configuration})
+	}
+}
+
+// commitAndAccept lets the leader of term commit entries and accept rejoin requests as early as it can, since a delay only
+// postpones the steps that depend on it. See DecideRejoin.
+func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
+	t := &s.terms[term]
+	for index := t.commit + 1; index <= t.lastIndex; index++ {
+		if t.entries[index].term == term && s.hasMajority(t.configuration, func(id int) bool { return s.replicas[id].matchIndexes[term] >= index }) {
+			t.commit = index
+		}
+	}
+	for id := range s.replicas {
+		r := &s.replicas[id]
+		if !m.hasMarkers() && r.needsRejoin(term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term, math.MaxUint8)) {
+			r.targetIndexes[term] = t.lastIndex
+		}
+	}
+}
+
+func (r *modelReplica) needsRejoin(term uint8, t *modelTerm) bool {
+	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0
+}
+
+// confirmsLeader reports whether a round of heartbeats to the replicas with a bit in recipients confirms the leader of term.
+func (s *modelState) confirmsLeader(term, recipients uint8) bool {
+	t := &s.terms[term]
+	return t.entries[t.commit].term == term && s.hasMajority(t.configuration, func(id int) bool { return recipients>>id&1 != 0 && s.replicas[id].mayFollow(term) })
+}
+
+// acceptWithFence lets the leader leaderID accept each rejoin request. The fence reaches only a minimal quorum.
+func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
+	term := s.replicas[leaderID].term
+	t := &s.terms[term]
+	for id, r := range s.replicas {
+		if !m.hasMarkers() || !r.needsRejoin(term, t) {
+			continue
+		}
+		fence := s.replicas[leaderID].fence
+		switch {
+		case r.isResumed && !r.last.isBehind(fence), m.mutant == rejoinRaisesNoFence:
+		case r.pendingFence.term < term:
+			next := *s
+			next.appendEntry(leaderID, t.entries[t.lastIndex].configuration)
+			next.replicas[id].pendingFence = next.replicas[leaderID].last
+			m.visit(&next, modelStep{"replica %d requests a rejoin in term %d", id, term})
+			continue
+		case r.pendingFence.term > term, t.commit < r.pendingFence.index:
+			continue
+		case fence.isBehind(r.pendingFence):
+			fence = r.pendingFence
+		}
+		var quorums []uint8
+		for recipients := range uint8(1 << maxModelReplicas) {
+			if recipients>>leaderID&1 == 0 || slices.ContainsFunc(quorums, func(quorum uint8) bool { return recipients&quorum == quorum }) {
+				continue
+			}
+			next := *s
+			for other := range next.replicas {
+				if recipients>>other&1 != 0 || other == id {
+					next.replicas[other].raiseFence(fence)
+				}
+			}
+			if next.confirmsLeader(term, recipients) || next.replicas[id].isResumed && m.mutant == resumeNeedsNoRound {
+				quorums = append(quorums, recipients)
+				next.replicas[id].targetIndexes[term] = t.lastIndex
+				if r.pendingFence.term == term && m.mutant != appendPrecedesTheFence {
+					next.replicas[id].raisedFence = r.pendingFence
+				}
+				m.visit(&next, modelStep{"replica %d rejoins in term %d", id, term})
+			}
+		}
+	}
+}
+
+// acceptEntries delivers to the replica id each prefix of the log of each past or present leader.
+func (m *modelSearch) acceptEntries(s *modelState, id int) {
+	for term := range uint8(len(s.terms)) {
+		r, t := &s.replicas[id], &s.terms[term]
+		if !r.mayFollow(term) || r.role == modelLeader && r.term == term {
+			continue
+		}
+		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
+			next := *s
+			follower, position := &next.replicas[id], t.getPosition(index)
+			if term == r.raisedFence.term && index >= r.raisedFence.index {
+				follower.raiseFence(r.raisedFence)
+			}
+			if follower.raiseFence(t.entries[index].fence); !follower.mayFollow(term) {
+				break
+			}
+			follower.enterTerm(term)
+			follower.role, follower.isEmpty = modelFollower, false
+			if index > r.last.index || s.getPrefix(r.last, index) != position {
+				follower.last = position
+			}
+			if position.term == term {
+				follower.matchIndexes[term] = max(r.matchIndexes[term], index)
+			}
+			if target := r.targetIndexes[term]; target != 0 && index >= target || m.mutant == rejoinEndsTheRecovery {
+				follower.endRecovery()
+			}
+			if follower.last != r.last || follower.matchIndexes != r.matchIndexes || follower.isRecovering != r.isRecovering {
+				m.visit(&next, modelStep{"replica %d follows term %d", id, term})
+			}
+		}
+	}
+}

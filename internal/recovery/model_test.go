@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 18 minutes and 16 GiB with -parallel 4")
+
+// modelMutant names what a search assumes in place of one rule.
+type modelMutant string
+
+const (
+	noMutant modelMutant = "all rules"
+
+	restartIsTrusted      modelMutant = "a restart is trusted"
+	rejoinNeedsNoRound    modelMutant = "a rejoin needs no round"
+	rejoinEndsTheRecovery modelMutant = "a rejoin ends the recovery"
+	changeIsASingleStep   modelMutant = "a change has no joint configuration"
+
+	preVoteForAReachedTermIsGranted modelMutant = "a pre-vote for a reached term is granted"
+	preVoteOfAnEarlierRunCounts     modelMutant = "a pre-vote for an earlier run counts"
+	voteOfAnEarlierRunCounts        modelMutant = "a vote for an earlier run counts"
+	voteNeedsNoRunFromThePreVote    modelMutant = "a vote needs no run ID from the pre-vote"
+
+	emptyVoteNeedsNoLogCheck modelMutant = "an empty vote needs no log check"
+	emptyVoteAloneWins       modelMutant = "an empty vote alone wins"
+	emptyVoteLeavesTheTerm   modelMutant = "an empty vote leaves the term unchanged"
+	emptyVoteNeedsNoProbe    modelMutant = "an empty vote needs no probe"
+
+	voteNeedsNoProbe       modelMutant = "a vote needs no probe"
+	fourVotersNeedNoProbe  modelMutant = "four voters need no probe"
+	probeChecksOnlyTheVote modelMutant = "a probe checks only the vote"
+	probeChecksTheTrust    modelMutant = "a probe checks the vote and the trust"
+
+	recoveringReplicaHasAMarker      modelMutant = "a recovering replica has a marker"
+	resumeNeedsNoRound               modelMutant = "a resumed replica rejoins without a round"
+	rejoinRaisesNoFence              modelMutant = "a rejoin raises no fence"
+	electionRaisesNoFence            modelMutant = "a recovery quorum raises no fence"
+	recoveringCandidateRaisesNoFence modelMutant = "a recovering candidate raises no fence"
+	appendPrecedesTheFence           modelMutant = "a pending fence withholds no append"
+	voteOmitsTheFence                modelMutant = "a vote omits the fence"
+)
+
+// modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
+type modelCase struct {
+	configurations string
+	limits         modelBudget // Campaigns, commands, restarts, losses and resumes.
+	mutants        []modelMutant
+}
+
+var defaultModelCases = []modelCase{
+	{"12", modelBudget{2, 1, 1, 2, 0}, []modelMutant{emptyVoteLeavesTheTerm}},
+	{"123", modelBudget{1, 1, 2, 2, 0}, []modelMutant{restartIsTrusted, rejoinNeedsNoRound, rejoinEndsTheRecovery}},
+	{"123", modelBudget{2, 1, 0, 2, 0}, []modelMutant{preVoteForAReachedTermIsGranted, preVoteOfAnEarlierRunCounts, voteNeedsNoRunFromThePreVote}},
+	{"1234", modelBudget{1, 1, 1, 2, 0}, []modelMutant{voteOfAnEarlierRunCounts}},
+	{"1234", modelBudget{2, 0, 0, 2, 0}, []modelMutant{fourVotersNeedNoProbe}},
+	{"12345", modelBudget{1, 1, 0, 2, 0}, []modelMutant{voteNeedsNoProbe, probeChecksOnlyTheVote, probeChecksTheTrust}},
+	{"12 12&1 1", modelBudget{1, 1, 1, 1, 0}, []modelMutant{emptyVoteAloneWins}},
+	{"12 12&123 123", modelBudget{1, 0, 0, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{1, 0, 0, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{1, 0, 0, 1, 0}, []modelMutant{changeIsASingleStep}},
+	{"1234 1234&123 123", modelBudget{1, 0, 0, 1, 0}, nil},
+	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoteNeedsNoLogCheck}},
+	{"123", modelBudget{1, 1, 1, 1, 1}, []modelMutant{
+		recoveringReplicaHasAMarker, rejoinRaisesNoFence, voteOmitsTheFence, electionRaisesNoFence, recoveringCandidateRaisesNoFence,
+		appendPrecedesTheFence,
+	}},
+}
+
+var largeModelCases = []modelCase{}
+
+func TestModel(t *testing.T) {
+	cases := defaultModelCases
+	if *isModelLarge {
+		cases = slices.Concat(cases, largeModelCases)
+	}
+	for _, test := range cases {
+		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
+			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
+				t.Parallel()
+				stateCount, violation := searchModel(strings.Fields(test.configurations), test.limits, mutant)
+				t.Logf("%d states\n%s", stateCount, violation)
+				require.Equal(t, mutant == noMutant, violation == "")
+			})
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package recovery
+
+import (
+	"math/rand/v2"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// State is the recovery state of one replica during one process. It outlasts the installation of a snapshot.
+type State struct {
+	random *rand.Rand
+	trust  wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
+	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
+	runID uint64
+	// isForced holds from Force to EndForce.
+	isForced bool
+
+	// Invariant: slot holds record unless trust is TRUST_RECOVERING, and otherwise zeros.
+	slot   *MarkerSlot
+	record markerRecord
+
+	rejoin   rejoin
+	election election
+}
+
+// Start returns the state of a replica that has loaded disk: resumed if slot matches it, and otherwise recovering.
+func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
+	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot, record: markerRecord{durable: disk, written: disk.Last}}
+	s.runID = s.drawID()
+	if previous := slot.load(); previous.matches(disk) && !disk.Last.IsBefore(previous.fence) {
+		s.trust, s.record.fence = wire.ReplicaTrust_TRUST_RESUMED, previous.fence
+	}
+	s.updateMarker()
+	return s
+}
+
+// drawID returns a random number other than 0.
+func (s *State) drawID() uint64 { return s.random.Uint64() | 1 }
+
+// IsTrusted reports whether the replica is known to have all that it has ever promised.
+func (s *State) IsTrusted() bool { return s.trust == wire.ReplicaTrust_TRUST_CONFIRMED }
+
+// Trust ends the recovery of a replica that has won an election, or that can have no peer.
+func (s *State) Trust() { s.setTrust(wire.ReplicaTrust_TRUST_CONFIRMED) }
+
+// Force trusts the replica on an operator's word. Until EndForce, it also counts every empty voter
+// toward a majority, so that one disk can restore a group.
+func (s *State) Force() {
+	s.isForced = true
+	s.Trust()
+}
+
+// EndForce reports that the group has a leader and a trusted follower again.
+func (s *State) EndForce() { s.isForced = false }
+
+func (s *State) setTrust(trust wire.ReplicaTrust) {
+	s.trust = trust
+	s.updateMarker()
+}
+
+// RecordWrite must precede a write after which the log ends at last.
+func (s *State) RecordWrite(last Position) {
+	s.record.written = last
+	s.updateMarker()
+}
+
+// RecordSync must precede each vote or acknowledgement that relies on the durability of disk.
+func (s *State) RecordSync(disk DiskState) {
+	s.record.durable = disk
+	s.updateMarker()
+}
+
+func (s *State) updateMarker() {
+	if s.trust == wire.ReplicaTrust_TRUST_RECOVERING {
+		s.slot.store(markerRecord{})
+	} else {
+		s.slot.store(s.record)
+	}
+}
+
+// Stamp adds the replica's trust, run ID and fence to an outgoing message.
+func (s *State) Stamp(message *wire.RaftMessage) {
+	message.Trust, message.RunId = s.trust, s.runID
+	message.FenceTerm, message.FenceIndex = s.record.fence.Term, s.record.fence.Index
+	if s.record.written.Index == 0 {
+		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
+	}
+}
+
+// MergeFence must precede the handling of each incoming message.
+func (s *State) MergeFence(message *wire.RaftMessage) { s.raiseFence(getFence(message)) }
+
+func getFence(message *wire.RaftMessage) Position {
+	return Position{message.FenceTerm, message.FenceIndex}
+}
+
+func (s *State) raiseFence(fence Position) {
+	if !s.record.fence.IsBefore(fence) {
+		return
+	}
+	s.record.fence = fence
+	if s.trust == wire.ReplicaTrust_TRUST_RESUMED && s.record.written.IsBefore(fence) {
+		s.trust = wire.ReplicaTrust_TRUST_RECOVERING
+	}
+	s.updateMarker()
+}
+
+// isSenderIntact reports whether the sender of message is trusted, or is resumed although it knows the fence.
+func (s *State) isSenderIntact(message *wire.RaftMessage) bool {
+	return message.Trust == wire.ReplicaTrust_TRUST_CONFIRMED ||
+		message.Trust == wire.ReplicaTrust_TRUST_RESUMED && !getFence(message).IsBefore(s.record.fence)
+}

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/primakv/primakv/internal/recovery"
+)
+
+// markerFile is a recovery.Marker that is mapped from a locked file. The kernel keeps its pages when the process
+// dies. Its name has the boot ID, so it is never read after a reboot, and needs no sync.
+type markerFile struct {
+	file *os.File
+	data []byte
+}
+
+// openMarker implements node.Config.OpenMarker. A node without a marker is safe, so a failure does not stop it.
+func (s *Server) openMarker(clusterID string, nodeID uint32, groupCount int) recovery.Marker {
+	if s.config.RuntimeDirectory == "" {
+		return nil
+	}
+	// The cluster ID comes from the network, and is hexadecimal here so that it cannot name another directory.
+	name := fmt.Sprintf("marker-v%d-%x-%d", recovery.MarkerFormatVersion, clusterID, nodeID)
+	directory := filepath.Join(s.config.RuntimeDirectory, fmt.Sprintf("primakv-%d", os.Geteuid()))
+	marker, err := openMarkerFile(directory, name, groupCount*int(unsafe.Sizeof(recovery.MarkerSlot{})))
+	if err != nil {
+		s.config.Logger.Warn("cannot open the restart marker, so each restart of this node counts as a reboot; set --runtime-dir", "error", err)
+		return nil
+	}
+	s.marker.Store(marker)
+	return unsafe.Slice((*recovery.MarkerSlot)(unsafe.Pointer(unsafe.SliceData(marker.data))), groupCount)
+}
+
+func openMarkerFile(directory, name string, size int) (*markerFile, error) {
+	bootID, err := readBootID()
+	if err != nil {
+		return nil, fmt.Errorf("read the boot ID: %w", err)
+	}
+	if err := makePrivateDirectory(directory); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(directory, name+"-"+bootID), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	data, err := mapFile(file, size)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %s: %w", file.Name(), err), file.Close())
+	}
+	return &markerFile{file, data}, nil
+}
+
+// makePrivateDirectory refuses a directory in which another user could replace a marker.
+func makePrivateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode()&0o022 != 0 {
+		return fmt.Errorf("%s must be a directory that user %d owns and no other user can write", path, os.Geteuid())
+	}
+	return nil
+}
+
+func mapFile(file *os.File, size int) ([]byte, error) {
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("in use by another server: %w", err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() != int64(size) {
+		// A store to a sparse file would raise SIGBUS if the file system is full.
+		if _, err := file.Write(make([]byte, size)); err != nil {
+			return nil, err
+		}
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// close must follow the end of the event loops. m may be nil.
+func (m *markerFile) close() error {
+	if m == nil {
+		return nil
+	}
+	return errors.Join(unix.Munmap(m.data), m.file.Close())
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
+)
+
+// resumeTimeout is the promised time from an ordinary restart until commits resume.
+const resumeTimeout = 3 * time.Second
+
+// formerHost is what a node leaves behind if it starts on another host, with a copy of its disk.
+type formerHost struct {
+	disk   disk
+	marker recovery.Marker
+}
+
+// openMarker implements node.Config.OpenMarker.
+func (m *machine) openMarker(_ string, _ uint32, groupCount int) recovery.Marker {
+	if m.marker == nil {
+		m.marker = make(recovery.Marker, groupCount)
+	}
+	return m.marker
+}
+
+// leaveHost makes the stopped node start without its marker. To the node, that is the same as a reboot.
+func (m *machine) leaveHost() {
+	if m.marker != nil {
+		m.formerHost, m.marker = &formerHost{m.captureDisk(), m.marker}, nil
+	}
+}
+
+// returnToFormerHost moves a node to another host, lets it commit while a second node is isolated, and then
+// starts it beside that node on its former host, where the stale disk matches the stale marker.
+func (s *simulation) returnToFormerHost(m *machine) func() {
+	lagging := drawOne(s.scheduler.Rand(), s.machines)
+	if lagging == m || !s.detectRepair() || s.crashNode(m) == nil {
+		return nil
+	}
+	m.leaveHost()
+	m.start()
+	s.scheduler.Advance(drawDuration(s.scheduler.Rand(), time.Second))
+	defer s.isolateMachines(lagging)()
+	s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
+	if m.formerHost == nil || !s.crashForLoss(m) {
+		return nil
+	}
+	s.coverage["node returned to a former host"]++
+	former := m.formerHost
+	m.formerHost = nil
+	m.leaveHost()
+	m.disk, m.marker = former.disk, former.marker
+	m.start()
+	return s.isolateMachines(m, lagging)
+}
+
+// checkRestart kills one node of a healthy shard and restarts another, and requires that commits resume
+// without an operator.
+func (s *simulation) checkRestart() error {
+	random := s.scheduler.Rand()
+	if random.IntN(2) == 0 {
+		return nil
+	}
+	s.scheduler.Advance(2 * s.settings.reportInterval) // No report from before the last fault remains.
+	if err := s.waitUntil(recoveryTimeout, s.checkReplicas); err != nil {
+		return err
+	}
+	members := s.listMembers(keyspace.GroupID(1 + random.IntN(s.settings.shardCount)))
+	if len(members) < 3 {
+		return nil
+	}
+	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	dead, restarted := members[0], members[1]
+	s.operator.router.SetClusterMap(s.findCurrentMap()) // The timeout does not cover the search for a newer map.
+	s.logf("%s dies", dead.address)
+	dead.crash()
+	defer dead.start()
+	s.scheduler.Advance(drawDuration(random, 3*time.Second))
+
+	s.logf("%s restarts", restarted.address)
+	s.coverage["restart while another node was dead"]++
+	restarted.killProcess()
+	s.scheduler.Advance(drawDuration(random, 2*time.Second))
+	restarted.start()
+	restartedAt := s.scheduler.Now()
+	err := s.waitUntil(resumeTimeout, s.commitFinalTxn)
+	if delay := s.scheduler.Now() - restartedAt; err != nil || delay > resumeTimeout {
+		return errors.Join(fmt.Errorf("no commit for %v after %s restarted while %s was dead\n%s", delay, restarted.address, dead.address, s.describeReplicas()), err)
+	}
+	return nil
+}
