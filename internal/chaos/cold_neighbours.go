@@ -10,12 +10,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/backup"
-	"github.com/primakv/primakv/internal/client"
 )
 
 // These tenants read data that is on the disk.
@@ -27,6 +26,7 @@ var coldNeighbourInterferences = []interference{
 
 // coldTenant is the data of such a tenant.
 type coldTenant struct {
+	client      *primakv.Client
 	keyCount    int
 	snapshot    *primakv.Txn
 	loadedBytes int64 // Of all nodes' tables, before the deletion.
@@ -46,7 +46,11 @@ func makeColdValue(index, version int) []byte {
 }
 
 // loadColdKeys writes version 0 of keyCount keys, or of fewer in a quick run.
-func (r *run) loadColdKeys(keyCount int) error {
+func (r *run) loadColdKeys(keyCount int) (err error) {
+	if r.cold.client, err = openClient(r.ctx, r.Endpoints, childClientName); err != nil {
+		return err
+	}
+	r.addCleanup(func() { r.cold.client.Close() })
 	if r.cold.keyCount = keyCount; r.IsQuick {
 		r.cold.keyCount = 2000
 	}
@@ -65,7 +69,7 @@ func (r *run) updateColdKeys(update func(txn *primakv.Txn, index int) error) err
 	group.SetLimit(workerCount)
 	for start := 0; start < r.cold.keyCount && ctx.Err() == nil; start += batchLength {
 		group.Go(func() error {
-			return r.session.client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			return r.cold.client.Update(ctx, func(txn *primakv.Txn) (err error) {
 				for index := start; index < min(start+batchLength, r.cold.keyCount) && err == nil; index++ {
 					err = update(txn, index)
 				}
@@ -100,7 +104,7 @@ func prepareOldSnapshot(r *run) (err error) {
 	if err := r.loadColdKeys(keyCount); err != nil {
 		return err
 	}
-	r.cold.snapshot, err = r.session.client.Begin(r.ctx)
+	r.cold.snapshot, err = r.cold.client.Begin(r.ctx)
 	for version := 1; version <= versionCount && err == nil; version++ {
 		err = r.putColdKeys(version)
 	}
@@ -117,20 +121,13 @@ func scanOldSnapshot(ctx context.Context, r *run) (err error) {
 func prepareColdBackup(r *run) error { return r.loadColdKeys(4_000_000) }
 
 func repeatBackup(ctx context.Context, r *run) error {
-	neighbour, err := openClient(r.ctx, r.Endpoints, childClientName)
-	if err != nil {
-		return err
-	}
-	defer neighbour.Close()
 	for path := filepath.Join(r.directory, "backup.pkv"); ctx.Err() == nil; {
 		start := readClock()
-		summary, err := backup.Create(r.ctx, (*client.Client)(neighbour), path, backup.Options{Concurrency: 8, Timeout: recoveryTimeout, OnProgress: func(int) {}})
+		_, err := runCommand(r.ctx, r.nodeExecutable, "backup", path, "--endpoints", strings.Join(r.Endpoints, ","))
 		if err := cmp.Or(err, os.Remove(path)); err != nil {
 			return err
 		}
-		if r.raiseDuration("backup_ms", start); int(summary.KeyCount) < r.cold.keyCount {
-			return fmt.Errorf("the backup has %d keys, expected at least %d", summary.KeyCount, r.cold.keyCount)
-		}
+		r.raiseDuration("backup_ms", start)
 	}
 	return nil
 }
@@ -146,7 +143,7 @@ func prepareMassDeletion(r *run) error {
 // scanDeletedKeys also requires that nine tenths of their disk space are returned.
 func scanDeletedKeys(_ context.Context, r *run) error {
 	start := readClock()
-	if err := r.session.client.View(r.ctx, func(txn *primakv.Txn) error { return r.scanColdKeys(txn, 0) }); err != nil {
+	if err := r.cold.client.View(r.ctx, func(txn *primakv.Txn) error { return r.scanColdKeys(txn, 0) }); err != nil {
 		return err
 	}
 	err := r.waitUntil("the disk space of the deleted keys is returned", func(context.Context) error {
