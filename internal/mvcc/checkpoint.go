@@ -47,7 +47,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		checkpointNumber: s.checkpointCount,
 		safePoint:        s.safePoint,
 		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
-		carry:            s.planCarry(s.lastCarry),
+		deferral:         s.planDeferral(s.lastDeferral),
 		segments:         s.cache.freeze(),
 	}
 	manifest := s.encodeManifest()
@@ -61,7 +61,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		undo.write(batch)
 	}
 	end = func() {
-		s.isCheckpointing, s.lastCarry = false, items.carry
+		s.isCheckpointing, s.lastDeferral = false, items.deferral
 		s.endedCheckpointCount++
 		s.cleanup.storedTS = items.unpurged.getCleanupTS()
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
@@ -103,15 +103,15 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	s.undo.restoreManifest(&input)
 	s.primaryOutcomes.restoreManifest(&input)
 	s.secondaryOutcomes.restoreManifest(&input)
-	s.restoreCarriedItems()
+	s.restoreDeferredItems()
 	var unpurged purgeBacklog
 	unpurged.addStoredLists(s.space, makeKey(purgePrefix))
 	s.cleanup.storedTS = unpurged.getCleanupTS()
 	return input
 }
 
-func (s *Store) restoreCarriedItems() {
-	iterator := s.space.NewIterator(makeKey(carriedPrefix), makeKey(carriedPrefix+1))
+func (s *Store) restoreDeferredItems() {
+	iterator := s.space.NewIterator(makeKey(deferredPrefix), makeKey(deferredPrefix+1))
 	defer iterator.Close()
 	for ok := iterator.Last(); ok; ok = iterator.Prev() {
 		for input := decoder(iterator.Value()); len(input) > 0; {
@@ -126,8 +126,8 @@ func (s *Store) restoreCarriedItems() {
 	}
 }
 
-// appendCarriedItem encodes current for restoreCarriedItems.
-func appendCarriedItem(block []byte, current *item) []byte {
+// appendDeferredItem encodes current for restoreDeferredItems.
+func appendDeferredItem(block []byte, current *item) []byte {
 	block = appendKeyState(appendBytes(block, current.key()), current.state())
 	return appendUvarints(append(block, encodeFlag(current.mayBeStored, 1)), uint64(current.blindWrite))
 }

@@ -10,7 +10,7 @@ const formatVersion = 1
 
 // The first byte of each engine key. Integers in keys are big-endian.
 const (
-	carriedPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
+	deferredPrefix = 'c' // + index: a block of dirty items that the checkpoint did not write back.
 	dataPrefix     = 'd' // + key: a keyState.
 	manifestPrefix = 'm' // The counters of the store and the caller's state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.

@@ -139,7 +139,7 @@ func (t *outcomeTable) prefetchEnd() {
 	}
 }
 
-// prefetchAroundEnd loads up to bytesBefore bytes of elements and bytesAfter bytes of spare capacity.
+// prefetchAroundEnd loads up to bytesBefore bytes of elements and bytesAfter bytes of unused capacity.
 func prefetchAroundEnd[T any](elements []T, bytesBefore, bytesAfter int) {
 	if len(elements) > 0 {
 		length := len(elements) * int(unsafe.Sizeof(elements[0]))

@@ -114,6 +114,7 @@ func (p *Preload) Use(read func()) {
 			p.fill.markGapsEmpty(s)
 		}
 	}
+	s.maybeCheckInvariants()
 	s.preload = p
 	read()
 	s.preload = nil

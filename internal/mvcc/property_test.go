@@ -354,32 +354,9 @@ func (m *machine) checkContents() {
 	}
 }
 
-// checkInvariants recomputes the accounting of store and verifies its indexes.
 func checkInvariants(t require.TestingT, store *Store) {
-	checkIndexes(t, store.cache)
+	store.checkInvariants()
 	if store.IsFull() && !store.isCheckpointing {
 		require.True(t, store.NeedsCheckpoint())
 	}
-	if store.isCheckpointing {
-		return
-	}
-	var dirtyBytes, itemCount, unstoredBytes int
-	for _, queue := range store.cache.getQueues() {
-		usedBytes := 0
-		for _, member := range queue.segments {
-			for current := range member.iterateItems() {
-				usedBytes, itemCount = usedBytes+int(current.size), itemCount+1
-				if current.status == statusDirty {
-					dirtyBytes += int(current.size)
-				}
-			}
-		}
-		require.Equal(t, usedBytes, queue.usedBytes)
-	}
-	for _, chunk := range store.undo.getUnstored() {
-		unstoredBytes += cap(chunk.data)
-	}
-	require.Equal(t, dirtyBytes, store.cache.dirtyBytes)
-	require.Equal(t, itemCount, store.cache.getItemCount())
-	require.Equal(t, unstoredBytes, store.undo.unstoredBytes)
 }

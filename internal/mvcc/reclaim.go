@@ -21,6 +21,7 @@ func (s *Store) addReclaimCredit(payloadBytes int) {
 
 // reclaimMemory spends the credit. It invalidates all items and cursors.
 func (s *Store) reclaimMemory() {
+	s.maybeCheckInvariants()
 	if s.reclaimCredit < s.budget.blockSize {
 		return
 	}

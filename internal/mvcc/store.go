@@ -45,10 +45,11 @@ type Store struct {
 	endedCheckpointCount uint64 // Since Open.
 	cleanup              cleanupSchedule
 	isCheckpointing      bool
-	lastCarry            carryPolicy // Of the last checkpoint that has ended.
+	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
 
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.
+	checkCredit   int   // The number of items that maybeCheckInvariants may examine.
 
 	preload       *Preload // Not nil during its Use.
 	sweptItems    []*item

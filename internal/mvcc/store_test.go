@@ -90,7 +90,7 @@ func TestShortLivedKeysGetNoEngineKey(t *testing.T) {
 	require.Equal(t, 1, store.cache.getItemCount())
 	runCheckpoint(store)
 	require.Equal(t, 1, countKeys(space, manifestPrefix))
-	require.Zero(t, countKeys(space, dataPrefix)+countKeys(space, carriedPrefix)+countKeys(space, undoPrefix))
+	require.Zero(t, countKeys(space, dataPrefix)+countKeys(space, deferredPrefix)+countKeys(space, undoPrefix))
 }
 
 func TestExpiredDataLeavesEngine(t *testing.T) {

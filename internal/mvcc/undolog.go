@@ -210,10 +210,15 @@ func (c undoCheckpoint) write(batch engine.Batch) {
 }
 
 func (u *undoLog) endCheckpoint() {
-	u.storedBelow, u.unstoredBytes = u.sealedBelow, 0
-	for _, chunk := range u.getUnstored() {
-		u.unstoredBytes += cap(chunk.data)
+	u.storedBelow = u.sealedBelow
+	u.unstoredBytes = sumChunkBytes(u.getUnstored())
+}
+
+func sumChunkBytes(chunks []undoChunk) (size int) {
+	for _, chunk := range chunks {
+		size += cap(chunk.data)
 	}
+	return size
 }
 
 func (u *undoLog) appendManifest(buffer []byte) []byte {

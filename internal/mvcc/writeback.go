@@ -13,7 +13,7 @@ const minPurgedKeys = 1 << 16
 
 // itemWriter writes the dirty items of a checkpoint, outside the loop.
 //
-// An item that is likely to change again or to be deleted is carried: it is packed into a block, which
+// An item that is likely to change again or to be deleted is deferred: it is packed into a block, which
 // costs far less than an engine key, and stays dirty. The other items are written back to their data keys.
 type itemWriter struct {
 	space            engine.Space
@@ -21,7 +21,7 @@ type itemWriter struct {
 	checkpointNumber uint64
 	safePoint        Timestamp
 	firstUndo        undoAddress // All earlier records have expired.
-	carry            carryPolicy
+	deferral         deferralPolicy
 	segments         []*segment
 
 	// The results.
@@ -32,27 +32,27 @@ type itemWriter struct {
 }
 
 func (w *itemWriter) write(batch engine.Batch) {
-	uncarried := w.carryItems(batch)
-	sortItems(uncarried)
+	writtenBack := w.packDeferredItems(batch)
+	sortItems(writtenBack)
 	// The purge comes first, because a later operation on a key overrides an earlier one.
-	w.purgeTombstones(batch, minPurgedKeys+len(uncarried))
-	for chunk := range slices.Chunk(uncarried, prefetchWidth) {
+	w.purgeTombstones(batch, minPurgedKeys+len(writtenBack))
+	for chunk := range slices.Chunk(writtenBack, prefetchWidth) {
 		prefetchItems(chunk)
 		for _, current := range chunk {
 			w.writeBack(batch, current)
 		}
 	}
-	w.writePurgeLists(batch, uncarried)
+	w.writePurgeLists(batch, writtenBack)
 }
 
-// carryItems replaces the carried blocks, with preference for tombstones and then for new items.
+// packDeferredItems replaces the deferred blocks, with preference for tombstones and then for new items.
 // It marks the other dirty items clean and returns those that change the engine.
-func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
-	batch.DeleteRange(makeKey(carriedPrefix, w.checkpointNumber-1), makeKey(carriedPrefix, w.checkpointNumber))
+func (w *itemWriter) packDeferredItems(batch engine.Batch) (writtenBack []*item) {
+	batch.DeleteRange(makeKey(deferredPrefix, w.checkpointNumber-1), makeKey(deferredPrefix, w.checkpointNumber))
 	var block []byte
 	var blockCount uint64
 	flushBlock := func() {
-		batch.Set(makeKey(carriedPrefix, w.checkpointNumber, blockCount), block)
+		batch.Set(makeKey(deferredPrefix, w.checkpointNumber, blockCount), block)
 		block, blockCount = block[:0], blockCount+1
 	}
 	w.cleanedBytes = make([]int, len(w.segments))
@@ -61,15 +61,15 @@ func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
 		for current := range frozen.iterateItems() {
 			switch {
 			case current.status == statusClean:
-			case w.carry.admit(current):
-				if block = appendCarriedItem(block, current); len(block) >= w.blockSize {
+			case w.deferral.tryDefer(current):
+				if block = appendDeferredItem(block, current); len(block) >= w.blockSize {
 					flushBlock()
 				}
 			default:
 				current.status = statusClean
 				w.cleanedBytes[index] += int(current.size)
 				if current.mayBeStored || !current.isExpired(w.safePoint) {
-					uncarried = append(uncarried, current)
+					writtenBack = append(writtenBack, current)
 				}
 			}
 		}
@@ -77,7 +77,7 @@ func (w *itemWriter) carryItems(batch engine.Batch) (uncarried []*item) {
 	if len(block) > 0 {
 		flushBlock()
 	}
-	return uncarried
+	return writtenBack
 }
 
 func (w *itemWriter) writeBack(batch engine.Batch, current *item) {

@@ -39,25 +39,25 @@ type Config struct {
 }
 
 // FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
-// sync, and another prepares spare segments.
+// sync, and another prepares free segments.
 //
 // Append never blocks, so its callers bound the queue, by limiting the data that awaits a Sync.
 type FileLog struct {
 	config Config
 	codec  frameCodec
 
-	mutex      sync.Mutex // Guards this group. Never held during I/O.
-	queue      []byte     // The frames that end at position end and that the writer has not taken.
-	waiters    []func()
-	end        Position
-	recordEnd  Position // The end of the last record. Only sync markers follow it.
-	durable    Position
-	released   Position   // The segments that end at or below it can be recycled.
-	segments   []*segment // In position order, never empty. All but the last are completely durable.
-	spares     []*segment // Released segments and a new file, which await use.
-	needsSpare bool       // The latest segment took the last spare, or found none.
-	isClosing  bool
-	batchCount int // The calls of BeginBatch without an EndBatch.
+	mutex            sync.Mutex // Guards this group. Never held during I/O.
+	queue            []byte     // The frames that end at position end and that the writer has not taken.
+	waiters          []func()
+	end              Position
+	recordEnd        Position // The end of the last record. Only sync markers follow it.
+	durable          Position
+	released         Position   // The segments that end at or below it can be recycled.
+	segments         []*segment // In position order, never empty. All but the last are completely durable.
+	freeSegments     []*segment // Released segments and a new file, which await use.
+	needsFreeSegment bool       // The latest segment took the last free segment, or found none.
+	isClosing        bool
+	batchCount       int // The calls of BeginBatch without an EndBatch.
 
 	manifestMutex sync.Mutex // Guards this group.
 	manifest      manifest
@@ -104,7 +104,7 @@ func (l *FileLog) Close() error {
 
 func (l *FileLog) closeFiles() error {
 	var err error
-	for _, segment := range slices.Concat(l.segments, l.spares) {
+	for _, segment := range slices.Concat(l.segments, l.freeSegments) {
 		err = errors.Join(err, segment.file.Close())
 	}
 	if l.manifestFile != nil {

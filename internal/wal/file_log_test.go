@@ -118,11 +118,11 @@ func TestReleaseBoundsSegmentCount(t *testing.T) {
 	config := Config{Directory: t.TempDir(), segmentSize: testSegmentSize}
 	log := openLog(t, config)
 	records := appendSyncedRecords(log, 300)
-	require.Greater(t, len(listSegmentPaths(t, config.Directory)), 2*maxSpareCount)
+	require.Greater(t, len(listSegmentPaths(t, config.Directory)), 2*maxFreeSegmentCount)
 	last := records[len(records)-1]
 	log.Release(last.position)
 	require.NoError(t, log.Close())
-	require.LessOrEqual(t, len(listSegmentPaths(t, config.Directory)), maxSpareCount+2)
+	require.LessOrEqual(t, len(listSegmentPaths(t, config.Directory)), maxFreeSegmentCount+2)
 
 	log = openLog(t, config)
 	replayed := replayAll(log)

@@ -3,17 +3,17 @@ package wal
 import "slices"
 
 const (
-	maxSpareCount = 8
-	// newSpareName is the file of a spare that was never a segment. Recovery ignores it.
-	newSpareName = "SPARE"
+	maxFreeSegmentCount = 8
+	// newFreeSegmentName is the file of a free segment that was never a segment. Recovery ignores it.
+	newFreeSegmentName = "SPARE"
 )
 
 // runRecycler keeps the creation and deletion of files, which take milliseconds, off the writer's path.
 func (l *FileLog) runRecycler() {
 	for range l.recyclerWakeup {
 		l.recycleReleased()
-		if l.takeSpareRequest() {
-			l.createSpare()
+		if l.takeFreeSegmentRequest() {
+			l.createFreeSegment()
 		}
 	}
 }
@@ -33,49 +33,49 @@ func (l *FileLog) recycleReleased() {
 	}
 }
 
-func (l *FileLog) takeSpareRequest() bool {
+func (l *FileLog) takeFreeSegmentRequest() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	needsSpare := l.needsSpare && len(l.spares) == 0 && !l.isClosing
-	l.needsSpare = false
-	return needsSpare
+	needsFreeSegment := l.needsFreeSegment && len(l.freeSegments) == 0 && !l.isClosing
+	l.needsFreeSegment = false
+	return needsFreeSegment
 }
 
-// createSpare lets a log that has released nothing yet overwrite its next segment instead of growing it,
+// createFreeSegment lets a log that has released nothing yet overwrite its next segment instead of growing it,
 // which makes each sync slower. See journal/write-ahead-log.md.
-func (l *FileLog) createSpare() {
-	spare, err := l.openFile(l.getPath(newSpareName), 0)
+func (l *FileLog) createFreeSegment() {
+	free, err := l.openFile(l.getPath(newFreeSegmentName), 0)
 	l.check(err)
-	l.check(spare.fillWithZeros(int64(l.config.segmentSize)))
-	l.keepOrRemove(spare)
+	l.check(free.fillWithZeros(int64(l.config.segmentSize)))
+	l.keepOrRemove(free)
 }
 
-func (l *FileLog) keepOrRemove(spare *segment) {
-	if !l.tryKeepSpare(spare) {
-		l.check(spare.file.Close())
-		l.check(l.config.fileSystem.Remove(spare.path))
+func (l *FileLog) keepOrRemove(free *segment) {
+	if !l.tryKeepFreeSegment(free) {
+		l.check(free.file.Close())
+		l.check(l.config.fileSystem.Remove(free.path))
 	}
 }
 
-func (l *FileLog) tryKeepSpare(spare *segment) bool {
+func (l *FileLog) tryKeepFreeSegment(free *segment) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.spares) == maxSpareCount {
+	if len(l.freeSegments) == maxFreeSegmentCount {
 		return false
 	}
-	l.spares = append(l.spares, spare)
+	l.freeSegments = append(l.freeSegments, free)
 	return true
 }
 
-// takeSpare withdraws the request for a new spare, whose name is in use until the result is renamed.
-func (l *FileLog) takeSpare() *segment {
+// takeFreeSegment withdraws the request for a new free segment, whose name is in use until the result is renamed.
+func (l *FileLog) takeFreeSegment() *segment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.needsSpare = false
-	if len(l.spares) == 0 {
+	l.needsFreeSegment = false
+	if len(l.freeSegments) == 0 {
 		return nil
 	}
-	spare := l.spares[0]
-	l.spares = slices.Delete(l.spares, 0, 1)
-	return spare
+	free := l.freeSegments[0]
+	l.freeSegments = slices.Delete(l.freeSegments, 0, 1)
+	return free
 }

@@ -19,41 +19,41 @@ func fillSegment(log *FileLog) memoryRecord {
 	return record
 }
 
-func waitForSpare(t *testing.T, log *FileLog) os.FileInfo {
+func waitForFreeSegment(t *testing.T, log *FileLog) os.FileInfo {
 	t.Helper()
 	require.Eventually(t, func() bool {
 		log.mutex.Lock()
 		defer log.mutex.Unlock()
-		return len(log.spares) == 1
+		return len(log.freeSegments) == 1
 	}, time.Minute, time.Millisecond)
-	info, err := os.Stat(log.getPath(newSpareName))
+	info, err := os.Stat(log.getPath(newFreeSegmentName))
 	require.NoError(t, err)
 	return info
 }
 
-func TestSmallLogHasNoSpare(t *testing.T) {
+func TestSmallLogHasNoFreeSegment(t *testing.T) {
 	config := Config{Directory: t.TempDir(), segmentSize: testSegmentSize}
 	log := openLog(t, config)
 	appendSyncedRecords(log, 3)
 	require.NoError(t, log.Close())
-	require.NoFileExists(t, filepath.Join(config.Directory, newSpareName))
+	require.NoFileExists(t, filepath.Join(config.Directory, newFreeSegmentName))
 }
 
-func TestGrowingLogOverwritesNewSpare(t *testing.T) {
+func TestGrowingLogOverwritesNewFreeSegment(t *testing.T) {
 	config := Config{Directory: t.TempDir(), segmentSize: testSegmentSize}
 	var records []memoryRecord
-	for range 2 { // The second log finds the spare that the first one left.
+	for range 2 { // The second log finds the free segment that the first one left.
 		log := openLog(t, config)
 		records = append(records, fillSegment(log))
-		spare := waitForSpare(t, log)
-		require.EqualValues(t, testSegmentSize, spare.Size())
+		free := waitForFreeSegment(t, log)
+		require.EqualValues(t, testSegmentSize, free.Size())
 
 		records = append(records, fillSegment(log))
 		paths := listSegmentPaths(t, config.Directory)
 		current, err := os.Stat(paths[len(paths)-1])
 		require.NoError(t, err)
-		require.True(t, os.SameFile(spare, current), "the last segment is not the former spare")
-		waitForSpare(t, log)
+		require.True(t, os.SameFile(free, current), "the last segment is not the former free segment")
+		waitForFreeSegment(t, log)
 		require.Equal(t, records, replayAll(log))
 		require.NoError(t, log.Close())
 	}

@@ -29,7 +29,7 @@ type segment struct {
 	start    Position
 	path     string
 	file     vfs.File
-	fileSize int64          // Only the writer uses it, or the recycler while it creates a spare.
+	fileSize int64          // Only the writer uses it, or the recycler while it creates a free segment.
 	readers  sync.WaitGroup // Calls of Read, which delay recycling.
 }
 

@@ -81,9 +81,9 @@ func (l *FileLog) markDurable(end Position) {
 // once it exists, and before it holds a frame.
 func (l *FileLog) startSegment(start Position) {
 	fileSystem := l.config.fileSystem
-	if spare := l.takeSpare(); spare != nil {
-		l.check(spare.file.Close())
-		l.check(fileSystem.Rename(spare.path, l.getSegmentPath(start)))
+	if free := l.takeFreeSegment(); free != nil {
+		l.check(free.file.Close())
+		l.check(fileSystem.Rename(free.path, l.getSegmentPath(start)))
 	}
 	next, err := l.openSegment(start)
 	l.check(err)
@@ -92,6 +92,6 @@ func (l *FileLog) startSegment(start Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, next)
-	l.needsSpare = len(l.spares) == 0
+	l.needsFreeSegment = len(l.freeSegments) == 0
 	wake(l.recyclerWakeup)
 }

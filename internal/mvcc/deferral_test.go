@@ -6,11 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestValuesAreCarriedOnlyWhileTheyChange(t *testing.T) {
+func TestValuesAreDeferredOnlyWhileTheyChange(t *testing.T) {
 	const keyCount = 1000
 	store, _ := openStore(1 << 20)
 	var ts Timestamp
-	// writeKeys returns the bytes that the following checkpoint carries.
+	// writeKeys returns the bytes that the following checkpoint defers.
 	writeKeys := func(firstIndex int) int {
 		for index := range keyCount {
 			ts++
@@ -23,7 +23,7 @@ func TestValuesAreCarriedOnlyWhileTheyChange(t *testing.T) {
 	require.InEpsilon(t, store.budget.getShare()/4, allowance, 0.01)
 	writeKeys(keyCount)
 	for round := 2; round < 6; round++ {
-		require.LessOrEqual(t, writeKeys(round*keyCount), allowance/carrySampleDivisor, "new keys in round %d", round)
+		require.LessOrEqual(t, writeKeys(round*keyCount), allowance/deferralSampleDivisor, "new keys in round %d", round)
 	}
 	writeKeys(0)
 	writeKeys(0)
@@ -31,7 +31,7 @@ func TestValuesAreCarriedOnlyWhileTheyChange(t *testing.T) {
 }
 
 // The index entries of small items exceed the items, and count toward the memory that needs a checkpoint.
-func TestCarriedItemsAloneNeedNoCheckpoint(t *testing.T) {
+func TestDeferredItemsAloneNeedNoCheckpoint(t *testing.T) {
 	const limit = 1 << 20
 	for _, valueSize := range []int{0, 8, 50, 200} {
 		store, _ := openStore(limit)
