@@ -37,11 +37,11 @@ const (
 	maxHeldSize = 64 << 20
 )
 
-// GetWriteCost returns the cost of writing rowCount keys with size bytes.
-func GetWriteCost(rowCount, size int) Cost { return Cost(rowCount*rowSize + size) }
+// GetWriteCost returns the cost of writing a row of size bytes.
+func GetWriteCost(size int) Cost { return Cost(rowSize + size) }
 
-// GetReadCost returns the cost of returning rowCount keys with size bytes.
-func GetReadCost(rowCount, size int) Cost { return GetWriteCost(rowCount, size) / writeFactor }
+// GetReadCost returns the cost of returning a row of size bytes.
+func GetReadCost(size int) Cost { return GetWriteCost(size) / writeFactor }
 
 // Throttle spaces the large requests of one node while it also serves small ones. Fair queueing cannot
 // protect those: they share the log, the disk and the connections with a large request once it has

@@ -125,7 +125,7 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 // adoptLeader ends the search and sends address the group's calls that it does not have yet.
 func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Duration) {
 	previous := route.leader
-	route.leader = address
+	route.leader, route.latestDequeuedSend = address, max(route.latestDequeuedSend, pingSentAt)
 	route.recordAnswer(address, pingSentAt, r.loop.Now())
 	if previous == address {
 		return

@@ -15,6 +15,7 @@ type request struct {
 	rpc.Call
 	deadline    time.Duration // When a waiting request is answered with BLOCKED.
 	isPreloaded bool
+	isCharged   bool // The throttle has counted the request.
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
 }
@@ -35,10 +36,11 @@ type leader struct {
 	// Finalize. The value holds the later ones, which the first one's result answers.
 	deciding map[keyspace.Timestamp][]request
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
-	unconfirmed      []request
-	waiterCount      int // The requests that wait for a lock, the lease, the oracle or a turn.
-	preloads         preloadQueue
-	isSweepScheduled bool
+	unconfirmed       []request
+	waiterCount       int // The requests that wait for a lock, the lease, the oracle or a turn.
+	preloads          preloadQueue
+	smallRequestCount int
+	isSweepScheduled  bool
 }
 
 // StartLeading implements multiraft.StateMachine.

@@ -38,6 +38,9 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.refuseAsOverloaded(r, "locks")
 		return
 	}
+	if l.throttleRequest(&r, getPrewriteCost(prewrite)) {
+		return
+	}
 	for _, mutation := range prewrite.Mutations {
 		if _, hasTurn := l.turns.Get(aliasKey(mutation.Key)); hasTurn && prewrite.TurnTicket == 0 {
 			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))

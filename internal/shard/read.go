@@ -20,7 +20,8 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 	}
 	if blocker := l.readKeys(read); blocker != nil {
 		l.waitForLock(r, blocker)
-	} else {
+	} else if values := l.responses.read.Values; !l.throttleRequest(&r, getReadCost(values)) {
+		l.counters.Reads += uint64(len(values))
 		r.Reply(l.responses.buildRead())
 	}
 	l.responses.clearValues()
@@ -28,15 +29,13 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 
 // readKeys adds the values of one response to l.responses, or returns a lock as readKey does.
 func (l *leader) readKeys(read *wire.ReadRequest) *lock {
-	size, valueCount := 0, 0
-	for ; valueCount < len(read.Keys) && size < maxResponseSize; valueCount++ {
+	for size, valueCount := 0, 0; valueCount < len(read.Keys) && size < maxResponseSize; valueCount++ {
 		value := l.responses.addValue()
 		if blocker := l.readKey(read.Keys[valueCount], read.Ts, value); blocker != nil {
 			return blocker
 		}
 		size += len(value.Value)
 	}
-	l.counters.Reads += uint64(valueCount)
 	return nil
 }
 

@@ -26,6 +26,9 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 		l.waitForLock(r, blocker)
 		return
 	}
+	if l.throttleRequest(&r, getScanCost(entries)) {
+		return
+	}
 	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.Ts)
 	} else if l.intents.coversRange(scan.Ts, examined.GetStart(), examined.GetEnd()) {

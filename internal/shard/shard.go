@@ -9,6 +9,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
@@ -34,6 +36,7 @@ type Config struct {
 	Replica    multiraft.Replica
 	Caller     rpc.Caller // Reaches the oracle and the primaries of expired locks.
 	Budget     *mvcc.Budget
+	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Logger     *slog.Logger
 }
 
@@ -62,6 +65,7 @@ var _ multiraft.BackgroundApplier = (*Shard)(nil)
 
 // Open loads the last checkpoint in config.Space.
 func Open(config Config) *Shard {
+	config.Throttle = cmp.Or(config.Throttle, loadcontrol.NewThrottle(config.Loop))
 	store, encodedState := mvcc.Open(config.Space, config.Budget)
 	state := new(wire.ShardState)
 	if err := state.UnmarshalVT(encodedState); err != nil {

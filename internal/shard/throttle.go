@@ -1,15 +1,75 @@
 package shard
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/rpc"
+)
 
 const (
 	// A leader with this much to replicate after the entry in flight leaves prewrites in its loop's queue.
 	maxQueuedCommandCount = 4 << 10
 	maxQueuedBytes        = 2 * maxEntrySize
+	// smallRequestsPerReport keeps the loops from contending for the counter of the node's throttle.
+	smallRequestsPerReport = 16
 )
 
 // CanServe implements multiraft.StateMachine.
 func (s *Shard) CanServe(received *wire.Request) bool {
 	proposals := &s.leader.proposals
 	return proposals.queuedCount < maxQueuedCommandCount && proposals.queuedBytes < maxQueuedBytes || received.GetPrewrite() == nil
+}
+
+// throttleRequest reports whether r, which has cost, has been refused or is dispatched again later.
+func (l *leader) throttleRequest(r *request, cost loadcontrol.Cost) bool {
+	throttle := l.config.Throttle
+	if cost <= loadcontrol.MaxSmallCost {
+		if l.smallRequestCount++; l.smallRequestCount%smallRequestsPerReport == 0 {
+			throttle.CountSmallRequests(smallRequestsPerReport)
+		}
+	}
+	if cost < loadcontrol.MinLargeCost || r.isCharged {
+		return false
+	}
+	if r.isCharged = true; throttle.TryStart(cost) {
+		return false
+	}
+	l.holdRequest(*r, cost)
+	return true
+}
+
+func (l *leader) holdRequest(r request, cost loadcontrol.Cost) {
+	resume := func() {
+		if l.isCurrent() {
+			l.dispatch(r)
+		} else {
+			r.Fail(l.newStepDownError())
+		}
+	}
+	if l.config.Throttle.Hold(cost, r.Request.SizeVT(), func() { l.config.Loop.Post(resume) }) {
+		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d delays a large request", l.config.Group))
+	} else {
+		l.refuseAsOverloaded(r, "large requests")
+	}
+}
+
+func getPrewriteCost(prewrite *wire.PrewriteRequest) (cost loadcontrol.Cost) {
+	for _, mutation := range prewrite.Mutations {
+		cost += loadcontrol.GetWriteCost(len(mutation.Key) + len(mutation.Value))
+	}
+	return cost
+}
+
+func getReadCost(values []*wire.Value) (cost loadcontrol.Cost) {
+	for _, value := range values {
+		cost += loadcontrol.GetReadCost(len(value.Value))
+	}
+	return cost
+}
+
+func getScanCost(entries []*wire.KeyValue) (cost loadcontrol.Cost) {
+	for _, entry := range entries {
+		cost += loadcontrol.GetReadCost(len(entry.Key) + len(entry.Value))
+	}
+	return cost
 }

@@ -1,0 +1,65 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// fillWindow starts reads until the window of group 1 is full. The result holds what its next waiter got.
+func (c *fakeCluster) fillWindow(timeout time.Duration) *result {
+	window := c.router.GetWindow(1)
+	for window.IsOpen() {
+		c.call(newRead(), timeout)
+	}
+	waiter := new(result)
+	window.Wait(0, func(failure *wire.Error) { waiter.response = &wire.Response{Error: failure} })
+	return waiter
+}
+
+func TestCallsBehindLocksDoNotKeepTheWindowFull(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(rpc.Call) {}
+	waiter := c.fillWindow(longTimeout)
+	c.Advance(50 * time.Millisecond)
+	require.Nil(t, waiter.response)
+	c.Advance(100 * time.Millisecond)
+	requireSuccess(t, waiter)
+}
+
+func TestLeaderlessGroupHoldsOnlyItsOwnTxns(t *testing.T) {
+	c := newCluster()
+	c.nodes["a"].isDown = true
+	waiter := c.fillWindow(longTimeout)
+	c.Advance(2 * time.Second)
+	require.Nil(t, waiter.response)
+	require.True(t, c.router.GetWindow(0).IsOpen())
+	c.nodes["b"].leader, c.nodes["c"].leader = "b", "b"
+	c.Advance(150 * time.Millisecond)
+	requireSuccess(t, waiter)
+	require.Zero(t, c.router.GetWindow(1).GetUsage())
+}
+
+func TestTimeoutOfACallFailsTheWaiters(t *testing.T) {
+	c := newCluster()
+	c.nodes["a"].isDown = true
+	waiter := c.fillWindow(time.Second)
+	c.Advance(1100 * time.Millisecond)
+	requireCode(t, wire.ErrorCode_UNAVAILABLE, waiter)
+}
+
+func TestQueuedCallIsResentOnlyAfterMaxQueueTime(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(call rpc.Call) { call.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED}) }
+	read := c.call(newRead(), longTimeout)
+	c.Advance(rpc.MaxQueueTime + rpc.MaxWait)
+	require.Equal(t, 1, c.countSent(isRead))
+	require.Zero(t, c.router.GetWindow(1).GetUsage())
+	c.serveRead = nil
+	c.Advance(time.Second)
+	requireSuccess(t, read)
+}
