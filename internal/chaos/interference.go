@@ -37,6 +37,8 @@ type interference struct {
 var interferences = slices.Concat(
 	slowNodeInterferences,
 	coldNeighbourInterferences,
+	largeNeighbourInterferences,
+	pollingInterferences,
 )
 
 // ListInterferenceScenarios returns the names of the scenarios that measure the job queue.

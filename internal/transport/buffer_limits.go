@@ -45,7 +45,9 @@ func (s *Server) divideSendMemory() {
 }
 
 // IsFull reports that the connection's reads should wait until its peer has received earlier responses.
-func (c *acceptedConnection) IsFull() bool { return c.queue.unsentSize.Load() >= c.sendShare.Load() }
+func (c *acceptedConnection) IsFull() bool {
+	return c.queue.unsentSize.Load() >= c.sendShare.Load() && c.ctx.Err() == nil
+}
 
 // mustDefer reports whether response should be replaced with BLOCKED. The peer receives that after its
 // backlog and then repeats the read, so it is slowed to the speed of its link.
