@@ -52,8 +52,6 @@ func (c *Coordinator) failWaitingTxns() {
 // refusalError is the ErrOverloaded of a transaction that had no time left to wait for this shard.
 type refusalError keyspace.GroupID
 
-func (e refusalError) Error() string {
-	return convertError(keyspace.GroupID(e), loadcontrol.Refusal).Error()
-}
+func (e refusalError) Error() string { return e.Unwrap().Error() }
 
-func (refusalError) Unwrap() error { return ErrOverloaded }
+func (e refusalError) Unwrap() error { return convertError(keyspace.GroupID(e), loadcontrol.Refusal) }

@@ -26,6 +26,7 @@ type commit struct {
 	ownsRecord    bool
 	isStopped     bool // No further step may start. Late responses are ignored.
 	isCommitSent  bool
+	isDelegated   bool               // A delegate's response is awaited.
 	hasOldStartTS bool               // StartTS was issued before the transaction began. See chooseStartTS.
 	sentCount     int                // The participants with isSent.
 	pendingCount  int                // The unanswered requests of the current step.
@@ -46,7 +47,11 @@ func (m *commit) start() {
 		m.txn.updateBottleneck(&b, shard)
 	}
 	if b.window != nil {
-		m.txn.waitForCapacity(b, m.start, m.cancel)
+		m.txn.waitForCapacity(b, m.start, func(err error) {
+			if !m.isStopped {
+				m.fail(err)
+			}
+		})
 		return
 	}
 	m.chooseStartTS(func(err error) {
@@ -55,7 +60,9 @@ func (m *commit) start() {
 		case err != nil:
 			m.fail(err)
 		default:
-			m.probeParticipants()
+			if m.trackCommit(m); !m.tryDelegate() {
+				m.probeParticipants()
+			}
 		}
 	})
 }
@@ -63,7 +70,6 @@ func (m *commit) start() {
 // probeParticipants waits for an answer from each participant that seems unreachable, so that a
 // problem of one shard does not leave locks on the others.
 func (m *commit) probeParticipants() {
-	m.trackCommit(m)
 	for _, shard := range m.prepared.Participants {
 		if m.router.IsUnreachable(shard) {
 			m.callInStep(newInspectRequest(shard, m.prepared.ID), m.prewrite)
@@ -102,13 +108,13 @@ func (m *commit) prewrite() {
 	switch {
 	case m.canCommitInOnePhase():
 		// The shard may commit by itself, so only it can report an abort from here on.
-		m.participants[0].prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, true
+		m.participants[0].body.Prewrite.OnePhase, m.isShared, m.ownsRecord = true, true, m.ownsRecord || !m.isShared
 	case m.isShared && !m.ownsRecord:
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
 		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
 	}
-	if m.hasOldStartTS {
+	if m.hasOldStartTS && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
 	for index := range count {
@@ -122,7 +128,7 @@ func (m *commit) prewrite() {
 }
 
 func (m *commit) canCommitInOnePhase() bool {
-	return len(m.participants) == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.isShared
+	return len(m.participants) == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.hasOldStartTS
 }
 
 func (m *commit) findPrimary() int {
@@ -131,7 +137,9 @@ func (m *commit) findPrimary() int {
 }
 
 func (m *commit) sendPrewrite(p *participant) {
-	p.isSent, p.prewrite.StartTs, p.prewrite.TtlMs = true, m.prepared.ID.StartTS, uint32((m.ttl+time.Millisecond-1)/time.Millisecond)
+	id, body := m.prepared.ID, p.body.Prewrite
+	body.StartTs, body.Primary, body.Participants, body.TtlMs = id.StartTS, id.Primary, m.prepared.Participants, countMilliseconds(m.ttl)
+	p.isSent = true
 	m.sentCount++
 	m.pendingCount++
 	shard := p.shard // p has left the cache when the response arrives.

@@ -43,6 +43,8 @@ type Config struct {
 	Loop       eventloop.Loop
 	Router     Router // Runs on Loop.
 	ShardCount int
+	// LoadShare is common to the coordinators of one client. Without it, nothing is delegated.
+	LoadShare *LoadShare
 }
 
 // Task is an operation in progress.
@@ -62,6 +64,7 @@ type Coordinator struct {
 	loop       eventloop.Loop
 	router     Router
 	shardCount int
+	loadShare  *LoadShare
 
 	// The other fields belong to the loop.
 
@@ -84,7 +87,7 @@ type Coordinator struct {
 
 // New returns a coordinator. It sends nothing until it is used.
 func New(config Config) *Coordinator {
-	return &Coordinator{loop: config.Loop, router: config.Router, shardCount: config.ShardCount}
+	return &Coordinator{loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare}
 }
 
 // ShardCount returns the number of shards of the cluster.
@@ -98,7 +101,7 @@ func (c *Coordinator) Drain(done func()) {
 		c.isClosed = true
 		c.failWaitingTxns()
 		for running := range c.commits.iterate {
-			if !running.isCommitSent {
+			if !running.isCommitSent && !running.isDelegated {
 				running.cancel(ErrClosed)
 			}
 		}
@@ -130,9 +133,14 @@ func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 			done(0, convertError(keyspace.MetadataGroup, failure))
 			return
 		}
-		c.latestTS = max(c.latestTS, ts)
+		c.recordTimestamp(ts)
 		done(ts, nil)
 	})
+}
+
+func (c *Coordinator) recordTimestamp(ts keyspace.Timestamp) {
+	c.latestTS = max(c.latestTS, ts)
+	c.loadShare.recordTimestamp(ts)
 }
 
 // checkTimestamp refuses a caller-supplied ts that the oracle has not reached. A read at such a

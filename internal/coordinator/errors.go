@@ -65,11 +65,24 @@ func (e *conflictError) Error() string {
 
 func (e *conflictError) Unwrap() error { return ErrConflict }
 
+// groupError retains the failure behind an error, for a Delegate to pass on.
+type groupError struct {
+	error
+	group   keyspace.GroupID
+	failure *wire.Error
+}
+
+func (e *groupError) Unwrap() error { return e.error }
+
 // convertError returns the error for a failure that group reported, or nil if failure is nil.
 func convertError(group keyspace.GroupID, failure *wire.Error) error {
 	if failure == nil {
 		return nil
 	}
+	return &groupError{classifyFailure(group, failure), group, failure}
+}
+
+func classifyFailure(group keyspace.GroupID, failure *wire.Error) error {
 	if failure.Code == wire.ErrorCode_CONFLICT {
 		return &conflictError{key: bytes.Clone(failure.Key), detail: failure.Message}
 	}

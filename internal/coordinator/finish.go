@@ -40,8 +40,8 @@ func (t *Txn) Commit(done func(error)) Task {
 			}
 			done(err)
 		})
-	case t.state == stateInDoubt && t.isOnePhaseOutcomeUnknown():
-		return t.settleOnePhase(done)
+	case t.state == stateInDoubt && t.isRemoteOutcomeUnknown():
+		return t.settleRemoteCommit(done)
 	case t.state == stateInDoubt:
 		done(t.failure)
 	default:
@@ -50,14 +50,14 @@ func (t *Txn) Commit(done func(error)) Task {
 	return finishedTask{}
 }
 
-// isOnePhaseOutcomeUnknown requires stateInDoubt without a CommitTS.
-func (t *Txn) isOnePhaseOutcomeUnknown() bool {
-	return !t.isResumed && len(t.prepared.Participants) == 1 && errors.Is(t.failure, ErrOutcomeUnknown)
+// isRemoteOutcomeUnknown requires stateInDoubt without a CommitTS.
+func (t *Txn) isRemoteOutcomeUnknown() bool {
+	return !t.isResumed && len(t.prepared.Participants) > 0 && errors.Is(t.failure, ErrOutcomeUnknown)
 }
 
-// settleOnePhase repeats the Abort that followed an unanswered one-phase prewrite. The primary refuses
-// it if that prewrite has committed.
-func (t *Txn) settleOnePhase(done func(error)) Task {
+// settleRemoteCommit repeats the Abort that followed an unanswered one-phase prewrite or delegation. The
+// primary refuses it if that request has committed.
+func (t *Txn) settleRemoteCommit(done func(error)) Task {
 	return t.coordinator.abortUntilAnswered(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
 		switch outcome.State {
 		case Committed:

@@ -17,7 +17,7 @@ import (
 type participant struct {
 	request  wire.Request
 	body     wire.Request_Prewrite
-	prewrite wire.PrewriteRequest
+	prewrite wire.PrewriteRequest // The storage of body.Prewrite, except in a Delegate.
 	shard    keyspace.GroupID
 	isSent   bool // The shard may hold locks.
 }
@@ -38,7 +38,7 @@ type validation struct {
 	body  *wire.ValidateRequest
 }
 
-// planPrewrites returns the participants, without their StartTs, and their shards in ascending order.
+// planPrewrites returns the participants, which sendPrewrite completes, and their shards in ascending order.
 func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []keyspace.GroupID) {
 	slots := slices.Grow(make([]shardSlot, 0, 2*typicalKeyCount), t.keys.writeCount)
 	byKey := slices.Grow(make([]keyUse, 0, 2*typicalKeyCount), t.keys.writeCount)
@@ -73,7 +73,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		}
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
-			Primary: t.primary, Mutations: byShard[start:], Conditions: conditions, Participants: shards, Digest: digest,
+			Mutations: byShard[start:], Conditions: conditions, Digest: digest,
 			FailFast: t.options.UsesRetry && t.attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if t.turn.isAdmitted {

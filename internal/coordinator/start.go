@@ -47,7 +47,7 @@ func (t *Txn) start(done func(error)) {
 		done(nil)
 		return
 	}
-	t.ensureStartTS(func(err error) {
+	t.ensureStartTS(anyShard, func(err error) {
 		if err != nil {
 			t.state, t.failure = stateAborted, err
 			t.releaseAll()
@@ -61,16 +61,17 @@ func (t *Txn) NeedsSnapshot() bool { return t.state == stateOpen && t.startTS.Lo
 
 // TakeSnapshot does what the first read would. A caller may stop waiting for done.
 func (t *Txn) TakeSnapshot(done func(error)) {
-	t.coordinator.loop.Post(func() { t.ensureStartTS(done) })
+	t.coordinator.loop.Post(func() { t.ensureStartTS(anyShard, done) })
 }
 
-// ensureStartTS obtains a fresh StartTS and pins it, unless the transaction has one.
-func (t *Txn) ensureStartTS(done func(error)) {
+// ensureStartTS obtains a fresh StartTS and pins it, unless the transaction has one. nextShard is as in
+// getTimestampVia.
+func (t *Txn) ensureStartTS(nextShard keyspace.GroupID, done func(error)) {
 	if t.startTS.Load() != 0 {
 		done(nil)
 		return
 	}
-	t.coordinator.getTimestamp(func(startTS keyspace.Timestamp, err error) {
+	t.coordinator.getTimestampVia(nextShard, func(startTS keyspace.Timestamp, err error) {
 		if t.coordinator.isClosed || t.isReleased {
 			err = ErrClosed
 		}
@@ -82,8 +83,8 @@ func (t *Txn) ensureStartTS(done func(error)) {
 }
 
 // waitForStartTS is ensureStartTS for a read, which then starts over with resume.
-func (t *Txn) waitForStartTS(resume func(), fail func(error)) {
-	t.ensureStartTS(func(err error) {
+func (t *Txn) waitForStartTS(nextShard keyspace.GroupID, resume func(), fail func(error)) {
+	t.ensureStartTS(nextShard, func(err error) {
 		if err != nil {
 			fail(err)
 		} else {
@@ -111,7 +112,7 @@ func (m *commit) chooseStartTS(done func(error)) {
 			m.getUnusedTimestamp(func(keyspace.Timestamp, error) {})
 		}
 	}
-	m.txn.ensureStartTS(done)
+	m.txn.ensureStartTS(m.primaryShard, done)
 }
 
 // requestCommitBound obtains a fresh timestamp in parallel with the prewrites. Committing above it
@@ -132,12 +133,15 @@ func (m *commit) requestCommitBound() {
 	})
 }
 
-// getUnusedTimestamp is getTimestamp for a caller that leaves the result to a later transaction.
-func (c *Coordinator) getUnusedTimestamp(done func(keyspace.Timestamp, error)) {
-	requestedAt := c.loop.Now()
-	c.getTimestamp(func(ts keyspace.Timestamp, err error) {
-		if err == nil {
-			c.unusedTimestamps = append(c.unusedTimestamps, unusedTimestamp{ts, requestedAt})
+// getUnusedTimestamp is getTimestamp for a caller that leaves the result to a later transaction. After
+// a resumed one, that belongs to the remote caller.
+func (m *commit) getUnusedTimestamp(done func(keyspace.Timestamp, error)) {
+	requestedAt := m.loop.Now()
+	m.getTimestampVia(m.primaryShard, func(ts keyspace.Timestamp, err error) {
+		if m.txn.isResumed {
+			m.txn.unusedTS = ts
+		} else if err == nil {
+			m.unusedTimestamps = append(m.unusedTimestamps, unusedTimestamp{ts, requestedAt})
 		}
 		done(ts, err)
 	})

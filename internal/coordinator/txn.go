@@ -75,6 +75,7 @@ type Txn struct {
 	pendingReads list[wire.Request]
 	hasWaited    bool // See waitForCapacity.
 	isReleased   bool
+	unusedTS     keyspace.Timestamp // The commit bound of a resumed transaction, or 0.
 }
 
 // CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.
