@@ -298,8 +298,8 @@ type RaftMessage struct {
 	FenceIndex uint64         `protobuf:"varint,15,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	Chunk      *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Ack        *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
-	// The sender has recently been overloaded, and should not be given the leadership.
-	WasOverloaded bool `protobuf:"varint,18,opt,name=was_overloaded,json=wasOverloaded,proto3" json:"was_overloaded,omitempty"`
+	// The sender is behind in applying committed entries, and should not be given the leadership.
+	HasApplyBacklog bool `protobuf:"varint,18,opt,name=has_apply_backlog,json=hasApplyBacklog,proto3" json:"has_apply_backlog,omitempty"`
 	// A random number that the reply repeats, which shows that the reply is not a delayed one. A
 	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, and a RAFT_REJOIN_RESPONSE the run_id of its request.
 	Challenge uint64 `protobuf:"fixed64,19,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -313,6 +313,8 @@ type RaftMessage struct {
 	IsRecipientRemoved bool `protobuf:"varint,23,opt,name=is_recipient_removed,json=isRecipientRemoved,proto3" json:"is_recipient_removed,omitempty"`
 	// A random number that changes when the sender restarts.
 	RunId uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
+	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
 	RepairIndex   uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -468,9 +470,9 @@ func (x *RaftMessage) GetAck() *SnapshotAck {
 	return nil
 }
 
-func (x *RaftMessage) GetWasOverloaded() bool {
+func (x *RaftMessage) GetHasApplyBacklog() bool {
 	if x != nil {
-		return x.WasOverloaded
+		return x.HasApplyBacklog
 	}
 	return false
 }
@@ -515,6 +517,13 @@ func (x *RaftMessage) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetProbe() *HealthProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
 }
 
 func (x *RaftMessage) GetRepairIndex() uint64 {
@@ -1174,7 +1183,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\"\xcc\x06\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x82\a\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1196,8 +1205,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vfence_index\x18\x0f \x01(\x04R\n" +
 	"fenceIndex\x121\n" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
-	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12%\n" +
-	"\x0ewas_overloaded\x18\x12 \x01(\bR\rwasOverloaded\x12\x1c\n" +
+	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12*\n" +
+	"\x11has_apply_backlog\x18\x12 \x01(\bR\x0fhasApplyBacklog\x12\x1c\n" +
 	"\tchallenge\x18\x13 \x01(\x06R\tchallenge\x12\x1f\n" +
 	"\vcommit_term\x18\x14 \x01(\x04R\n" +
 	"commitTerm\x12\x1f\n" +
@@ -1205,7 +1214,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"mapVersion\x12(\n" +
 	"\x10desired_node_ids\x18\x16 \x03(\rR\x0edesiredNodeIds\x120\n" +
 	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
-	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12!\n" +
+	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12/\n" +
+	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1335,22 +1345,24 @@ var file_wire_raft_proto_goTypes = []any{
 	(*ReplicaState)(nil),  // 8: primakv.wire.ReplicaState
 	(*LogRecord)(nil),     // 9: primakv.wire.LogRecord
 	(*ReplicaStatus)(nil), // 10: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),   // 11: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
-	0, // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	5, // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
-	1, // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	6, // 3: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	7, // 4: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	8, // 5: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	2, // 6: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	5, // 7: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	3, // 8: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
+	5,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	1,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
+	6,  // 3: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	7,  // 4: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	11, // 5: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	8,  // 6: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	2,  // 7: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	5,  // 8: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	3,  // 9: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -1358,6 +1370,7 @@ func file_wire_raft_proto_init() {
 	if File_wire_raft_proto != nil {
 		return
 	}
+	file_wire_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

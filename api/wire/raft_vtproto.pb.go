@@ -41,12 +41,13 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.FenceIndex = m.FenceIndex
 	r.Chunk = m.Chunk.CloneVT()
 	r.Ack = m.Ack.CloneVT()
-	r.WasOverloaded = m.WasOverloaded
+	r.HasApplyBacklog = m.HasApplyBacklog
 	r.Challenge = m.Challenge
 	r.CommitTerm = m.CommitTerm
 	r.MapVersion = m.MapVersion
 	r.IsRecipientRemoved = m.IsRecipientRemoved
 	r.RunId = m.RunId
+	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
@@ -293,6 +294,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Probe != nil {
+		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RunId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
@@ -357,9 +370,9 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x99
 	}
-	if m.WasOverloaded {
+	if m.HasApplyBacklog {
 		i--
-		if m.WasOverloaded {
+		if m.HasApplyBacklog {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1114,7 +1127,7 @@ func (m *RaftMessage) SizeVT() (n int) {
 		l = m.Ack.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WasOverloaded {
+	if m.HasApplyBacklog {
 		n += 3
 	}
 	if m.Challenge != 0 {
@@ -1138,6 +1151,10 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.RunId != 0 {
 		n += 10
+	}
+	if m.Probe != nil {
+		l = m.Probe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RepairIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairIndex))
@@ -1803,7 +1820,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasOverloaded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyBacklog", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1820,7 +1837,7 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WasOverloaded = bool(v != 0)
+			m.HasApplyBacklog = bool(v != 0)
 		case 19:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
@@ -1975,6 +1992,42 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Probe == nil {
+				m.Probe = &HealthProbe{}
+			}
+			if err := m.Probe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepairIndex", wireType)
@@ -4056,7 +4109,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasOverloaded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyBacklog", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4073,7 +4126,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.WasOverloaded = bool(v != 0)
+			m.HasApplyBacklog = bool(v != 0)
 		case 19:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
@@ -4228,6 +4281,42 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Probe == nil {
+				m.Probe = &HealthProbe{}
+			}
+			if err := m.Probe.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepairIndex", wireType)

@@ -120,12 +120,12 @@ func (q *Queue) Add(requests []*wire.Request, responder rpc.Responder) {
 	}
 }
 
-// FindBackloggedGroup returns the group that has the next turn, unless the queue is empty.
-func (q *Queue) FindBackloggedGroup() (group keyspace.GroupID, ok bool) {
+// GetDelay returns how long the request with the next turn has waited, or 0 if the queue is empty.
+func (q *Queue) GetDelay() time.Duration {
 	if len(q.flows) == 0 {
-		return 0, false
+		return 0
 	}
-	return q.flows[0].group, true
+	return q.loop.Now() - q.flows[0].requests[0].arrivedAt
 }
 
 func (q *Queue) enqueue(key flowKey, request *wire.Request) {

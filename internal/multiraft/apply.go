@@ -48,6 +48,7 @@ func (r *replica) releaseApplied() {
 	r.store.evict(r.applied.AppliedIndex, retainedSize)
 	r.checkpointIfMemoryIsShort()
 	r.releaseAcknowledgement()
+	r.recordEntryDelay()
 }
 
 // applyEntries reports whether all of entries are now applied.

@@ -23,6 +23,7 @@ func TestFollowerThatCannotApplyStopsAcknowledging(t *testing.T) {
 
 	follower.machine.wrapped.(*listMachine).isBlocked = false
 	c.waitUntilConverged()
+	c.Advance(time.Millisecond) // The acknowledgement leaves only after the last entry is applied.
 	require.Equal(t, leader.store.lastIndex(), leader.getProgress(follower.id).Match)
 }
 

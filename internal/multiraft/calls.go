@@ -62,6 +62,7 @@ func (w *worker) routeCall(call rpc.Call) {
 		r.reportTerm(call)
 	case r != nil && r.isServing():
 		r.machine.HandleCall(call)
+	case r != nil && r.holdPing(call):
 	case r != nil:
 		w.redirect(call, keyspace.GetNodeID(r.leaderID))
 	case w.topology.hasGroup(group):

@@ -50,6 +50,7 @@ type testNode struct {
 	process    *testProcess // nil while the node is down.
 	marker     recovery.Marker
 	isIsolated bool
+	isSyncHung bool
 	syncCount  int
 }
 
@@ -151,7 +152,9 @@ func (c *testCluster) getNode(id uint32) *testNode { return c.nodes[id-1] }
 func (c *testCluster) makeSyncScheduler(node *testNode) func(func()) {
 	return func(complete func()) {
 		node.syncCount++
-		node.process.After(c.drawDelay(time.Millisecond), complete)
+		if !node.isSyncHung {
+			node.process.After(c.drawDelay(time.Millisecond), complete)
+		}
 	}
 }
 

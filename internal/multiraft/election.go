@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,35 +17,78 @@ import (
 // a leader. It is short so that this node wins when the last node of a starting cluster appears.
 const startupElectionTicks = 2
 
+const (
+	// slowLeaderTicks replaces the election timeout under a leader whose node is slow, and whose messages
+	// do not restart the timer. Its followers thus replace it even if it cannot transfer its leadership.
+	slowLeaderTicks = 2
+	// campaignSpacingTicks separates the followers' first campaigns, whatever the phases of their ticks.
+	campaignSpacingTicks = 2
+)
+
 // electionTimer replaces the timer of the Raft library, which draws its timeouts from crypto/rand.
 // See journal/election-timer.md.
 type electionTimer struct {
 	silentTicks         int
 	timeoutTicks        int
+	rankedTicks         int  // Unless it is 0, it replaces timeoutTicks for the first campaign after a leader timed out.
 	isStarting          bool // startupElectionTicks applies.
 	isCampaignScheduled bool
 }
 
+func (t *electionTimer) restart() { t.silentTicks, t.rankedTicks = 0, 0 }
+
 func (r *replica) resetElectionTimer() {
 	minimum := r.worker.host.electionTicks
-	r.timer.silentTicks = 0
+	r.timer.restart()
 	r.timer.timeoutTicks = minimum + r.worker.loop.Rand().IntN(minimum*3/4+1)
 }
 
 func (r *replica) recordLeaderContact(leaderID uint64) {
-	r.leaderID, r.timer.silentTicks, r.timer.isStarting = leaderID, 0, false
+	r.leaderID, r.timer.isStarting = leaderID, false
+	if !r.shouldReplaceLeader() {
+		r.timer.restart()
+	}
 }
 
 func (r *replica) tickElectionTimer() {
 	timer := &r.timer
 	timer.silentTicks++
-	if timer.silentTicks >= r.worker.host.electionTicks {
-		r.forgetLeader()
-	}
-	if timer.silentTicks >= timer.timeoutTicks || timer.isStarting && timer.silentTicks >= startupElectionTicks {
+	r.expireLeader()
+	if timer.silentTicks >= cmp.Or(timer.rankedTicks, timer.timeoutTicks) || timer.isStarting && timer.silentTicks >= startupElectionTicks {
 		r.campaign()
 		r.checkRemoval()
 	}
+}
+
+// expireLeader forgets a leader that has timed out. The first follower in rank campaigns a tick later,
+// when the others have forgotten it too.
+func (r *replica) expireLeader() {
+	timeoutTicks := r.worker.host.electionTicks
+	if r.shouldReplaceLeader() {
+		timeoutTicks = slowLeaderTicks
+	}
+	if r.leaderID != 0 && r.timer.silentTicks >= timeoutTicks {
+		r.timer.rankedTicks = cmp.Or(r.timer.rankedTicks, r.timer.silentTicks+1+campaignSpacingTicks*r.getCampaignRank())
+		r.forgetLeader()
+	}
+}
+
+// shouldReplaceLeader reports whether the leader's node is slow, and this replica would serve faster.
+func (r *replica) shouldReplaceLeader() bool {
+	const slow = wire.HealthCondition_HEALTH_SLOW
+	return r.getCondition(r.leaderID) == slow && r.getCondition(r.id) != slow && r.isReadyToLead()
+}
+
+func (r *replica) isReadyToLead() bool {
+	return r.isVoter(r.id) && !r.hasApplyBacklog() && !r.needsRepair()
+}
+
+// getCampaignRank returns the number of replicas that should campaign before this one.
+func (r *replica) getCampaignRank() int {
+	if !r.isReadyToLead() {
+		return len(r.getDesiredNodes())
+	}
+	return r.getLeaderRank(r.id, keyspace.GetNodeID(r.leaderID))
 }
 
 // forgetLeader lets the replica grant votes, which Raft refuses while it knows a leader.
@@ -73,19 +117,14 @@ func (r *replica) campaignAtStartup() {
 }
 
 // campaignSoon campaigns after a fraction of a heartbeat interval, unless an election or a leader
-// appears first. The delay rises with the node's rank in the cluster map, to avoid split votes.
+// appears first. The delay rises with the replica's rank, to avoid split votes.
 func (r *replica) campaignSoon() {
 	if r.timer.isCampaignScheduled {
 		return
 	}
 	r.timer.isCampaignScheduled = true
-	desired := r.getDesiredNodes()
-	rank := slices.Index(desired, keyspace.GetNodeID(r.id))
-	if rank < 0 {
-		rank = len(desired)
-	}
 	spacing, term := r.worker.config.Timing.HeartbeatInterval/5, r.store.term
-	r.worker.loop.After(time.Duration(rank)*spacing+r.worker.drawDuration(spacing/4), func() {
+	r.worker.loop.After(time.Duration(r.getCampaignRank())*spacing+r.worker.drawDuration(spacing/4), func() {
 		r.timer.isCampaignScheduled = false
 		if !r.isClosed && r.leaderID == 0 && r.store.term == term && r.role != raft.StateCandidate {
 			r.campaign()
@@ -148,13 +187,15 @@ func (r *replica) requestVote(request *wire.RaftMessage) {
 
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	if r.store.isEmpty() {
-		r.timer.silentTicks = 0 // Its timeout could destroy it during the election.
+		r.timer.restart() // Its timeout could destroy it during the election.
 	}
+	r.expireLeader()
 	isCandidateBehind := recovery.Position{Term: request.LogTerm, Index: request.Index}.IsBefore(r.store.getLast())
 	switch {
 	case request.Type == wire.RaftMessageType_RAFT_VOTE:
 		if !isCandidateBehind && request.Term > r.store.term {
-			r.timer.silentTicks, r.timer.isStarting = 0, false
+			r.timer.restart()
+			r.timer.isStarting = false
 		}
 	case isCandidateBehind && !r.isVoter(r.id):
 		r.adoptCommit(request)

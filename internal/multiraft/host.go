@@ -18,6 +18,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
@@ -31,6 +32,7 @@ type Host struct {
 	workers       []*worker
 	loopIndexes   []int // Indexed by group. Immutable: a replica stays on its loop until a restart.
 	releaser      *logReleaser
+	health        *health.Monitor
 	replicaCount  atomic.Int64
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
@@ -49,7 +51,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 		return nil, fmt.Errorf("open replicas of node %d: %w", config.NodeID, err)
 	}
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
-	h.releaser = newLogReleaser(h)
+	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
 	h.lastSpace.Store(uint32(lastSpace))
 	topology := newTopology(clusterMap)
 	if topology.isReplicated && len(topology.addresses) == 1 {
@@ -74,7 +76,7 @@ func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
 	for _, w := range h.workers {
 		w.loop.Post(func() {
 			if topology.version >= w.topology.version {
-				w.topology = topology
+				w.setTopology(topology)
 			}
 		})
 	}

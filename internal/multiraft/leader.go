@@ -52,9 +52,11 @@ type peer struct {
 	id          uint64
 	silentTicks int
 	// stableTicks counts the consecutive ticks at which the peer was trusted, responsive and caught up.
-	stableTicks   int
-	isTrusted     bool
-	wasOverloaded bool
+	stableTicks int
+	// readyTicks counts the latest of them at which it also had no apply backlog.
+	readyTicks      int
+	isTrusted       bool
+	hasApplyBacklog bool
 
 	recovery recovery.Peer
 
@@ -148,17 +150,22 @@ func (r *replica) tickLeader() {
 		if !p.isResponsive() || p.repairIndex != 0 || r.getProgress(p.id).Match < l.lastTickCommit {
 			p.stableTicks = 0
 		}
+		if p.readyTicks++; p.stableTicks == 0 || p.hasApplyBacklog {
+			p.readyTicks = 0
+		}
 		r.tickOutgoingSnapshot(p)
 		r.repairPeer(p)
 	}
 	l.lastTickCommit = r.store.commit
-	r.reconcile()
+	if !r.transferIfSlow() {
+		r.reconcile()
+	}
 }
 
 // receiveFromFollower handles an append or heartbeat response.
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
-		p.silentTicks, p.isTrusted, p.wasOverloaded = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.WasOverloaded
+		p.silentTicks, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
 		p.repairIndex = response.RepairIndex
 		p.recovery.RecordResponse()
 		switch {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -17,13 +18,17 @@ type logWriter struct {
 	log    wal.Log
 	loop   eventloop.Loop
 	logger *slog.Logger
+	meter  *health.LoopMeter
 	buffer []byte
 	open   *syncBatch // The batch whose Sync has not started, or nil.
+	// durableEnd exceeds the positions of the loop's durable records, and of no other that it has appended.
+	durableEnd wal.Position
 }
 
 // syncBatch holds the callbacks that wait for one Sync. Batches complete in order.
 type syncBatch struct {
 	callbacks []func()
+	end       wal.Position // Exceeds the positions of its records.
 	isDurable bool
 }
 
@@ -41,6 +46,7 @@ func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
 	if l.open == nil {
 		l.open = &syncBatch{}
 	}
+	l.open.end = position + 1
 	return position, l.open
 }
 
@@ -48,7 +54,10 @@ func (l *logWriter) startSync() {
 	if batch := l.open; batch != nil {
 		l.open = nil
 		start := l.loop.Now()
+		l.meter.BeginSync()
 		complete := func() {
+			l.meter.EndSync()
+			l.durableEnd = batch.end
 			logStall(l.logger, "a sync of the log was slow", start, l.loop.Now())
 			batch.complete()
 		}

@@ -30,11 +30,15 @@ func (r *replica) handleReady(ready raft.Ready) {
 	mustSync := len(ready.Entries) > 0
 	if state := ready.HardState; state != nil {
 		mustSync = mustSync || state.GetTerm() != r.store.term || state.GetVote() != r.store.vote
+		if state.GetTerm() != r.store.term {
+			r.electionDeadline = r.worker.loop.Now() + r.worker.config.Timing.HeartbeatInterval
+		}
 		r.store.term, r.store.vote, r.store.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	// A change of the commit index alone is saved with the next record.
 	if mustSync {
 		r.store.append(ready.Entries, r.writeRecord(ready.Entries))
+		r.sampleLastEntry()
 	}
 	if ready.SoftState != nil {
 		r.changeRole(ready.RaftState, ready.Lead)
@@ -88,6 +92,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	}
 	r.endLeadership()
 	r.resetElectionTimer()
+	r.entrySample.index = 0 // Its delay includes the election.
 	if role == raft.StateLeader {
 		r.beginLeadership()
 	}
@@ -96,8 +101,8 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 func (r *replica) dispatch(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgStorageAppend:
-		if len(message.Responses) > 0 {
-			r.runWhenDurable(func() { r.deliverResponses(message.Responses) })
+		if responses := r.reportStableEarly(message.Responses); len(responses) > 0 {
+			r.runWhenDurable(func() { r.deliverResponses(responses) })
 		}
 	case raftpb.MsgStorageApply:
 		r.queueApply(message)
@@ -116,6 +121,7 @@ func (r *replica) dispatch(message *raftpb.Message) {
 
 // deliverResponses handles the messages that had to wait for the log to be durable.
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
+	r.store.evict(r.store.lastIndex()-1, r.store.cacheLimit)
 	for _, response := range responses {
 		switch kind := response.GetType(); {
 		case response.GetTo() == r.id && kind != raftpb.MsgPreVoteResp && kind != raftpb.MsgVoteResp:

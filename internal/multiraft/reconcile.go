@@ -23,12 +23,7 @@ func (r *replica) reconcile() {
 		r.resign() // The next leader removes this replica.
 		return
 	}
-	timing := r.worker.config.Timing
-	for _, p := range l.peers {
-		if keyspace.GetNodeID(p.id) == desired[0] && r.isVoter(p.id) && !p.wasOverloaded && p.stableTicks >= timing.countTicks(timing.LeaderTransferDelay) {
-			r.transferLeadership(p)
-		}
-	}
+	r.transferToPreferred(desired[0])
 }
 
 // planChange returns the next configuration change, or the replica ID 0 if none is possible.
@@ -82,33 +77,4 @@ func (r *replica) hasQuorumWithout(excluded *peer) bool {
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {
 	voterNodes := listNodes(r.applied.Voters)
 	return !slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return !slices.Contains(voterNodes, nodeID) })
-}
-
-// resign transfers the leadership to the best responsive voter, and reports whether there is one.
-func (r *replica) resign() bool {
-	if r.leadership.isTransferring {
-		return true
-	}
-	successor := r.findSuccessor(func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown || r.needsRepair() })
-	if successor != nil {
-		r.transferLeadership(successor)
-	}
-	return successor != nil
-}
-
-// findSuccessor returns the responsive, eligible voter that has been stable for longest, or nil.
-func (r *replica) findSuccessor(isEligible func(*peer) bool) (successor *peer) {
-	for _, p := range r.leadership.peers {
-		if r.isVoter(p.id) && p.isResponsive() && p.repairIndex == 0 && isEligible(p) && (successor == nil || p.stableTicks > successor.stableTicks) {
-			successor = p
-		}
-	}
-	return successor
-}
-
-func (r *replica) transferLeadership(successor *peer) {
-	successor.stableTicks = 0 // Delays the next attempt if this one fails.
-	r.leadership.isTransferring = true
-	r.raft.TransferLeader(successor.id)
-	r.worker.markDirty(r)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // Flow control per follower. A message exceeds maxMessageSize only if it has a single entry.
@@ -41,6 +42,9 @@ type replica struct {
 	heldAcknowledgement *raftpb.Message
 	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.
 	allowedBacklogLength uint64
+	// tickCommits holds the commit index at the latest ticks, the oldest first.
+	tickCommits [3]uint64
+	entrySample entrySample
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 
@@ -48,6 +52,9 @@ type replica struct {
 	leaderID   uint64         // The presumed leader, or 0.
 	leadership *leadership    // Invariant: not nil exactly if role is raft.StateLeader.
 	readRound  uint64         // The ID of the last ReadIndex round.
+	// heldPings wait for the result of the current term's election, until electionDeadline.
+	heldPings        []rpc.Call
+	electionDeadline time.Duration
 
 	timer    electionTimer
 	recovery *recovery.State
@@ -72,6 +79,7 @@ type replica struct {
 func newReplica(w *worker, s *store, state *recovery.State) *replica {
 	state.RecordWrite(s.getLast())
 	state.RecordSync(s.getDiskState())
+	s.writer = &w.writer
 	r := &replica{
 		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: state,
 		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId),
@@ -125,6 +133,8 @@ func (r *replica) tick() {
 	r.recovery.Tick()
 	r.tickIncomingSnapshot()
 	r.resumeApplying()
+	r.recordTickCommit()
+	r.releasePings()
 	if r.leadership != nil {
 		r.tickLeader()
 	} else if !r.isInstallingSnapshot() {
@@ -173,8 +183,8 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.stepHeartbeat(message)
 	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
 		r.receiveSnapshotChunk(message)
-	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW && r.worker.isShuttingDown:
-		// Nodes that stop together would otherwise pass the leadership among themselves.
+	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
+		r.acceptTransfer(message)
 	default:
 		r.step(decodeMessage(message))
 	}
@@ -200,7 +210,7 @@ func (r *replica) step(message *raftpb.Message) {
 func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
-	message.WasOverloaded = r.worker.overload.wasOverloaded()
+	message.HasApplyBacklog = r.hasApplyBacklog()
 	message.RepairIndex = r.getRepairIndex()
 	if message.To == r.id {
 		r.receiveVote(message)

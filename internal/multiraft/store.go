@@ -40,8 +40,9 @@ type store struct {
 	baseIndex, baseTerm uint64
 	locations           []entryLocation // Invariant: positions never fall as the index rises.
 
-	cache                 []*raftpb.Entry // A suffix of the log.
+	cache                 []*raftpb.Entry // A suffix of the log. Invariant: it includes the unsynced entries.
 	cacheSize, cacheLimit int
+	writer                *logWriter // Set once the store has a replica.
 }
 
 type entryLocation struct {
@@ -112,14 +113,16 @@ func (s *store) append(entries []*raftpb.Entry, position wal.Position) {
 		s.cacheSize += measureEntry(entry)
 	}
 	s.cache = append(s.cache, entries...)
-	s.evict(s.lastIndex()-1, s.cacheLimit)
 }
 
 // truncateSuffix removes the entries from index onward.
 func (s *store) truncateSuffix(index uint64) {
 	if index <= s.lastIndex() {
-		s.locations = s.locations[:index-s.baseIndex-1]
-		s.cache, s.cacheSize = nil, 0
+		retainedCount := index - min(index, s.firstCachedIndex())
+		for _, entry := range s.cache[retainedCount:] {
+			s.cacheSize -= measureEntry(entry)
+		}
+		s.locations, s.cache = s.locations[:index-s.baseIndex-1], s.cache[:retainedCount]
 	}
 }
 
@@ -139,13 +142,18 @@ func (s *store) truncatePrefix(maxIndex uint64, position wal.Position) {
 	s.evict(s.baseIndex, 0)
 }
 
-// evict drops cached entries through maxIndex, oldest first, until at most limit bytes remain.
+// evict drops durable cached entries through maxIndex, oldest first, until at most limit bytes remain.
 func (s *store) evict(maxIndex uint64, limit int) {
-	for len(s.cache) > 0 && s.cacheSize > limit && s.cache[0].GetIndex() <= maxIndex {
+	for len(s.cache) > 0 && s.cacheSize > limit && s.cache[0].GetIndex() <= maxIndex && !s.isUnsynced(s.cache[0].GetIndex()) {
 		s.cacheSize -= measureEntry(s.cache[0])
 		s.cache[0] = nil
 		s.cache = s.cache[1:]
 	}
+}
+
+// isUnsynced reports whether the cached entry at index is in the log, and cannot be read from the disk yet.
+func (s *store) isUnsynced(index uint64) bool {
+	return index > s.baseIndex && s.locate(index).position >= s.writer.durableEnd
 }
 
 func measureEntry(entry *raftpb.Entry) int { return len(entry.Data) + entryOverhead }
@@ -170,7 +178,7 @@ func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 		&raftpb.ConfState{Voters: s.checkpoint.Voters, VotersOutgoing: s.checkpoint.OutgoingVoters, Learners: s.checkpoint.Learners, AutoLeave: new(false)}, nil
 }
 
-// Entries implements raft.Storage. Raft asks only for durable entries, as wal.Log.Read requires.
+// Entries implements raft.Storage. The entries outside the cache are durable, as wal.Log.Read requires.
 func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if low <= s.baseIndex {
 		return nil, raft.ErrCompacted

@@ -26,7 +26,6 @@ type worker struct {
 	dirtyReplicas   []*replica // Invariant: processBatch is deferred if it is not empty.
 	queue           *loadcontrol.Queue
 	requestBuffer   []*wire.Request // The scratch space of receiveRequests.
-	overload        overloadDetector
 	writer          logWriter
 	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
 	runID           uint64                      // Random. It stands for that of a replica that the node does not have.
@@ -40,7 +39,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 	w := &worker{
 		host: host, config: &host.config, index: index, loop: loop, topology: topology,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
-		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger},
+		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
 		removedIDs:      loadTombstones(host.config.Engine),
 	}
 	w.queue = loadcontrol.NewQueue(loop, w)
@@ -52,6 +51,7 @@ func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(grou
 // start opens the worker's share of stores and starts its timer at a random phase.
 func (w *worker) start(stores []*store) {
 	w.runID = w.loop.Rand().Uint64()
+	w.setTopology(w.topology)
 	for _, s := range stores {
 		if w.owns(s.group) {
 			w.startReplica(s).campaignAtStartup()
@@ -71,13 +71,11 @@ func (w *worker) drawDuration(limit time.Duration) time.Duration {
 
 func (w *worker) tick() {
 	logStall(w.config.Logger, "an event loop was busy, or the process did not run", w.nextTickAt, w.loop.Now())
+	w.tickHealth()
 	w.scheduleTick(w.config.Timing.HeartbeatInterval)
 	// A replica may destroy itself, which removes it from w.replicas.
 	for _, r := range slices.Backward(w.replicas) {
 		r.tick()
-	}
-	if group, hasBacklog := w.queue.FindBackloggedGroup(); w.overload.recordTick(hasBacklog) {
-		w.shedLeadership(group)
 	}
 	w.maintainLog()
 }
@@ -129,6 +127,7 @@ func (w *worker) processBatch() {
 		r := w.dirtyReplicas[index]
 		if !r.isClosed {
 			r.process()
+			r.releasePings()
 		}
 		r.isDirty = false
 	}
@@ -153,6 +152,10 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
+	if message.Probe != nil && w.index == 0 && keyspace.GetNodeID(message.To) == w.config.NodeID {
+		w.host.health.HandleProbe(keyspace.GetNodeID(message.From), message.Probe)
+		return
+	}
 	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
 		return
 	}
@@ -195,19 +198,4 @@ func (w *worker) handleDisconnect(address string) {
 			r.campaignSoon()
 		}
 	}
-}
-
-// transferLeaderships calls done once no leadership can be transferred, or at deadline.
-func (w *worker) transferLeaderships(deadline time.Duration, done func()) {
-	isPending := false
-	for _, r := range w.replicas {
-		if r.leadership != nil && r.resign() {
-			isPending = true
-		}
-	}
-	if !isPending || w.loop.Now() >= deadline {
-		done()
-		return
-	}
-	w.loop.After(w.config.Timing.HeartbeatInterval/10, func() { w.transferLeaderships(deadline, done) })
 }

@@ -1,0 +1,104 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The health monitor runs on the loop of the metadata group, and its probes are messages of that group.
+// They therefore share connections, and their delays, with the other Raft messages.
+
+func (h *Host) newHealthMonitor() *health.Monitor {
+	return health.NewMonitor(health.Config{
+		NodeID: h.config.NodeID, Loop: h.config.Loops[0], Interval: h.config.Timing.HeartbeatInterval, Logger: h.config.Logger,
+		SendProbe: func(nodeID uint32, probe *wire.HealthProbe) {
+			h.workers[0].send(&wire.RaftMessage{
+				Group: keyspace.MetadataGroup, From: keyspace.MakeReplicaID(0, h.config.NodeID), To: keyspace.MakeReplicaID(0, nodeID), Probe: probe,
+			})
+		},
+	})
+}
+
+// GetHealth returns the node's latest assessment of itself, which is immutable.
+func (h *Host) GetHealth() *wire.NodeHealth { return h.health.GetHealth() }
+
+func (w *worker) setTopology(t *topology) {
+	if w.topology = t; w.index == 0 {
+		w.host.health.SetPeers(t.listPeers(w.config.NodeID))
+	}
+}
+
+func (w *worker) tickHealth() {
+	w.writer.meter.RecordQueueing(w.queue.GetDelay())
+	for _, r := range w.replicas {
+		r.recordEntryDelay()
+	}
+	if w.writer.meter.RecordTick(w.nextTickAt); w.index == 0 {
+		w.host.health.Tick()
+	}
+}
+
+// entrySample is one log entry whose time from its append until its application is measured.
+type entrySample struct {
+	index      uint64 // 0 if no entry is being timed.
+	appendedAt time.Duration
+}
+
+// sampleLastEntry starts to time the entry that has just been appended, unless another is being timed.
+func (r *replica) sampleLastEntry() {
+	if r.entrySample.index == 0 || r.entrySample.index > r.store.lastIndex() {
+		r.entrySample = entrySample{r.store.lastIndex(), r.worker.loop.Now()}
+	}
+}
+
+// recordEntryDelay ignores a follower that merely waits for the commit index or for its next burst.
+func (r *replica) recordEntryDelay() {
+	if r.entrySample.index != 0 && (r.leadership != nil || r.hasApplyBacklog()) {
+		r.worker.writer.meter.RecordQueueing(r.worker.loop.Now() - r.entrySample.appendedAt)
+	}
+	if r.applied.AppliedIndex >= r.entrySample.index {
+		r.entrySample.index = 0
+	}
+}
+
+// listPeers returns the other nodes that should hold a replica of a group of nodeID.
+func (t *topology) listPeers(nodeID uint32) (peers []uint32) {
+	for _, placement := range t.groups {
+		if slices.Contains(placement.GetNodeIds(), nodeID) {
+			peers = append(peers, placement.NodeIds...)
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(other uint32) bool { return other == nodeID })
+}
+
+// getCondition returns the condition of the node of the replica id.
+func (r *replica) getCondition(id uint64) wire.HealthCondition {
+	return r.worker.host.health.GetCondition(keyspace.GetNodeID(id))
+}
+
+// getLeaderRank returns the number of desired nodes, other than excludedNodeID, that should lead before
+// the node of the replica id: those in a better condition, and among equals those that the map names first.
+func (r *replica) getLeaderRank(id uint64, excludedNodeID uint32) (rank int) {
+	condition, isEarlier := r.getCondition(id), true
+	for _, nodeID := range r.getDesiredNodes() {
+		isEarlier = isEarlier && nodeID != keyspace.GetNodeID(id)
+		if other := r.worker.host.health.GetCondition(nodeID); nodeID != excludedNodeID && (other < condition || other == condition && isEarlier) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// hasApplyBacklog reports whether an entry that was committed two ticks ago, which exceeds maxApplyDelay,
+// is unapplied. As a leader, the replica would serve nothing until it had applied that backlog.
+func (r *replica) hasApplyBacklog() bool { return r.applied.AppliedIndex < r.tickCommits[0] }
+
+func (r *replica) recordTickCommit() {
+	copy(r.tickCommits[:], r.tickCommits[1:])
+	r.tickCommits[len(r.tickCommits)-1] = r.store.commit
+}

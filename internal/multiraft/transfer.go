@@ -1,0 +1,113 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// This file moves leaderships between live replicas. See journal/slow-nodes.md.
+
+// maxHeldPingCount bounds the pings that wait for one election.
+const maxHeldPingCount = 4096
+
+// transferIfSlow passes the leadership to a replica in a better condition, and reports whether there is one.
+func (r *replica) transferIfSlow() bool {
+	condition := r.getCondition(r.id)
+	if !r.leadership.isServing && r.hasApplyBacklog() {
+		condition = wire.HealthCondition_HEALTH_SLOW
+	}
+	return r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && r.getCondition(p.id) < condition && r.isDesired(p.id) })
+}
+
+// transferToPreferred returns the leadership to the node preferredNodeID once that has been ready for long enough.
+func (r *replica) transferToPreferred(preferredNodeID uint32) {
+	timing := r.worker.config.Timing
+	r.transferToBest(func(p *peer) bool {
+		return keyspace.GetNodeID(p.id) == preferredNodeID && p.readyTicks >= timing.countTicks(timing.LeaderTransferDelay) &&
+			r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL
+	})
+}
+
+// resign transfers the leadership to the best responsive voter, and reports whether there is one.
+func (r *replica) resign() bool {
+	isEligible := func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown || r.needsRepair() }
+	return r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && isEligible(p) }) || r.transferToBest(isEligible)
+}
+
+// transferToBest starts a transfer to the responsive, eligible voter with the lowest rank, unless one is
+// in progress. It reports whether one is now in progress.
+func (r *replica) transferToBest(isEligible func(*peer) bool) bool {
+	l := r.leadership
+	var successor *peer
+	for _, p := range l.peers {
+		if r.isVoter(p.id) && p.isResponsive() && p.repairIndex == 0 && isEligible(p) &&
+			(successor == nil || r.getLeaderRank(p.id, 0) < r.getLeaderRank(successor.id, 0)) {
+			successor = p
+		}
+	}
+	if successor != nil && !l.isTransferring {
+		successor.readyTicks = 0 // Delays the next attempt if this one fails.
+		l.isTransferring = true
+		r.raft.TransferLeader(successor.id)
+		r.worker.markDirty(r)
+	}
+	return l.isTransferring
+}
+
+// acceptTransfer handles a RAFT_TIMEOUT_NOW.
+func (r *replica) acceptTransfer(message *wire.RaftMessage) {
+	if r.worker.isShuttingDown {
+		return // Nodes that stop together would otherwise pass the leadership among themselves.
+	}
+	if r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		// Raft ignores the message in this state, which a heartbeat ends.
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: message.From, To: r.id, Term: message.Term}))
+	}
+	r.step(decodeMessage(message))
+}
+
+// transferLeaderships calls done once no leadership can be transferred and no successor needs a vote,
+// or at deadline.
+func (w *worker) transferLeaderships(deadline time.Duration, done func()) {
+	isPending := false
+	for _, r := range w.replicas {
+		if r.leadership != nil && r.resign() || r.isElectionPending() {
+			isPending = true
+		}
+	}
+	if !isPending || w.loop.Now() >= deadline {
+		done()
+		return
+	}
+	w.loop.After(w.config.Timing.HeartbeatInterval/10, func() { w.transferLeaderships(deadline, done) })
+}
+
+// isElectionPending reports whether the term has just begun, and the replica can neither serve nor name
+// another leader yet.
+func (r *replica) isElectionPending() bool {
+	return (r.leaderID == 0 || r.leaderID == r.id) && !r.isServing() && r.worker.loop.Now() < r.electionDeadline
+}
+
+// holdPing reports whether call is a ping that now waits for the pending election. Its sender then learns
+// the new leader at once, instead of at its next poll.
+func (r *replica) holdPing(call rpc.Call) bool {
+	if call.Request.GetPing() == nil || !r.isElectionPending() || len(r.heldPings) == maxHeldPingCount {
+		return false
+	}
+	r.heldPings = append(r.heldPings, call)
+	return true
+}
+
+func (r *replica) releasePings() {
+	if pings := r.heldPings; len(pings) > 0 && !r.isElectionPending() {
+		r.heldPings = nil
+		for _, call := range pings {
+			r.worker.routeCall(call)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// buildApplyBacklog keeps a node from applying the entries that it has committed.
+func (c *testCluster) buildApplyBacklog(id uint32) (release func()) {
+	machine := c.getReplica(id, 0).machine.wrapped.(*listMachine)
+	machine.isBlocked = true
+	c.write(0, 5)
+	c.Advance(time.Second)
+	return func() { machine.isBlocked = false }
+}
+
+func TestRestartedNodeLeadsOnlyAfterApplyingItsLog(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.crash(1)
+	c.write(0, 5)
+	c.start(1)
+	c.Advance(0)
+	release := c.buildApplyBacklog(1)
+	term := c.getReplica(2, 0).store.term
+	c.Advance(10 * time.Second)
+	require.Equal(t, term, c.getReplica(2, 0).store.term)
+	release()
+	c.waitUntilConverged()
+}
+
+func TestFollowerWithApplyBacklogDoesNotSucceedLeader(t *testing.T) {
+	for name, endLeadership := range map[string]func(*testCluster){
+		"crash":    func(c *testCluster) { c.crash(1) },
+		"shutdown": func(c *testCluster) { c.getNode(1).process.host.TransferLeaderships(func() {}) },
+	} {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		c.buildApplyBacklog(2)
+		term := c.getReplica(3, 0).store.term
+		endLeadership(c)
+		c.waitUntil(time.Second, func() bool { return c.findLeader(0) == 3 })
+		require.Equal(t, term+1, c.getReplica(3, 0).store.term, name)
+	}
+}
+
+func TestPingDuringTransferIsAnsweredWithItsResult(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.Advance(time.Second)
+	c.getNode(1).process.host.TransferLeaderships(func() {})
+	for c.getReplica(1, 0).leadership != nil {
+		c.Advance(10 * time.Microsecond)
+	}
+	ping := &wire.Request{Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}
+	fromOldLeader, fromNewLeader := c.call(1, ping), c.call(2, ping)
+	c.Advance(20 * time.Millisecond)
+	require.Equal(t, "2", (*fromOldLeader).Error.GetLeaderAddress())
+	require.Nil(t, (*fromNewLeader).Error)
+}
