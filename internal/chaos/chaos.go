@@ -69,6 +69,7 @@ var scenarios = []scenario{
 		serverArguments: []string{fmt.Sprintf("--memory-limit=%dMiB", overloadMemoryLimitMiB)}, execute: runOverload,
 	},
 	{name: "random", nodeCount: 5, shardCount: 8, duration: 14 * time.Second, usesNodes: true, usesProxies: true, execute: runRandomFaults},
+	{name: "wakeup", nodeCount: 5, shardCount: 8, rate: 200, duration: 14 * time.Second, usesNodes: true, usesProxies: true, execute: runWakeup},
 	{name: WorkloadScenario, nodeCount: 3, shardCount: 8, duration: 10 * time.Second, execute: runWorkloadOnly},
 }
 
