@@ -44,6 +44,14 @@ func commitState(batch engine.Batch, state *wire.ReplicaState) {
 	batch.Commit()
 }
 
+// ReadState returns the state of the replica in space, or nil if it holds none.
+func ReadState(space engine.Space) (*wire.ReplicaState, error) {
+	if encoded, found := space.Get([]byte(stateKey), nil); found {
+		return decodeState(encoded)
+	}
+	return nil, nil
+}
+
 func decodeState(encoded []byte) (*wire.ReplicaState, error) {
 	state := &wire.ReplicaState{}
 	if err := state.UnmarshalVT(encoded); err != nil {
@@ -85,13 +93,12 @@ func loadCheckpoints(config *Config, spaces []engine.SpaceID) (map[engine.SpaceI
 	storesBySpace := map[engine.SpaceID]*store{}
 	isLoaded := map[keyspace.GroupID]bool{}
 	for _, space := range slices.Backward(spaces) {
-		encoded, found := config.Engine.Space(space).Get([]byte(stateKey), nil)
-		if !found {
-			continue
-		}
-		state, err := decodeState(encoded)
+		state, err := ReadState(config.Engine.Space(space))
 		if err != nil {
 			return nil, fmt.Errorf("read replica state in space %d: %w", space, err)
+		}
+		if state == nil {
+			continue
 		}
 		if owner := keyspace.GetNodeID(state.ReplicaId); owner != config.NodeID {
 			return nil, fmt.Errorf("replica of group %d in space %d belongs to node %d", state.Group, space, owner)
