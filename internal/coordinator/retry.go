@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ const (
 
 // turn is a transaction's admission from the retry queue of a contended key.
 type turn struct {
+	queueKey   []byte // The key whose queue the attempt joins, or nil. Immutable, so the caller may read it.
 	isAdmitted bool
 	heldKey    []byte // The key whose other writers wait for the release. Nil for a shared turn.
 }
@@ -46,15 +48,39 @@ func (t *Txn) Retry(done func(error)) *Txn {
 		t.coordinator.loop.Post(func() { next.startAfterBackoff(done) })
 		return next
 	}
-	use := t.keys.get(conflict.key)
-	isShared := use.mutation != nil && !use.isOverwritten() && !use.isRead
-	acquire := &wire.AcquireTurnRequest{Key: conflict.key, Ticket: next.ticket, Shared: isShared}
+	queueKey, isShared := t.chooseRetryQueue(conflict.key)
+	next.turn.queueKey = queueKey
+	acquire := &wire.AcquireTurnRequest{Key: queueKey, Ticket: next.ticket, Shared: isShared}
 	t.coordinator.loop.Post(func() {
 		next.hasWaited = t.hasWaited
 		next.startInTurn(acquire, done)
 	})
 	return next
 }
+
+// chooseRetryQueue returns the key in whose queue the next attempt waits after a conflict on conflictKey.
+//
+// The head of a range is another key after each deletion, so its contenders wait at the start of the range
+// instead. If this attempt did, then the conflict came from a writer of conflictKey that is not among them.
+func (t *Txn) chooseRetryQueue(conflictKey []byte) (queueKey []byte, isShared bool) {
+	use := t.keys.get(conflictKey)
+	if scanned := t.findDeletedHead(); scanned != nil && !use.isQueued && !bytes.Equal(scanned.getQueueKey(), t.turn.queueKey) {
+		return scanned.getQueueKey(), false
+	}
+	return conflictKey, use.mutation != nil && !use.isOverwritten() && !use.isRead
+}
+
+// findDeletedHead returns a scanned range whose first entry the transaction deletes, or nil.
+func (t *Txn) findDeletedHead() *scannedRange {
+	for _, scanned := range t.ranges {
+		if t.keys.get(scanned.firstKey).mutation.GetOperation() == wire.Operation_DELETE {
+			return scanned
+		}
+	}
+	return nil
+}
+
+func (r *scannedRange) getQueueKey() []byte { return keyspace.GetLowestKey(r.whole.Start) }
 
 func (t *Txn) startAfterBackoff(done func(error)) {
 	loop := t.coordinator.loop
@@ -97,6 +123,9 @@ func (t *Txn) predictConflict() error {
 	}
 	needsTurn := t.options.UsesRetry && !t.turn.isAdmitted
 	var conflict error
+	if scanned := t.findDeletedHead(); needsTurn && scanned != nil && scanned.isQueued {
+		conflict = &conflictError{key: scanned.firstKey, detail: "other transactions are queued to delete the first entry of its range"}
+	}
 	t.keys.iterate(func(key string, use keyUse) bool {
 		isChanged := use.isChanged && use.isOverwritten()
 		if use.isQueued && (isChanged || (needsTurn && use.mutation != nil)) {

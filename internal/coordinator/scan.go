@@ -35,6 +35,8 @@ const (
 type scannedRange struct {
 	whole     KeyRange
 	isReverse bool
+	isQueued  bool   // See wire.ScanResponse.
+	firstKey  []byte // The first returned key, or nil if there was none.
 	lastKey   []byte // The last returned key, or nil if the scan reached the end of whole.
 }
 
@@ -207,7 +209,7 @@ func (s *Scan) recordConsumed(lastKey []byte) {
 		return
 	}
 	if s.consumed == nil {
-		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse}
+		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued, firstKey: lastKey}
 		s.txn.ranges = append(s.txn.ranges, s.consumed)
 	}
 	s.consumed.lastKey = lastKey
