@@ -44,6 +44,7 @@ func newBenchCommand() *cobra.Command {
 		newWorkloadCommand("jobqueue", "Run jobs through the reference job queue", connection, bench.RunJobQueue, addJobQueueFlags),
 		newWorkloadCommand("wakeup", "Time how soon an enqueue wakes a waiting worker", connection, bench.RunWakeup, addWakeupFlags),
 		newWorkloadCommand("batch", "Run every operation of the job queue in batches", connection, bench.RunBatch, addBatchFlags),
+		newWorkloadCommand("headscan", "Delete the first entry of one queue, found by a plain scan", connection, bench.RunHeadScan, addHeadScanFlags),
 		newWorkloadCommand("load", "Write the resident keys for jobqueue", connection, bench.RunLoad, addLoadFlags),
 		newMergeCommand(connection))
 	return command
@@ -121,17 +122,29 @@ func addTrafficFlags(flags *pflag.FlagSet, options *bench.Options, defaultAbando
 	flags.Float64Var(&options.Rate, "rate", 0, "open loop: write transactions per second, of all generators together")
 	flags.IntVar(&options.Workers, "workers", 0, fmt.Sprintf(
 		"transactions in flight per generator: exactly (default %d), or with --rate at most (default %d)", bench.DefaultWorkers, bench.DefaultMaxInFlight))
-	flags.StringVar((*string)(&options.Distribution), "distribution", string(bench.Zipf), "distribution of traffic over tenants: uniform or zipf")
-	flags.IntVar(&options.Tenants, "tenants", bench.DefaultTenants, "number of tenants; with 1, no queue or counter is partitioned")
 	flags.Float64Var(&options.Abandon, "abandon", defaultAbandon, "`fraction` of commits that stop as if the client had crashed")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the random choices of tenants and operations")
 	flags.StringVar(&options.RunID, "run-id", "", "new name that the generators of a run share (default: from --start-at, or random)")
 }
 
-func addClaimFlags(flags *pflag.FlagSet, options *bench.Options) { addTrafficFlags(flags, options, 0) }
+func addTenantFlags(flags *pflag.FlagSet, options *bench.Options) {
+	flags.StringVar((*string)(&options.Distribution), "distribution", string(bench.Zipf), "distribution of traffic over tenants: uniform or zipf")
+	flags.IntVar(&options.Tenants, "tenants", bench.DefaultTenants, "number of tenants; with 1, no queue or counter is partitioned")
+}
+
+func addClaimFlags(flags *pflag.FlagSet, options *bench.Options) {
+	addTrafficFlags(flags, options, 0)
+	addTenantFlags(flags, options)
+}
+
+func addHeadScanFlags(flags *pflag.FlagSet, options *bench.Options) {
+	addTrafficFlags(flags, options, 0)
+	flags.IntVar(&options.Backlog, "backlog", 200_000, "entries in the queue at the start")
+}
 
 func addJobQueueFlags(flags *pflag.FlagSet, options *bench.Options) {
 	addTrafficFlags(flags, options, 0.01)
+	addTenantFlags(flags, options)
 	flags.IntVar(&options.Backlog, "backlog", 10_000, "jobs that are ready at the start")
 	flags.IntVar(&options.Partitions, "partitions", bench.DefaultPartitions, "partitions of the busiest Zipf tenant's queue; other tenants get them in proportion")
 	flags.DurationVar(&options.EndedRetention, "retention", bench.DefaultEndedRetention, "time until a finished job is deleted")
