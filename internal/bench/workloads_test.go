@@ -55,6 +55,12 @@ func TestClaimVerifiesWithSeveralGeneratorsAndRuns(t *testing.T) {
 	require.NoError(t, result.Err())
 }
 
+func TestHeadScanWorkersShareOneRetryQueue(t *testing.T) {
+	options := Options{Backlog: 30_000, Workers: 16, Duration: time.Second, Timeout: time.Minute, RunID: "run"}
+	result := runGenerators(t, primakvtest.StartCluster(t), RunHeadScan, options)
+	require.LessOrEqual(t, result.AttemptsPerTxn, 4.0)
+}
+
 func TestJobQueueVerifiesWithSeveralGeneratorsAndResidentKeys(t *testing.T) {
 	const keyCount = 2*residentBlockSize + 7
 	client := primakvtest.StartCluster(t)

@@ -21,10 +21,11 @@ const prefetchWidth = 32
 
 // shardMerger merges the pages of a range from all its shards in scan order.
 type shardMerger struct {
-	txn     *Txn
-	options ScanOptions
-	ready   []*shardCursor // Invariant: each has an entry, and they are ordered by it.
-	drained []*shardCursor // These need another page before the merge can continue.
+	txn      *Txn
+	options  ScanOptions
+	ready    []*shardCursor // Invariant: each has an entry, and they are ordered by it.
+	drained  []*shardCursor // These need another page before the merge can continue.
+	isQueued bool           // See wire.ScanResponse.
 
 	prefetchSum byte // Keeps the compiler from removing the loads of prefetchKeys.
 }
@@ -158,6 +159,7 @@ func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
 		m.txn.pendingReads.remove(node)
 		page := response.GetScan().GetEntries()
 		cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, page...), response.GetScan().GetRemainder(), len(page)
+		m.isQueued = m.isQueued || response.GetScan().GetQueued()
 		if m.options.SkipLocked {
 			m.txn.recordReservations(page)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // The bound of the random delay before a retry doubles from minBackoff to maxBackoff.

@@ -99,8 +99,7 @@ type simulation struct {
 	isRepaired bool // The loss of damaged no longer counts against any group.
 }
 
-// Run simulates seed. Unless logOutput is nil, it gets the faults and the nodes' logs.
-func Run(seed uint64, logOutput io.Writer) (result Result) {
+func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	scheduler := eventloop.NewScheduler(seed)
 	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
 	s.deadlines, s.lastSeenValues = map[uint64]*retentionDeadlines{}, map[string]string{}
@@ -112,9 +111,15 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 		trace:     xxh3.New(),
 		observer:  newObserver(s.coverage, s.settings.shardCount),
 	}
+	return s
+}
+
+// Run simulates seed. Unless logOutput is nil, it gets the faults and the nodes' logs.
+func Run(seed uint64, logOutput io.Writer) (result Result) {
+	s := newSimulation(seed, logOutput)
 	defer func() {
 		if cause := recover(); cause != nil {
-			result.Err = fmt.Errorf("panic at %v: %v\n%s", scheduler.Now(), cause, debug.Stack())
+			result.Err = fmt.Errorf("panic at %v: %v\n%s", s.scheduler.Now(), cause, debug.Stack())
 		}
 		result.TraceHash, result.Coverage = s.network.trace.Sum64(), s.coverage
 	}()
