@@ -1475,7 +1475,8 @@ type NodeReport struct {
 	// In ascending order of group.
 	Replicas []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The node's advertised address. The metadata leader refuses it if its map has another for node_id.
-	Address       string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Address       string      `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Health        *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1544,13 @@ func (x *NodeReport) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *NodeReport) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -2544,6 +2552,8 @@ type NodeStatus struct {
 	LeaderCount uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The metadata group has or should have a replica on the node.
 	HoldsMetadata bool `protobuf:"varint,8,opt,name=holds_metadata,json=holdsMetadata,proto3" json:"holds_metadata,omitempty"`
+	// Absent unless the node is live.
+	Health        *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2632,6 +2642,13 @@ func (x *NodeStatus) GetHoldsMetadata() bool {
 		return x.HoldsMetadata
 	}
 	return false
+}
+
+func (x *NodeStatus) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 type GroupStatus struct {
@@ -3001,7 +3018,7 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\"\x94\x01\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\"\x94\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
@@ -3092,7 +3109,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xad\x01\n" +
+	"\x14GetNodeReportRequest\"\xdf\x01\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -3100,7 +3117,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"mapVersion\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x127\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\tR\aaddress\"u\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x120\n" +
+	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
 	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xa9\x05\n" +
@@ -3178,7 +3196,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"watermarks\x18\a \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x121\n" +
 	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\x12%\n" +
-	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\"\xfc\x01\n" +
+	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\"\xae\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -3188,7 +3206,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12%\n" +
-	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\"\xa1\x02\n" +
+	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\x120\n" +
+	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"\xa1\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12%\n" +
@@ -3287,7 +3306,8 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*MetadataState)(nil),           // 40: primakv.wire.MetadataState
 	(*RetentionState)(nil),          // 41: primakv.wire.RetentionState
 	(*TimestampSample)(nil),         // 42: primakv.wire.TimestampSample
-	(*ReplicaStatus)(nil),           // 43: primakv.wire.ReplicaStatus
+	(*NodeHealth)(nil),              // 43: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),           // 44: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
@@ -3316,37 +3336,39 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	1,  // 23: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
 	10, // 24: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
 	22, // 25: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	43, // 26: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	23, // 27: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	24, // 28: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	26, // 29: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	27, // 30: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	25, // 31: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	25, // 32: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	25, // 33: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	8,  // 34: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	10, // 35: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	0,  // 36: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	43, // 37: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	37, // 38: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	38, // 39: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	38, // 40: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	8,  // 41: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	39, // 42: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	0,  // 43: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	43, // 44: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	23, // 45: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	10, // 46: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 47: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	7,  // 48: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	8,  // 49: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	42, // 50: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	42, // 51: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	43, // 26: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	44, // 27: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	23, // 28: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	24, // 29: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	26, // 30: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	27, // 31: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	25, // 32: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	25, // 33: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	25, // 34: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	8,  // 35: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	10, // 36: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	0,  // 37: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	44, // 38: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	37, // 39: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	38, // 40: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	38, // 41: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	8,  // 42: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	39, // 43: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	0,  // 44: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	43, // 45: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	44, // 46: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	23, // 47: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	10, // 48: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 49: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	7,  // 50: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	8,  // 51: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	42, // 52: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	42, // 53: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3354,6 +3376,7 @@ func file_wire_cluster_proto_init() {
 	if File_wire_cluster_proto != nil {
 		return
 	}
+	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_cluster_proto_msgTypes[11].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),

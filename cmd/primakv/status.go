@@ -16,6 +16,7 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/health"
 )
 
 // maxStatusRows keeps each section of the status of a large cluster within a screen.
@@ -77,7 +78,7 @@ func checkAvailability(status *wire.ClusterStatus) error {
 func hasLeader(group *wire.GroupStatus) bool { return group.GetLeaderNodeId() != 0 }
 
 func isHealthyNode(node *wire.NodeStatus) bool {
-	return node.Live && node.State == wire.NodeState_ACTIVE
+	return node.Live && node.State == wire.NodeState_ACTIVE && node.Health.GetCondition() == wire.HealthCondition_HEALTH_NORMAL
 }
 
 func formatStatus(status *wire.ClusterStatus, showAll bool) string {
@@ -152,6 +153,9 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	state := "down"
 	if node.Live {
 		state = "live"
+	}
+	if cause := health.GetCauseName(node.Health.GetCause()); cause != "" {
+		state += ", slow " + cause
 	}
 	if node.State == wire.NodeState_DRAINING {
 		state += ", draining"

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 )
@@ -28,6 +29,11 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 			nodeProblems = append(nodeProblems, &wire.Problem{
 				Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
 				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
+			})
+		} else if description := health.DescribeHealth(node.Health); description != "" {
+			nodeProblems = append(nodeProblems, &wire.Problem{
+				Description: fmt.Sprintf("node %d at %s %s", node.Id, node.Address, description),
+				Action:      fmt.Sprintf("faster nodes lead in its place; if this lasts, repair its machine or run `primakv node remove %s`", node.Address),
 			})
 		}
 	}

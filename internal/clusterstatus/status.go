@@ -25,7 +25,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	}
 	for _, report := range reports {
 		if node := placement.FindNode(clusterMap, report.GetNodeId()); node != nil {
-			nodes[node.Id-1].Live = true
+			nodes[node.Id-1].Live, nodes[node.Id-1].Health = true, report.Health
 			addReplicas(groups, node, report)
 		}
 	}

@@ -36,3 +36,9 @@ func DescribeHealth(health *wire.NodeHealth) string {
 	return fmt.Sprintf("%s (%s): %s %v, while its peers had delays of up to %v",
 		state, texts.name, texts.symptom, roundDelay(health.DelayUs), roundDelay(health.PeerDelayUs))
 }
+
+// IsStalled reports whether the node of health is so slow that its groups cannot serve without all of their
+// other replicas.
+func IsStalled(health *wire.NodeHealth) bool {
+	return health.GetCondition() == wire.HealthCondition_HEALTH_SLOW && health.DelayUs >= uint64(time.Second.Microseconds())
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/shard"
 )
 
@@ -34,6 +35,10 @@ func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", status.IsReady)
 	nodeMetrics.emitGauge("cluster_map_version", "Version of the node's cluster map.", float64(status.Report.MapVersion))
 	nodeMetrics.emitResources(config.GetResources())
+	for _, cause := range health.Causes {
+		causeMetrics := emitter{output: output, labels: prometheus.Labels{"cause": health.GetCauseName(cause)}}
+		causeMetrics.emitFlag("node_is_slow", "Whether the node declines leaderships because it is or recently was slow.", status.Report.Health.GetCause() == cause)
+	}
 	for _, replica := range status.Report.Replicas {
 		groupMetrics := emitter{output: output, labels: prometheus.Labels{"group": strconv.Itoa(int(replica.Status.Group))}}
 		groupMetrics.emitReplica(replica.Status)

@@ -12,6 +12,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/security"
 )
@@ -41,11 +42,7 @@ type Resources struct {
 func Mount(mux *http.ServeMux, config Config) {
 	mux.HandleFunc("GET "+healthPath, serveOK)
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if status := config.GetStatus(); !status.IsReady {
-			http.Error(writer, "not ready: "+explainUnreadiness(status), http.StatusServiceUnavailable)
-			return
-		}
-		serveOK(writer, request)
+		serveReadiness(writer, request, config.GetStatus())
 	})
 	mux.Handle("GET /metrics", newMetricsHandler(config))
 
@@ -76,9 +73,24 @@ func ServeStarting(writer http.ResponseWriter, request *http.Request) {
 
 func serveOK(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
 
+// serveReadiness succeeds for a node that is slow but not stalled, which would otherwise block rolling restarts.
+func serveReadiness(writer http.ResponseWriter, request *http.Request, status node.Status) {
+	switch description := health.DescribeHealth(status.Report.Health); {
+	case !status.IsReady:
+		http.Error(writer, "not ready: "+explainUnreadiness(status), http.StatusServiceUnavailable)
+	case description != "":
+		fmt.Fprintln(writer, "ok, but the node", description)
+	default:
+		serveOK(writer, request)
+	}
+}
+
 func explainUnreadiness(status node.Status) string {
 	if status.Report.NodeId == 0 {
 		return "the node is starting, or waits for `primakv init` or for a cluster at --join"
+	}
+	if health.IsStalled(status.Report.Health) {
+		return "the node " + health.DescribeHealth(status.Report.Health)
 	}
 	for _, replica := range status.Report.Replicas {
 		if reason := replica.Status.WaitReason; reason != "" {

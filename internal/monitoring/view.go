@@ -9,6 +9,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/shard"
 )
 
@@ -32,6 +33,7 @@ type nodeView struct {
 	Zone          string `json:"zone"`
 	State         string `json:"state"`
 	IsLive        bool   `json:"isLive"`
+	SlowCause     string `json:"slowCause"` // Empty unless the node is or recently was slow.
 	ReplicaCount  uint32 `json:"replicaCount"`
 	LeaderCount   uint32 `json:"leaderCount"`
 	HoldsMetadata bool   `json:"holdsMetadata"`
@@ -77,6 +79,7 @@ func buildClusterView(status *wire.ClusterStatus) clusterView {
 	for _, node := range status.Nodes {
 		view.Nodes = append(view.Nodes, nodeView{
 			ID: node.Id, Address: node.Address, Zone: node.Zone, State: strings.ToLower(node.State.String()), IsLive: node.Live,
+			SlowCause:    health.GetCauseName(node.Health.GetCause()),
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, HoldsMetadata: node.HoldsMetadata,
 		})
 	}

@@ -22,7 +22,7 @@ func (n *Node) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	if host != nil {
 		groupCount = len(n.ClusterMap().Groups)
 	}
-	isForNode := func(request *wire.Request) bool { return int(request.Group) >= groupCount || !isForGroup(request) }
+	isForNode := func(request *wire.Request) bool { return int(request.Group) >= groupCount || request.Relay || !isForGroup(request) }
 	if slices.ContainsFunc(frame.Requests, isForNode) {
 		var nodeRequests, groupRequests []*wire.Request
 		for _, request := range frame.Requests {
@@ -65,6 +65,8 @@ func (n *Node) handleCall(call rpc.Call, groupCount int) {
 	switch request := call.Request; {
 	case isForGroup(request) && groupCount == 0:
 		call.Fail(describeUninitialized(wire.ErrorCode_NOT_LEADER))
+	case isForGroup(request) && request.Relay:
+		n.router.Relay(call)
 	case isForGroup(request):
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist: the cluster has %d shards", request.Group, groupCount-1))
 	case request.GetGetClusterMap() != nil:

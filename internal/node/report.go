@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
@@ -59,6 +60,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			return
 		}
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
+		report.Health = host.GetHealth()
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)
@@ -95,7 +97,7 @@ func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {
 			return false
 		}
 	}
-	return placement.FindNode(clusterMap, report.NodeId).GetState() != wire.NodeState_REMOVED
+	return placement.FindNode(clusterMap, report.NodeId).GetState() != wire.NodeState_REMOVED && !health.IsStalled(report.Health)
 }
 
 // sendReport sends report unless one is in flight, in which case the latest follows that one.

@@ -55,6 +55,9 @@ function classifyNode(node) {
   if (!node.isLive) {
     return { severity: "error", condition: node.state === "active" ? "down" : `down, ${node.state}` };
   }
+  if (node.slowCause && node.state === "active") {
+    return { severity: "warning", condition: `slow ${node.slowCause}` };
+  }
   return node.state === "active" ? { severity: "ok", condition: "live" } : { severity: "warning", condition: node.state };
 }
 
