@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -50,34 +49,19 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkOpenLoop echoes 100-byte requests at a fixed rate off a second process, with and without
-// linger. The client's CPU time includes the load generator. Run it with -benchtime 1x.
+// BenchmarkOpenLoop echoes 100-byte requests at a fixed rate off a second process.
+// The client's CPU time includes the load generator. Run it with -benchtime 1x.
 func BenchmarkOpenLoop(b *testing.B) {
 	for _, load := range []struct{ connectionCount, rate int }{{3, 2000}, {3, 300_000}, {128, 300_000}} {
-		for _, linger := range []string{"off", "on"} {
-			b.Run(fmt.Sprintf("connections=%d/rate=%d/linger=%s", load.connectionCount, load.rate, linger), func(b *testing.B) {
-				b.Setenv(lingerVariable, linger)
-				configureLinger(b)
-				addresses, stop := startEchoProcess(b, load.connectionCount)
-				requestCount := runOpenLoop(b, addresses, load.rate)
-				b.ReportMetric(float64(stop().Microseconds())/float64(requestCount), "server-µs/request")
-			})
-		}
+		b.Run(fmt.Sprintf("connections=%d/rate=%d", load.connectionCount, load.rate), func(b *testing.B) {
+			addresses, stop := startEchoProcess(b, load.connectionCount)
+			requestCount := runOpenLoop(b, addresses, load.rate)
+			b.ReportMetric(float64(stop().Microseconds())/float64(requestCount), "server-µs/request")
+		})
 	}
 }
 
-const (
-	lingerVariable      = "PRIMAKV_BENCHMARK_LINGER"
-	serverCountVariable = "PRIMAKV_BENCHMARK_SERVERS"
-)
-
-func configureLinger(b *testing.B) {
-	if os.Getenv(lingerVariable) == "off" {
-		original := ProcessFlusher.nearPacer
-		b.Cleanup(func() { ProcessFlusher.nearPacer = original })
-		ProcessFlusher.nearPacer = newPacer(newNearLimits(math.MaxInt))
-	}
-}
+const serverCountVariable = "PRIMAKV_BENCHMARK_SERVERS"
 
 // BenchmarkEchoProcess is the second process of BenchmarkOpenLoop. It prints its addresses and
 // serves until its standard input ends.
@@ -86,7 +70,6 @@ func BenchmarkEchoProcess(b *testing.B) {
 	if err != nil {
 		b.Skip("started only by BenchmarkOpenLoop")
 	}
-	configureLinger(b)
 	for range serverCount {
 		fmt.Println(startServer(b, nil, "", echoKeys).address)
 	}

@@ -50,13 +50,13 @@ type connection struct {
 
 	peerID        string // The peer's cluster ID at the time of the handshake.
 	activity      activity
+	pacer         pacer
 	receiveBudget *bufferbudget.Budget // Nil on a Pool, which receives only what it has asked for.
 
 	// The remaining fields belong to the holder of the write token.
 	direct       *directSocket  // Nil if only the writer goroutine can write, as with TLS.
 	unsent       []*frameBuffer // Taken from queue, and not completely written.
 	unsentOffset int            // The written bytes of unsent[0].
-	pacing       writerPacing
 }
 
 func newConnection(parent context.Context) *connection {
@@ -116,7 +116,6 @@ func (c *connection) attach(socket net.Conn) error {
 	if err := errors.Join(tcp.SetKeepAliveConfig(keepAlive), setAcknowledgmentTimeout(tcp, acknowledgmentTimeout)); err != nil {
 		return fmt.Errorf("configure socket: %w", err)
 	}
-	c.pacing.roundTrip = getRoundTrip(tcp)
 	return nil
 }
 
@@ -175,7 +174,11 @@ func (c *connection) releaseToken() {
 
 // writeQueued passes the unsent and the queued frames to write. A later call resumes after an error.
 func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool, err error) {
+	resumedCount, now := len(c.unsent), time.Since(clockOrigin)
 	c.unsent, isClosed = c.queue.take(c.unsent)
+	for _, frame := range c.unsent[resumedCount:] {
+		setTimes(frame.bytes, c.pacer.takeTimes(now))
+	}
 	byteCount := 0
 	for index, frame := range c.unsent {
 		c.activity.hasWritten.Store(true)
@@ -191,7 +194,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	clear(c.unsent)
 	c.unsent = c.unsent[:0]
 	if byteCount > 0 && byteCount < fullWriteSize {
-		c.flusher.recordWrite(&c.pacing)
+		c.pacer.startLinger(now)
 	}
 	return isClosed, nil
 }

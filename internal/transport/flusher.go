@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +10,7 @@ import (
 
 // ProcessFlusher is shared by all pools and servers, because they share the CPUs. An event loop
 // that sends messages should have it as an eventloop.BatchObserver.
-var ProcessFlusher = newFlusher(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTargetWrites))
+var ProcessFlusher = new(Flusher)
 
 // Flusher decides when, and on which goroutine, queued messages are written. The messages of an
 // event loop's batch, or of the handling of a frame, are written at its end by the same goroutine:
@@ -19,31 +19,17 @@ var ProcessFlusher = newFlusher(min(writesPerCPU*runtime.GOMAXPROCS(0), maxTarge
 // Other messages wake their connection's writer goroutine. In both cases a
 // connection that lingers waits for a shared timer. See journal/thread-wakeups.md.
 type Flusher struct {
-	nearPacer, distantPacer *pacer
-
 	// The flusher holds the write tokens of the connections in pending and lingering.
 	mutex      sync.Mutex
 	batchCount int             // The batches in progress.
 	pending    []*connection   // They wait for the end of any batch. Invariant: empty if batchCount is 0.
 	lingering  []*connection   // Invariant: timer is started if it is not empty.
+	timerEnd   time.Duration   // When timer expires.
 	timer      eventloop.Timer // Nil until a connection lingers.
 }
 
 // typicalFlushCount is the number of connections that a flush handles without an allocation.
 const typicalFlushCount = 64
-
-func newFlusher(targetWriteRate int) *Flusher {
-	return &Flusher{nearPacer: newPacer(newNearLimits(targetWriteRate)), distantPacer: newPacer(distantLimits)}
-}
-
-// recordWrite starts the linger of writer.
-func (f *Flusher) recordWrite(writer *writerPacing) {
-	if writer.isDistant() {
-		f.distantPacer.recordWrite(writer, time.Now())
-	} else {
-		f.nearPacer.recordWrite(writer, time.Now())
-	}
-}
 
 // BeginBatch delays the messages that follow until the next EndBatch.
 func (f *Flusher) BeginBatch() {
@@ -56,18 +42,23 @@ func (f *Flusher) BeginBatch() {
 func (f *Flusher) EndBatch() {
 	f.mutex.Lock()
 	f.batchCount--
-	f.unlockAndFlush(&f.pending)
+	connections := append(make([]*connection, 0, typicalFlushCount), f.pending...)
+	f.pending = slices.Delete(f.pending, 0, len(f.pending))
+	f.mutex.Unlock()
+	for _, c := range connections {
+		c.flush()
+	}
 }
 
 // schedule takes the write token of c.
 func (f *Flusher) schedule(c *connection) {
-	remainingLinger := time.Until(c.pacing.lingerEnd)
+	now := time.Since(clockOrigin)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case remainingLinger > 0:
-		if f.lingering = append(f.lingering, c); len(f.lingering) == 1 {
-			f.startTimer(remainingLinger)
+	case c.pacer.isLingering(now):
+		if f.lingering = append(f.lingering, c); len(f.lingering) == 1 || c.pacer.lingerEnd < f.timerEnd {
+			f.startTimer(c.pacer.lingerEnd, now)
 		}
 	case f.batchCount > 0:
 		f.pending = append(f.pending, c)
@@ -76,23 +67,32 @@ func (f *Flusher) schedule(c *connection) {
 	}
 }
 
-func (f *Flusher) startTimer(delay time.Duration) {
+func (f *Flusher) startTimer(end, now time.Duration) {
 	if f.timer == nil {
-		f.timer = eventloop.NewPreciseTimer(func() {
-			f.mutex.Lock()
-			f.unlockAndFlush(&f.lingering)
-		})
+		f.timer = eventloop.NewPreciseTimer(f.endLingers)
 	}
-	f.timer.Reset(delay)
+	f.timerEnd = end
+	f.timer.Reset(end - now)
 }
 
-// unlockAndFlush empties list, releases f.mutex and flushes the connections that were in list.
-func (f *Flusher) unlockAndFlush(list *[]*connection) {
-	connections := append(make([]*connection, 0, typicalFlushCount), *list...)
-	clear(*list)
-	*list = (*list)[:0]
+// endLingers flushes the connections that no longer linger.
+func (f *Flusher) endLingers() {
+	due, now := make([]*connection, 0, typicalFlushCount), time.Since(clockOrigin)
+	nextEnd := now + maxLinger
+	f.mutex.Lock()
+	f.lingering = slices.DeleteFunc(f.lingering, func(c *connection) bool {
+		if c.pacer.isLingering(now) {
+			nextEnd = min(nextEnd, c.pacer.lingerEnd)
+			return false
+		}
+		due = append(due, c)
+		return true
+	})
+	if len(f.lingering) > 0 {
+		f.startTimer(nextEnd, now)
+	}
 	f.mutex.Unlock()
-	for _, c := range connections {
+	for _, c := range due {
 		c.flush()
 	}
 }

@@ -1,8 +1,9 @@
 // Package transport implements the contracts of package rpc on TCP, with or without TLS.
 //
 // A connection starts as an HTTP/1.1 Upgrade of a request for Path, so it shares a node's only
-// listener with the HTTP endpoints. After that, each direction carries frames: a 4-byte big-endian
-// length and an encoded wire.Frame. A Pool sends requests and Raft messages; a Server sends responses.
+// listener with the HTTP endpoints. After that, each direction carries frames: three big-endian uint32
+// (the length and the frameTimes) and an encoded wire.Frame. A Pool sends requests and Raft messages;
+// a Server sends responses.
 //
 // Sending never blocks. Any failure closes only the affected connection and drops its queued
 // messages, and a Pool reports this to its Receiver after the last message that it dropped.
@@ -14,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -35,7 +37,7 @@ func getSizeLimit(field protowire.Number) int {
 	return MaxFrameSize
 }
 
-const frameHeaderSize = 4
+const frameHeaderSize = 12
 
 // The field numbers of wire.Frame.
 const (
@@ -75,6 +77,15 @@ func updateHeader(frame []byte) []byte {
 	return frame
 }
 
+func setTimes(header []byte, times frameTimes) {
+	binary.BigEndian.PutUint32(header[4:], uint32(times.sentAt))
+	binary.BigEndian.PutUint32(header[8:], uint32(times.echo))
+}
+
+func getTimes(header []byte) frameTimes {
+	return frameTimes{frameTime(binary.BigEndian.Uint32(header[4:])), frameTime(binary.BigEndian.Uint32(header[8:]))}
+}
+
 // readFrame decodes one frame into a new buffer, which the messages alias. It returns io.EOF only
 // at a frame boundary.
 func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
@@ -82,6 +93,7 @@ func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
 	}
+	c.pacer.recordRead(getTimes(header[:]), time.Since(clockOrigin))
 	size := binary.BigEndian.Uint32(header[:])
 	if size > MaxFrameSize {
 		return nil, fmt.Errorf("%w: frame has %d bytes, the limit is %d", errProtocol, size, MaxFrameSize)

@@ -23,7 +23,7 @@ const SenderHeader = "Primakv-Sender"
 
 const (
 	// protocol is the value of the Upgrade header. It carries the version of the wire format.
-	protocol        = "primakv/1"
+	protocol        = "primakv/2"
 	clusterIDHeader = "Primakv-Cluster-Id"
 
 	handshakeTimeout = 5 * time.Second
@@ -95,7 +95,7 @@ func newUpgradeHeader(clusterID string) http.Header {
 
 func checkProtocol(header http.Header) error {
 	if offered := header.Get("Upgrade"); offered != protocol {
-		return fmt.Errorf("protocol is %q, expected %q", offered, protocol)
+		return fmt.Errorf("protocol is %q, expected %q: all nodes and clients need releases with the same wire version", offered, protocol)
 	}
 	return nil
 }

@@ -134,3 +134,7 @@ func (c *testClient) requireRefusal(t *testing.T, address, expected string) {
 	c.SendRequest(address, newRead(1, nil))
 	require.ErrorContains(t, receive(t, c.disconnects), expected)
 }
+
+func addHeader(body ...byte) []byte {
+	return updateHeader(append(make([]byte, frameHeaderSize), body...))
+}

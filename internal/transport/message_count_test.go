@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -16,7 +15,7 @@ import (
 func encodeAndReadFrame(t *testing.T, frame *wire.Frame) error {
 	encoded, err := frame.MarshalVT()
 	require.NoError(t, err)
-	_, err = new(connection).readFrame(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)))
+	_, err = new(connection).readFrame(bytes.NewReader(addHeader(encoded...)))
 	return err
 }
 

@@ -1,100 +1,97 @@
 package transport
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// The measurements behind these values are in journal/transport-batching.md and journal/fleet.md.
+// The measurements behind these values are in journal/batching-on-demand.md.
 const (
-	// A write costs 15 to 30 µs of CPU, so writesPerCPU per second is a tenth of a CPU.
-	writesPerCPU    = 5_000
-	maxTargetWrites = 30_000
-
 	// fullWriteSize is the size from which a write's fixed cost is too small to linger for.
 	fullWriteSize = 32 << 10
-
-	// distantRoundTrip is the round trip from which a connection counts as distant.
-	distantRoundTrip = time.Millisecond
-	// maxLingerRoundTrips bounds the linger of a distant connection in terms of its round trip.
-	maxLingerRoundTrips = 5
+	// minLinger is about the cost of waking from a timer. A shorter linger is skipped.
+	minLinger = 50 * time.Microsecond
+	// maxLinger keeps a linger far below every timeout of the protocol.
+	maxLinger = 20 * time.Millisecond
+	// A sample changes the linger by 1/lingerStepDivisor.
+	lingerStepDivisor = 16
+	// minRoundTripLifetime lets the lowest round trip rise after a change of the network path.
+	minRoundTripLifetime = 5 * time.Minute
 )
 
-// pacerLimits configures a pacer.
-type pacerLimits struct {
-	targetRate int           // Writes per second.
-	window     time.Duration // The period of adjustment. It spans a few lingers.
-	maxLinger  time.Duration
-	// lingerPerWriter is the shortest linger, and limits it in a process with few active connections.
-	lingerPerWriter time.Duration
+// clockOrigin is the start of the clock of all pacers.
+var clockOrigin = time.Now()
+
+// frameTime is a reading of a sender's monotonic clock, in microseconds. It wraps around.
+type frameTime uint32
+
+func toFrameTime(now time.Duration) frameTime { return frameTime(now.Microseconds()) }
+
+// frameTimes is the part of a frame's header from which the receiver computes the round trip.
+type frameTimes struct {
+	sentAt frameTime
+	// echo is the sentAt of the latest frame from the receiver, plus the time since that frame
+	// arrived. It is 0 if no frame has arrived since the sender's previous write.
+	echo frameTime
 }
 
-// newNearLimits saves CPU time. Waking from the timer adds about 50 µs, so three connections linger
-// for about 100 µs.
-func newNearLimits(targetRate int) pacerLimits {
-	return pacerLimits{targetRate: targetRate, window: 5 * time.Millisecond, maxLinger: 1500 * time.Microsecond, lingerPerWriter: 20 * time.Microsecond}
-}
-
-// distantLimits saves packets. Virtual networks limit a machine's packet rate, and the queue at that
-// limit delays a request for longer than a linger that avoids it. The linger of a leader also makes
-// its entries larger, and so saves syncs on all replicas.
-var distantLimits = pacerLimits{targetRate: 1800, window: 40 * time.Millisecond, maxLinger: 15 * time.Millisecond, lingerPerWriter: 500 * time.Microsecond}
-
-// pacer keeps the write rate of a process near a target. Above the target, writers linger after
-// each write while their next frame accumulates. A message on an idle connection never waits.
+// pacer decides how long a connection lingers after a write, while its next frame accumulates.
+//
+// The linger follows the median queueing delay of the connection: its round trip above the lowest
+// one. That delay appears when a resource with a cost per packet is short, be it a CPU at either
+// end or the network, and fewer packets reduce it. Without it, no message waits.
 type pacer struct {
-	pacerLimits
+	// The reader passes these to the writer, which replaces them with 0.
+	peerClockOffset atomic.Uint32 // The latest frame's sentAt, minus its arrival time.
+	roundTrip       atomic.Uint32 // The latest sample, in microseconds.
 
-	mutex       sync.Mutex
-	duration    time.Duration // The current linger: 0, or in [lingerPerWriter, maxLinger].
-	windowStart time.Time
-	writeCount  int // In the current window.
-	writerCount int // In the current window.
+	// The remaining fields belong to the holder of the write token.
+	minRoundTrip       time.Duration
+	minRoundTripExpiry time.Duration
+	linger             time.Duration // Invariant: at most maxLinger.
+	lingerEnd          time.Duration
 }
 
-// writerPacing is the pacer's state for one writer.
-type writerPacing struct {
-	countedWindow time.Time // The start of the latest window whose writerCount includes the writer.
-	lingerEnd     time.Time
-	minLinger     *atomic.Int64 // A time.Duration. May be nil.
-	roundTrip     time.Duration // At the start of the connection. 0 if unknown.
+// recordRead is called for each received frame.
+func (p *pacer) recordRead(times frameTimes, now time.Duration) {
+	p.peerClockOffset.Store(uint32(times.sentAt - toFrameTime(now)))
+	if roundTrip := int32(toFrameTime(now) - times.echo); times.echo != 0 && roundTrip > 0 {
+		p.roundTrip.Store(uint32(roundTrip))
+	}
 }
 
-func (w *writerPacing) isDistant() bool { return w.roundTrip >= distantRoundTrip }
-
-func newPacer(limits pacerLimits) *pacer { return &pacer{pacerLimits: limits} }
-
-// recordWrite counts a write and starts the writer's linger.
-func (p *pacer) recordWrite(writer *writerPacing, now time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.countWrite(writer, now)
-	linger := p.duration
-	if writer.isDistant() {
-		linger = min(linger, maxLingerRoundTrips*writer.roundTrip)
+// takeTimes returns the times for the frames of one write.
+func (p *pacer) takeTimes(now time.Duration) frameTimes {
+	times := frameTimes{sentAt: toFrameTime(now)}
+	if offset := p.peerClockOffset.Swap(0); offset != 0 {
+		times.echo = times.sentAt + frameTime(offset)
 	}
-	if writer.minLinger != nil {
-		linger = max(linger, time.Duration(writer.minLinger.Load()))
-	}
-	writer.lingerEnd = now.Add(linger)
+	return times
 }
 
-// countWrite adjusts p.duration at the end of each window. While writers linger, the write rate is
-// inversely proportional to the duration, so one proportional step nearly reaches the target.
-func (p *pacer) countWrite(writer *writerPacing, now time.Time) {
-	if elapsed := now.Sub(p.windowStart); elapsed >= p.window {
-		ratio := float64(p.writeCount) / elapsed.Seconds() / float64(p.targetRate)
-		scaled := time.Duration(float64(max(p.duration, p.lingerPerWriter)) * min(ratio, 2))
-		p.duration = min(scaled, time.Duration(p.writerCount)*p.lingerPerWriter, p.maxLinger)
-		if p.duration < p.lingerPerWriter {
-			p.duration = 0
-		}
-		p.windowStart, p.writeCount, p.writerCount = now, 0, 0
+// startLinger is called after each write below fullWriteSize. A connection that was idle may write
+// twice at once, so the first request of a lone worker does not wait behind its last Finalize.
+func (p *pacer) startLinger(now time.Duration) {
+	if sample := p.roundTrip.Swap(0); sample != 0 {
+		p.adjustLinger(time.Duration(sample)*time.Microsecond, now)
 	}
-	p.writeCount++
-	if !writer.countedWindow.Equal(p.windowStart) {
-		writer.countedWindow = p.windowStart
-		p.writerCount++
+	p.lingerEnd = min(max(p.lingerEnd, now-p.linger), now) + p.linger
+}
+
+// adjustLinger takes one step of a fixed ratio, so that a single stall changes little.
+func (p *pacer) adjustLinger(roundTrip, now time.Duration) {
+	if roundTrip < p.minRoundTrip || now >= p.minRoundTripExpiry {
+		p.minRoundTrip, p.minRoundTripExpiry = roundTrip, now+minRoundTripLifetime
 	}
+	step := max(p.linger, minLinger) / lingerStepDivisor
+	if roundTrip-p.minRoundTrip > p.linger {
+		p.linger = min(p.linger+step, maxLinger)
+	} else {
+		p.linger = max(p.linger-step, 0)
+	}
+}
+
+// isLingering lets a linger end a little early, so that one expiry of a timer serves several connections.
+func (p *pacer) isLingering(now time.Duration) bool {
+	return p.lingerEnd-now > max(p.linger/8, minLinger)
 }

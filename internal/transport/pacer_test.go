@@ -1,54 +1,74 @@
 package transport
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// simulateWriters advances now by 200 ms, in which each writer writes once per interval, or once
-// per linger if that is longer.
-func simulateWriters(p *pacer, now time.Time, writerCount int, interval time.Duration) time.Time {
-	writers := make([]writerPacing, writerCount)
-	for end := now.Add(200 * time.Millisecond); now.Before(end); now = now.Add(max(interval, p.duration)) {
-		for index := range writers {
-			p.countWrite(&writers[index], now)
-		}
-	}
-	return now
+// pacedLink joins two pacers whose clocks differ, and wrap around during a test.
+type pacedLink struct {
+	local, peer pacer
+	now         time.Duration
 }
 
-func TestLingerFollowsTheLoad(t *testing.T) {
-	p, now := newPacer(newNearLimits(20_000)), time.Unix(0, 0)
-	for _, step := range []struct {
-		writerCount        int
-		interval, expected time.Duration
-	}{
-		{3, time.Millisecond, 0},
-		{3, 10 * time.Microsecond, 3 * p.lingerPerWriter},
-		{128, 400 * time.Microsecond, p.maxLinger},
-		{128, 20 * time.Millisecond, 0},
-	} {
-		now = simulateWriters(p, now, step.writerCount, step.interval)
-		require.Equal(t, step.expected, p.duration, "%+v", step)
-	}
+func newPacedLink() *pacedLink { return &pacedLink{now: (math.MaxUint32 - 50_000) * time.Microsecond} }
 
-	p = newPacer(newNearLimits(60_000))
-	simulateWriters(p, now, 30, 10*time.Microsecond)
-	require.InEpsilon(t, 500*time.Microsecond, p.duration, 0.1)
+// exchangeFrames sends count frames, each of which the peer answers after holdTime.
+func (l *pacedLink) exchangeFrames(count int, roundTrip, holdTime time.Duration) {
+	const peerOffset = 17 * time.Minute
+	for range count {
+		times := l.local.takeTimes(l.now)
+		l.local.startLinger(l.now)
+		l.now += roundTrip / 2
+		l.peer.recordRead(times, l.now+peerOffset)
+		l.now += holdTime
+		times = l.peer.takeTimes(l.now + peerOffset)
+		l.now += roundTrip / 2
+		l.local.recordRead(times, l.now)
+	}
 }
 
-func TestDistantLingerFollowsTheLoadAndTheRoundTrip(t *testing.T) {
-	p, now := newPacer(distantLimits), time.Unix(0, 0)
-	now = simulateWriters(p, now, 128, 100*time.Millisecond)
-	require.Zero(t, p.duration)
+func TestLingerFollowsTheQueueingDelayAtAnyDistance(t *testing.T) {
+	const queueingDelay = 2 * time.Millisecond
+	for _, distance := range []time.Duration{100 * time.Microsecond, 3 * time.Millisecond, 80 * time.Millisecond} {
+		link := newPacedLink()
+		link.exchangeFrames(10, distance, 0)
+		link.exchangeFrames(100, distance, 30*time.Millisecond)
+		require.Zero(t, link.local.linger, "neither distance nor a late response is a queueing delay")
 
-	for range 3 {
-		now = simulateWriters(p, now, 128, time.Millisecond)
+		link.exchangeFrames(100, distance+queueingDelay, 0)
+		require.InEpsilon(t, queueingDelay, link.local.linger, 0.1)
+
+		link.exchangeFrames(100, distance, 0)
+		require.Zero(t, link.local.linger)
 	}
-	require.Equal(t, distantLimits.maxLinger, p.duration)
-	writer := writerPacing{roundTrip: distantRoundTrip}
-	p.recordWrite(&writer, now)
-	require.Equal(t, maxLingerRoundTrips*distantRoundTrip, writer.lingerEnd.Sub(now))
+}
+
+func TestLingerIgnoresOneStallAndIsBounded(t *testing.T) {
+	link := newPacedLink()
+	link.exchangeFrames(10, time.Millisecond, 0)
+	link.exchangeFrames(2, time.Second, 0)
+	require.Less(t, link.local.linger, minLinger)
+	link.exchangeFrames(200, time.Second, 0)
+	require.Equal(t, maxLinger, link.local.linger)
+}
+
+func TestLingerEndsAfterAChangeOfThePath(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
+	link := newPacedLink()
+	link.exchangeFrames(10, time.Millisecond, 0)
+	link.exchangeFrames(int(minRoundTripLifetime/roundTrip)+200, roundTrip, 0)
+	require.Zero(t, link.local.linger)
+}
+
+func TestIdleConnectionWritesTwiceWithoutLingering(t *testing.T) {
+	p, now := pacer{linger: time.Millisecond}, time.Second
+	p.startLinger(now)
+	require.False(t, p.isLingering(now))
+	p.startLinger(now)
+	require.True(t, p.isLingering(now))
+	require.False(t, p.isLingering(now+p.linger))
 }

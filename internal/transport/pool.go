@@ -52,7 +52,6 @@ type Pool struct {
 	ctx        context.Context
 	abortAll   context.CancelCauseFunc
 	goroutines sync.WaitGroup
-	minLinger  atomic.Int64 // A time.Duration.
 
 	// connections is replaced under mutex and never modified, so that senders share no written memory.
 	connections atomic.Pointer[connectionMap]
@@ -118,10 +117,6 @@ func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
 	}
 }
 
-// SetMinLinger makes each connection wait for at least linger after a small write, even if the
-// write rate of the process is low.
-func (p *Pool) SetMinLinger(linger time.Duration) { p.minLinger.Store(int64(linger)) }
-
 // Close sends the queued messages, for closeTimeout at most, and closes the connections. Afterward
 // the pool drops all messages and does not call its Receiver.
 func (p *Pool) Close() {
@@ -161,7 +156,6 @@ func (p *Pool) getConnection(address string) *connection {
 		return existing
 	}
 	started, backoff := newConnection(p.ctx), p.backoffs[address]
-	started.pacing.minLinger = &p.minLinger
 	p.updateConnections(func(connections connectionMap) { connections[address] = started })
 	delete(p.backoffs, address)
 	p.goroutines.Go(func() { p.runConnection(started, address, backoff) })

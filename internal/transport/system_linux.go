@@ -23,19 +23,6 @@ func setAcknowledgmentTimeout(socket *net.TCPConn, timeout time.Duration) error 
 	return errors.Join(err, optionErr)
 }
 
-// getRoundTrip returns the kernel's estimate for socket, or 0 if it has none.
-func getRoundTrip(socket *net.TCPConn) (roundTrip time.Duration) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		// Both calls fail only on a closed socket, which the next read reports.
-		_ = raw.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = time.Duration(info.Rtt) * time.Microsecond
-			}
-		})
-	}
-	return roundTrip
-}
-
 // transferBytes makes a read or write system call on a non-blocking descriptor. It bypasses the Go
 // scheduler, which wakes its monitor thread for each ordinary system call of an idle process.
 func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {

@@ -11,8 +11,6 @@ import (
 // setAcknowledgmentTimeout does nothing, so a stalled connection lasts until TCP's default timeout.
 func setAcknowledgmentTimeout(*net.TCPConn, time.Duration) error { return nil }
 
-func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
-
 const supportsDirectSockets = false
 
 func readDescriptor(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }

@@ -74,9 +74,9 @@ func TestOversizedMessagesAreAnsweredWithTooLarge(t *testing.T) {
 func TestInvalidFrameClosesOnlyItsConnection(t *testing.T) {
 	server, client := startServer(t, nil, "", echoKeys), startClient(t, nil, nil)
 	for expected, input := range map[string][]byte{
-		"the limit is 33554432":      binary.BigEndian.AppendUint32(nil, MaxFrameSize+1),
-		"malformed frame of 2 bytes": {0, 0, 0, 2, 0x0a, 0x7f},
-		"received 1 responses":       {0, 0, 0, 2, 0x12, 0},
+		"the limit is 33554432":      append(binary.BigEndian.AppendUint32(nil, MaxFrameSize+1), make([]byte, 8)...),
+		"malformed frame of 2 bytes": addHeader(0x0a, 0x7f),
+		"received 1 responses":       addHeader(0x12, 0),
 	} {
 		require.Nil(t, client.call(t, server.address, newRead(1, nil)).Error)
 		socket := dialRaw(t, server.address)
@@ -98,7 +98,7 @@ func TestInvalidHandshakesAreRefused(t *testing.T) {
 		expectedReason string
 	}{
 		{"Origin", "https://other.example", http.StatusForbidden, "web pages"},
-		{"Upgrade", "primakv/2", http.StatusUpgradeRequired, `protocol is "primakv/2", expected "primakv/1"`},
+		{"Upgrade", "primakv/1", http.StatusUpgradeRequired, `protocol is "primakv/1", expected "primakv/2"`},
 		{clusterIDHeader, "west", http.StatusConflict, "east and west are different clusters"},
 	} {
 		request, recorder := httptest.NewRequest(http.MethodGet, Path, nil), httptest.NewRecorder()
@@ -236,9 +236,9 @@ func TestCloseDoesNotWaitForAnUnresponsivePeer(t *testing.T) {
 func FuzzReadFrame(f *testing.F) {
 	valid := newRead(1, []byte("key"))
 	f.Add(appendMessage(make([]byte, frameHeaderSize), requestField, valid, valid.SizeVT()))
-	f.Add([]byte{0, 0, 0, 0})
-	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
-	f.Add([]byte{0, 0, 0, 4, 0x12, 0, 0x1a, 0})
+	f.Add(addHeader())
+	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderSize))
+	f.Add(addHeader(0x12, 0, 0x1a, 0))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frame, err := new(connection).readFrame(bytes.NewReader(input))
 		if err != nil {

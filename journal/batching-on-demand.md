@@ -1,0 +1,83 @@
+# Batching that waits only when a resource is short
+
+## Problem
+
+Two pacers aimed at fixed write rates: 5,000 per CPU on near connections, and 1,800 per process on those with a round trip
+of 1 ms or more. The second number was fitted to one network, and held each message for up to 5 round trips. At 50,000 txn/s
+on 6 machines the median was 61 ms, against 20 ms for a lone worker, with most cores idle. The client had a third rule,
+200 µs from 8,000 txn/s.
+
+## Roofline
+
+| per `jobqueue` transaction | count |
+| --- | --- |
+| sequential round trips: prewrite and commit, each to the leader and from it to a follower | 4 |
+| with a snapshot and one read; a claim | 6; 7 |
+| requests, measured: prewrites 3.7, reads 1.3, commit 1, scans 0.5; and about 2.7 `Finalize` | 9.2 |
+| packets at the client without batching, requests and responses | 15.7 |
+
+A client at 30,000 txn/s would handle 470,000 packets per second. With `N` connections that each write every `T` in both
+directions, it handles `2N/T`, and a round trip waits `T` on average: 48 connections and 2 ms give 48,000. The best `T`
+depends on the machine's cost per packet, which no constant can know.
+
+## Design
+
+Each frame header has the sender's clock and an echo of the peer's, corrected for the time that the peer held it. That gives
+the round trip between the two *processes*, so it includes a wait for a CPU at either end. Each connection lingers for the
+median of its round trip above the minimum. If lingering removes that queue, the linger shrinks again. At the balance, the
+waiting that we add equals the queueing that remains, so their sum is at most twice the best possible.
+
+- The kernel's smoothed round trip was rejected without measurement: it includes delayed acknowledgements and excludes our own
+  scheduling delay.
+- The state is per connection, so a slow peer delays only its own messages, and no write takes a shared pacer's mutex.
+- The linger moves by 1/16 per sample, so a pause of the peer changes it little.
+
+## Measurements
+
+The settings were switched every 3 to 5 s within one run, two to six times each, because the network drifts by 30% within
+a minute. Cells are the mean p50 of each period in ms. This precedes conditional writes.
+
+6 servers and 2 generators with 8 cores, 16 shards, 50,000 txn/s, no resident keys. The round trip was at least 1.0 ms, and 2.2 ms on average.
+
+| linger | p50 | server machine, cores | generator, TCP segments per second (tunnel included) |
+| --- | --- | --- | --- |
+| none | 30.3, 26.2 | 2.9 | 139,000 |
+| fixed 1 ms | 31.4, 29.4 | 2.6 | 51,000 |
+| fixed 1 ms, requests only | 29.8, 26.7 | 2.6 | 87,000 |
+| half the queueing delay | 25.5, 29.7 | 2.8 | 79,000 |
+| **the queueing delay** | 34.4, 27.8, 35.6 | 2.6 | 52,000 |
+| twice the queueing delay | 44.8, 30.0, 48.8 | 2.2 | 36,000 |
+
+24 servers with 4 cores, 4 generators, 64 shards, 120,000 txn/s. The round trip was at least 1.1 ms, and 3.2 ms on average.
+
+| linger | p50 | client's round trip | generator, segments per second |
+| --- | --- | --- | --- |
+| none | 67.2, 62.9 | 6.2 | 243,000 |
+| fixed 3 ms on client connections | 54.5, 49.8 | 3.3 | 70,000 |
+| fixed 3 ms, requests only | 53.2, 51.4 | 3.7 | 141,000 |
+| half the queueing delay | 53.5, 50.7 | 3.6 | 138,000 |
+| **the queueing delay** (1.8 ms) | 52.6, 52.0, 51.2 | 3.2 | 109,000 |
+| its 15th percentile; twice that | 52.0, 52.3; 52.6, 55.6 | 3.4; 3.0 | 140,000; 109,000 |
+| twice the delay for requests, half for responses | 51.9, 52.8 | 3.3 | 123,000 |
+
+The optimum is flat, so the simplest rule stays. It costs about 4 ms on the small cluster, where part of the measured delay is
+jitter that no linger removes, and saves 13 ms on the larger one. In a second run there, with six periods each, half the delay gave
+a median of 57.5 against 54.1. Lingering on one side only gained nothing.
+
+On one machine (3 nodes on 12 CPUs, closed loop, three alternating runs) nothing changed: `jobqueue` had 56,300, 58,100 and 56,100
+txn/s against 52,000, 59,700 and 63,600, and `claim` 61,400, 60,400 and 63,100 against 55,500, 64,200 and 74,000.
+
+## What did not work
+
+- **More Raft entries in flight.** A command waits for the entry in flight, so a window of 4 should save half a round trip per
+  write. With a new entry as soon as the leader had synced the previous one, the median of six periods was 55.2 ms against 54.1,
+  for 9% more CPU: the additional packets lengthened the round trip by what the window saved. Windows of 2 and 8, and entries at
+  least 1.5 ms apart, were no better on the small cluster. The window stays 1.
+- **8 timestamp requests in flight** instead of 2: 54.1 against 54.2 ms.
+- Wrong guess: that a machine is limited to 30,000 packets per second, as in [fleet.md](fleet.md). These handled four times that.
+
+## Where the time goes
+
+At 120,000 txn/s, the medians were 5.5 ms for a timestamp, 5.8 for a read, and 13 for a prewrite or a commit, of which the leader
+took 6. The 90th percentile of a prewrite was 20 ms, and a transaction waits for the slowest of 3.7. An `fdatasync` took 0.16 ms.
+The rest is the network, whose round trip is highest on machines whose host withholds CPUs: 5.5 ms with 0.9 cores withheld, 2.8 ms with none.
