@@ -56,13 +56,13 @@ func TestOnlyFailedHandshakesLengthenTheRedialDelay(t *testing.T) {
 	now := time.Now()
 	for _, step := range []struct {
 		cause      error
-		expectedMs time.Duration
+		expectedDelay time.Duration
 	}{
 		{syscall.ECONNREFUSED, 100}, {syscall.ECONNREFUSED, 100}, {errHandshake, 200}, {errHandshake, 400},
 		{errHandshake, 800}, {errHandshake, 1000}, {errHandshake, 1000}, {syscall.ECONNRESET, 100},
 	} {
 		backoff = backoff.advance(now, now, step.cause, time.Second)
-		expected := step.expectedMs * time.Millisecond
+		expected := step.expectedDelay * time.Millisecond
 		require.WithinRange(t, backoff.nextDialAt, now.Add(expected), now.Add(2*expected))
 	}
 }
