@@ -18,16 +18,48 @@ type bottleneck struct {
 
 // updateBottleneck includes the window of shard in b.
 func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
-	window := t.coordinator.router.GetWindow(shard)
-	if !t.hasWaited && !window.IsOpen() && (b.window == nil || window.GetUsage() > b.window.GetUsage()) {
-		*b = bottleneck{shard, window}
+	if t.hasWaited || t.hasReservation {
+		return
+	}
+	c := t.coordinator
+	t.considerWindow(b, shard, c.router.GetWindow(shard))
+	// The commits that await one leaderless shard must not stop the others, so only an overload counts.
+	if c.isDelegating && c.delegationWindow.IsReduced() {
+		t.considerWindow(b, shard, c.delegationWindow)
+	}
+}
+
+func (t *Txn) considerWindow(b *bottleneck, shard keyspace.GroupID, window *loadcontrol.Window) {
+	switch {
+	case !window.IsOpen() && (b.window == nil || window.GetUsage() > b.window.GetUsage()):
+		*b, t.window = bottleneck{shard, window}, window
+	case b.window == nil:
+		t.window = window
+	}
+}
+
+// reserveWindow counts the first request of t while t waits for its timestamp. Without that, a window
+// with room for one request would release all of its waiters, whose snapshots would then age at the leader.
+func (t *Txn) reserveWindow() *loadcontrol.Window {
+	if t.hasReservation = t.window != nil; t.hasReservation {
+		t.window.AddRequest()
+	}
+	return t.window
+}
+
+// endReservation undoes the call of reserveWindow that returned window.
+func (t *Txn) endReservation(window *loadcontrol.Window) {
+	if t.hasReservation = false; window != nil {
+		window.RemoveRequest()
 	}
 }
 
 // waitForCapacity calls send once b.window, which is not nil, has room. It calls fail instead if the
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
+	start := t.coordinator.loop.Now()
 	b.window.Wait(t.options.Timeout, func(failure *wire.Error) {
+		t.waitTime = t.coordinator.loop.Now() - start
 		switch {
 		case t.isReleased || t.coordinator.isClosed:
 			fail(ErrClosed)
@@ -44,6 +76,7 @@ func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
 
 // failWaitingTxns ends the waits of a closed coordinator.
 func (c *Coordinator) failWaitingTxns() {
+	c.delegationWindow.FailWaiters(loadcontrol.Refusal)
 	for index := range keyspace.GroupID(c.shardCount) {
 		c.router.GetWindow(index + 1).FailWaiters(loadcontrol.Refusal)
 	}

@@ -69,3 +69,43 @@ func TestWaitingCommitEndsWithItsCallerOrItsCoordinator(t *testing.T) {
 	closed.expect(ErrClosed)
 	require.NotErrorIs(t, closed.err, ErrOutcomeUnknown)
 }
+
+func TestTxnOccupiesTheWindowWhileItWaitsForItsSnapshot(t *testing.T) {
+	h := newHarness(t)
+	txn, err := h.coordinator.BeginLazily(Options{})
+	require.NoError(t, err)
+	read, err := txn.NewRead([][]byte{key1})
+	require.NoError(t, err)
+	read.Fetch(h.newResult().set)
+	var usageWithoutSnapshot float64
+	h.loop.Post(func() { usageWithoutSnapshot = h.windows[1].GetUsage() })
+	h.expectSent("read@1")
+	require.Positive(t, usageWithoutSnapshot)
+	require.Zero(t, h.windows[1].GetUsage())
+}
+
+func TestWaitAtTheDelegateLimitsTheClient(t *testing.T) {
+	d := startDelegation(t)
+	d.node.fillWindow(2)
+	d.deliverRequest()
+	d.node.advance(100 * time.Millisecond)
+	d.client.advance(100 * time.Millisecond)
+	d.node.windows[2].RemoveRequest()
+	d.node.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	d.node.answer(emptyResponse, "validate@3")
+	d.node.answer(committedResponse, "commit@1")
+	d.deliverLastResponse()
+	d.committed.expect()
+
+	for window := d.client.coordinator.delegationWindow; window.IsOpen(); {
+		window.AddRequest()
+	}
+	d.client.skipSent()
+	txn, err := d.client.coordinator.BeginLazily(Options{})
+	require.NoError(t, err)
+	d.client.commit(d.client.put(txn, key1, key2))
+	d.client.expectSent()
+	d.client.coordinator.delegationWindow.RemoveRequest()
+	d.client.loop.Advance(0)
+	require.Greater(t, len(d.client.exchanges), d.client.checked)
+}

@@ -73,6 +73,10 @@ type Coordinator struct {
 
 	unusedTimestamps []unusedTimestamp // In order of arrival.
 
+	// delegationWindow counts the delegated commits, and follows their waits for the delegates' windows.
+	delegationWindow *loadcontrol.Window
+	isDelegating     bool // The latest result of loadShare.isSmall for a commit.
+
 	commits              list[commit] // The commits that may hold locks.
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
@@ -87,7 +91,10 @@ type Coordinator struct {
 
 // New returns a coordinator. It sends nothing until it is used.
 func New(config Config) *Coordinator {
-	return &Coordinator{loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare}
+	return &Coordinator{
+		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare,
+		delegationWindow: loadcontrol.NewWindow(config.Loop),
+	}
 }
 
 // ShardCount returns the number of shards of the cluster.

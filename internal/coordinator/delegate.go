@@ -165,7 +165,9 @@ func (d *Delegate) answer(running *delegatedCall, result *wire.DelegateCommitRes
 	if !running.isAnswered {
 		running.isAnswered = true
 		d.calls.remove(&running.node)
-		running.Reply(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: result}})
+		running.Reply(&wire.Response{
+			QueueDelayUs: uint32(running.txn.waitTime.Microseconds()), Body: &wire.Response_DelegateCommit{DelegateCommit: result},
+		})
 	}
 }
 

@@ -71,7 +71,9 @@ func (t *Txn) ensureStartTS(nextShard keyspace.GroupID, done func(error)) {
 		done(nil)
 		return
 	}
+	window := t.reserveWindow()
 	t.coordinator.getTimestampVia(nextShard, func(startTS keyspace.Timestamp, err error) {
+		defer t.endReservation(window)
 		if t.coordinator.isClosed || t.isReleased {
 			err = ErrClosed
 		}

@@ -71,6 +71,9 @@ func (w *Window) GetUsage() float64 {
 	return float64(w.inFlightCount) / w.limiter.limit
 }
 
+// IsReduced reports whether queue delays have lowered the limit.
+func (w *Window) IsReduced() bool { return w.limiter.limit < baseLimit }
+
 // IsOpen reports whether a transaction may send requests without calling Wait.
 func (w *Window) IsOpen() bool { return len(w.waiters) == 0 && w.GetUsage() < 1 }
 
