@@ -62,6 +62,7 @@ func parseFlags() *command {
 	pflag.StringVar(&c.builder.NodeExecutable, "executable", "", "primakv binary (default: build it; scenarios with clock or sync faults always build their own)")
 	pflag.IntVar(&c.options.NodeCount, "nodes", 0, "number of nodes (default: depends on the scenario)")
 	pflag.IntVar(&c.options.ShardCount, "shards", 0, "number of shards (default: depends on the scenario)")
+	pflag.IntVar(&c.options.ClientCount, "clients", 1, "number of clients in the overload scenario")
 	pflag.IntVar(&c.options.Rate, "rate", 0, "transactions per second of the background workload (default 1000, or 10000 beside an interference)")
 	pflag.BoolVar(&c.options.TargetsOracle, "target-oracle", false, "apply an interference to the leader of the timestamp oracle instead of another node")
 	pflag.DurationVar(&c.options.Duration, "duration", 0, "length of the fault phase (default: depends on the scenario)")

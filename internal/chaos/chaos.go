@@ -23,6 +23,8 @@ type Options struct {
 	Builder  *Builder
 
 	NodeCount, ShardCount int
+	// ClientCount is the number of clients that share the load of the overload scenario.
+	ClientCount int
 	// Endpoints selects an existing cluster instead of a new one.
 	Endpoints []string
 	// SkipChecksums is for an existing cluster that others write to, whose replicas never agree.

@@ -3,7 +3,9 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -22,24 +24,21 @@ const (
 
 // runOverload measures the peak in a closed loop, and then offers a multiple of it in an open loop.
 func runOverload(r *run) error {
-	runPhase := func(rate float64, workerCount int, duration time.Duration) *workload {
-		config := r.newWorkloadConfig("load", txnMix{}, overloadLayoutRate)
-		config.Rate, config.WorkerCount = int(rate), workerCount
-		w := r.startWorkload(config)
-		_ = sleep(r.ctx, duration) // Run reports an interruption.
-		w.stopStarting()
-		return w
+	sessions, err := r.openSessions()
+	if err != nil {
+		return err
 	}
-	closedLoop := runPhase(0, peakWorkerCount, 3*time.Second)
-	peak := closedLoop.stop().computeGoodput(closedLoop.startedAt+time.Second, closedLoop.stoppedAt)
+	closedLoop := r.runLoadPhase(sessions, 0, peakWorkerCount, 3*time.Second).merge()
+	peak := closedLoop.samples.computeGoodput(closedLoop.startedAt+time.Second, closedLoop.stoppedAt)
 	if peak == 0 {
 		return errors.New("the closed loop committed no transaction")
 	}
-	before := runPhase(baselineFraction*peak, 0, 2*time.Second)
-	overload := runPhase(overloadFactor*peak, 0, r.Duration)
-	after := runPhase(baselineFraction*peak, 0, 5*time.Second)
-	r.stopWorkloads()
+	firstPhase := r.runLoadPhase(sessions, baselineFraction*peak, 0, 2*time.Second)
+	overloadPhase := r.runLoadPhase(sessions, overloadFactor*peak, 0, r.Duration)
+	after := r.runLoadPhase(sessions, baselineFraction*peak, 0, 5*time.Second).merge()
+	before, overload := firstPhase.merge(), overloadPhase.merge()
 
+	r.addFigure("client_goodput_ratio", overloadPhase.computeGoodputRatio())
 	goodput := overload.samples.computeGoodput(overload.startedAt, overload.stoppedAt)
 	baselineP99 := before.samples.selectScheduled(before.startedAt+time.Second, before.stoppedAt).computePercentile(99)
 	r.addFigure("peak_txn_per_s", peak)
@@ -49,6 +48,56 @@ func runOverload(r *run) error {
 	r.addFigure("baseline_p99_ms", baselineP99)
 	r.addFigure("p99_recovery_ms", convertToMilliseconds(measureRecovery(after, max(2*baselineP99, targetP99))))
 	return r.checkPeakMemory()
+}
+
+// openSessions returns ClientCount sessions, each with its own client.
+func (r *run) openSessions() ([]session, error) {
+	sessions := []session{r.session}
+	for len(sessions) < r.ClientCount {
+		opened, err := openClient(r.ctx, r.Endpoints, runnerClientName)
+		if err != nil {
+			return nil, err
+		}
+		r.addCleanup(func() { opened.Close() })
+		sessions = append(sessions, session{client: opened, recorder: &r.history})
+	}
+	return sessions, nil
+}
+
+// loadPhase holds the workload of each client.
+type loadPhase []*workload
+
+// runLoadPhase divides rate, or workerCount, among sessions. It does not wait for the last transactions.
+func (r *run) runLoadPhase(sessions []session, rate float64, workerCount int, duration time.Duration) (phase loadPhase) {
+	config := r.newWorkloadConfig("load", txnMix{}, overloadLayoutRate)
+	for index, s := range sessions {
+		config.Rate, config.WorkerCount = int(math.Ceil(rate/float64(len(sessions)))), (workerCount+index)/len(sessions)
+		phase = append(phase, startWorkload(r.ctx, config, s, r.addViolation))
+		config.Seed++
+	}
+	_ = sleep(r.ctx, duration) // Run reports an interruption.
+	for _, w := range phase {
+		w.stopStarting()
+	}
+	return phase
+}
+
+// merge returns the samples of all clients, once their transactions have ended.
+func (p loadPhase) merge() *workload {
+	merged := &workload{startedAt: p[len(p)-1].startedAt, stoppedAt: p[0].stoppedAt}
+	for _, w := range p {
+		merged.samples = append(merged.samples, w.stop()...)
+	}
+	return merged
+}
+
+// computeGoodputRatio compares the most and the least successful client.
+func (p loadPhase) computeGoodputRatio() float64 {
+	var goodputs []float64
+	for _, w := range p {
+		goodputs = append(goodputs, w.stop().computeGoodput(w.startedAt, w.stoppedAt))
+	}
+	return slices.Max(goodputs) / max(slices.Min(goodputs), 1)
 }
 
 // measureRecovery returns the time until two consecutive windows of w have a p99 within limit.

@@ -31,6 +31,7 @@ type attempt struct {
 func (c *client) beginTxn() {
 	random := c.Rand()
 	options := coordinator.Options{SnapshotIsolation: random.IntN(8) == 0, UsesRetry: true}
+	options.Timeout = drawOne(random, []time.Duration{0, 200 * time.Millisecond, 5 * time.Second})
 	if random.IntN(8) == 0 {
 		options.LockTTL = time.Millisecond << random.IntN(10)
 	}

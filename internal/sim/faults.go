@@ -32,6 +32,7 @@ var faults = []fault{
 	{"isolated node", (*simulation).isolateNode},
 	{"isolated node", (*simulation).isolateNode},
 	{"unreliable network", (*simulation).degradeNetwork},
+	{"overload", (*simulation).overloadClient},
 	{"clock jump", (*simulation).advanceClock},
 	{"client crash", (*simulation).crashClient},
 	{"membership change", (*simulation).changeMembership},

@@ -39,6 +39,8 @@ type endpoint struct {
 	address  string
 	handler  rpc.Handler // nil for a client.
 	receiver rpc.Receiver
+	// overloadCount is positive while the nodes keep the requests of this process in their queues.
+	overloadCount int
 }
 
 // attach starts a process at address, in place of the dead one that had it.
