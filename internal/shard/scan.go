@@ -31,6 +31,9 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 	}
 	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.Ts)
+		if len(entries) == 0 && remainder == nil {
+			l.repeatOffer(aliasKey(scan.Range.GetStart()))
+		}
 	} else if l.intents.coversRange(scan.Ts, examined.GetStart(), examined.GetEnd()) {
 		l.waitForIntents(r)
 		return

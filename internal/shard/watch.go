@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rdleal/intervalst/interval"
+	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -29,12 +30,12 @@ var unboundedEnd = strings.Repeat("\xff", keyspace.MaxKeySize+2)
 type watchTable struct {
 	sessions  map[uint64]*watchSession
 	ranges    *interval.SearchTree[*watchedRange, string] // Invariant: each has a waiting watch.
-	offers    map[string]*watch                           // The entries that have just fired a watch.
+	offers    btree.Map[string, *watch]                   // The entries that have just fired a watch.
 	byteCount int                                         // Of the watches in all sessions.
 }
 
 func newWatchTable() watchTable {
-	return watchTable{sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare), offers: map[string]*watch{}}
+	return watchTable{sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare)}
 }
 
 // watchedRange holds the waiting watches of the range [start, end).
@@ -147,7 +148,7 @@ func (l *leader) removeWatch(w *watch) {
 	if w.element != nil {
 		l.watches.stopWaiting(w)
 	} else if w.offeredKey != "" {
-		delete(l.watches.offers, w.offeredKey)
+		l.watches.offers.Delete(w.offeredKey)
 		l.notifyWatches(w.offeredKey, 0)
 	}
 }
@@ -161,7 +162,7 @@ func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) (
 	for _, mutation := range txn.prewrite.Mutations {
 		key := aliasKey(mutation.Key)
 		if commitTS != 0 && mutation.Operation == wire.Operation_DELETE {
-			l.removeWatch(l.watches.offers[key])
+			l.removeWatch(l.watches.getOffer(key))
 		}
 		isWatched = l.notifyWatches(key, commitTS) || isWatched
 	}

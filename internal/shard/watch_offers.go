@@ -55,7 +55,7 @@ func (l *leader) offerEntries(watched *watchedRange, start []byte) {
 // offerEntry fires a watch for the free entry at key, unless one has just fired. It returns false if
 // no watch accepts the entry, and therefore no later one.
 func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
-	if l.watches.offers[string(key)] != nil {
+	if l.watches.getOffer(aliasKey(key)) != nil {
 		return true
 	}
 	w := l.findAcceptingWatch(watched, key)
@@ -64,13 +64,39 @@ func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
 	}
 	l.fireWatch(w)
 	w.offeredKey = string(key)
-	l.watches.offers[w.offeredKey] = w
+	l.watches.offers.Set(w.offeredKey, w)
 	l.config.Loop.After(reservationTimeout, func() {
-		if l.isCurrent() && l.watches.offers[w.offeredKey] == w {
+		if l.isCurrent() && l.watches.getOffer(w.offeredKey) == w {
 			l.removeWatch(w)
 		}
 	})
 	return watched.awaitsEntry()
+}
+
+// getOffer returns the watch that the entry at key has just fired, or nil.
+func (t *watchTable) getOffer(key string) *watch {
+	w, _ := t.offers.Get(key)
+	return w
+}
+
+// repeatOffer passes on one free entry of a watched range in which a skip-locked scan from scanStart has
+// found nothing. The worker that scanned may have lost its entry to the one that was woken for a later
+// entry, which its own snapshot lacks. That entry would otherwise wait until its offer expires.
+func (l *leader) repeatOffer(scanStart string) {
+	var unused *watch
+	l.watches.offers.Ascend(scanStart, func(key string, w *watch) bool {
+		isInRange := w.watched.start <= scanStart
+		if isInRange && l.isFreeOnceApplied([]byte(key)) {
+			unused = w
+		}
+		return isInRange && unused == nil
+	})
+	l.removeWatch(unused)
+}
+
+func (l *leader) isFreeOnceApplied(key []byte) bool {
+	held := l.locks.getLocks(key)
+	return held != nil && held.isReleasedPut() || !l.isTaken(key, 0)
 }
 
 // findAcceptingWatch returns the oldest watch for which the entry at key is due. If there is none, it
