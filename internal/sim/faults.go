@@ -46,6 +46,9 @@ func (s *simulation) injectFaults() {
 	for index := range enabled {
 		enabled[index] = drawOne(random, faults)
 	}
+	if random.IntN(8) == 0 {
+		enabled = replaceLossesWithDamage(enabled)
+	}
 	activeCount := 0
 	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {
 		for _, m := range s.machines {
