@@ -34,7 +34,7 @@ func addNodeSettings(command *cobra.Command) *nodeSettings {
 	defaults := metadata.Settings{}.WithDefaults()
 	settings := &nodeSettings{
 		flags:            flags,
-		memoryLimit:      server.DefaultMemoryLimit,
+		memoryLimit:      byteSize(server.GetDefaultMemoryLimit()),
 		outcomeRetention: defaults.OutcomeRetention,
 		replaceAfter:     defaults.ReplaceAfter,
 	}

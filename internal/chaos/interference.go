@@ -36,6 +36,7 @@ type interference struct {
 
 var interferences = slices.Concat(
 	slowNodeInterferences,
+	connectionInterferences,
 	coldNeighbourInterferences,
 	largeNeighbourInterferences,
 	pollingInterferences,

@@ -25,7 +25,7 @@ type Config struct {
 	// with DataDirectory. If it is empty, every restart counts as a reboot.
 	RuntimeDirectory string
 
-	// MemoryLimit is the budget of the process in bytes. Zero selects DefaultMemoryLimit. It covers
+	// MemoryLimit is the budget of the process in bytes. Zero selects GetDefaultMemoryLimit. It covers
 	// garbage only if the process has called TuneGarbageCollector.
 	MemoryLimit int64
 	// OutcomeRetention and ReplaceAfter are passed to node.Config.
@@ -42,7 +42,7 @@ type Config struct {
 
 // complete applies the defaults and checks the settings that need no I/O.
 func (c *Config) complete() error {
-	c.MemoryLimit = cmp.Or(c.MemoryLimit, DefaultMemoryLimit)
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, GetDefaultMemoryLimit())
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	switch {
 	case c.DataDirectory == "":

@@ -8,15 +8,29 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/monitoring"
 )
 
-// The default and the minimum of Config.MemoryLimit, in bytes.
-const (
-	DefaultMemoryLimit = 4 << 30
-	MinMemoryLimit     = 128 << 20
-)
+// MinMemoryLimit is the minimum of Config.MemoryLimit, in bytes.
+const MinMemoryLimit = 128 << 20
+
+const maxDefaultMemoryLimit = 4 << 30
+
+// GetDefaultMemoryLimit returns the default of Config.MemoryLimit: 4 GiB, or less in a smaller container.
+func GetDefaultMemoryLimit() int64 { return computeDefaultMemoryLimit(memlimit.FromCgroup) }
+
+// computeDefaultMemoryLimit leaves a quarter of a container's limit to the kernel, which charges it for
+// socket buffers and the page cache. getContainerLimit fails if there is no limit.
+func computeDefaultMemoryLimit(getContainerLimit func() (uint64, error)) int64 {
+	containerLimit, err := getContainerLimit()
+	if err != nil {
+		return maxDefaultMemoryLimit
+	}
+	return int64(min(max(containerLimit/4*3, MinMemoryLimit), maxDefaultMemoryLimit))
+}
 
 const (
 	maxShardLoopCount = 8
@@ -83,7 +97,7 @@ func (s *Server) getResources() monitoring.Resources {
 // busy node collects rarely and an idle one stays small. GOMEMLIMIT and GOGC take precedence.
 func TuneGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, DefaultMemoryLimit)).goRuntime)
+		debug.SetMemoryLimit(splitMemory(cmp.Or(memoryLimit, GetDefaultMemoryLimit())).goRuntime)
 	}
 	if os.Getenv("GOGC") == "" {
 		retuneAfterNextGC(minGCPercent)

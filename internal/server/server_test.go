@@ -297,9 +297,16 @@ func TestGCHeadroomIsLimited(t *testing.T) {
 }
 
 func TestMemorySplitLeavesRoomForGarbage(t *testing.T) {
-	for _, limit := range []int64{MinMemoryLimit, 1 << 30, DefaultMemoryLimit, 64 << 30} {
+	for _, limit := range []int64{MinMemoryLimit, 1 << 30, maxDefaultMemoryLimit, 64 << 30} {
 		split := splitMemory(limit)
 		require.LessOrEqual(t, split.engine+split.versions*(100+largeHeapGCPercent)/100, limit, "limit %d", limit)
 		require.LessOrEqual(t, split.versions*(100+largeHeapGCPercent)/100, split.goRuntime, "limit %d", limit)
 	}
+}
+
+func TestDefaultMemoryLimitRespectsTheContainer(t *testing.T) {
+	for containerLimit, expected := range map[uint64]int64{100 << 20: MinMemoryLimit, 1 << 30: 768 << 20, 64 << 30: 4 << 30} {
+		require.Equal(t, expected, computeDefaultMemoryLimit(func() (uint64, error) { return containerLimit, nil }))
+	}
+	require.EqualValues(t, 4<<30, computeDefaultMemoryLimit(func() (uint64, error) { return 0, os.ErrNotExist }))
 }

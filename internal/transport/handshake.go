@@ -36,7 +36,7 @@ func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, senderName, 
 	if err != nil {
 		return "", err
 	}
-	request.Header = newUpgradeHeader(clusterID)
+	request.Header = NewUpgradeHeader(clusterID)
 	request.Header.Set(SenderHeader, senderName)
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
@@ -84,12 +84,13 @@ func acceptUpgrade(socket net.Conn, buffered *bufio.ReadWriter, clusterID string
 		StatusCode: http.StatusSwitchingProtocols,
 		ProtoMajor: 1,
 		ProtoMinor: 1,
-		Header:     newUpgradeHeader(clusterID),
+		Header:     NewUpgradeHeader(clusterID),
 	}
 	return errors.Join(response.Write(buffered), buffered.Flush(), socket.SetDeadline(time.Time{}))
 }
 
-func newUpgradeHeader(clusterID string) http.Header {
+// NewUpgradeHeader returns the header of either side of the handshake. clusterID may be empty.
+func NewUpgradeHeader(clusterID string) http.Header {
 	return http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {clusterID}}
 }
 

@@ -66,6 +66,9 @@ func NewServer(config ServerConfig) *Server {
 }
 
 func (s *Server) tick() {
+	// The end of this batch also writes the messages that wait for the batch of a blocked handler.
+	ProcessFlusher.BeginBatch()
+	defer ProcessFlusher.EndBatch()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.divideSendMemory()

@@ -102,7 +102,7 @@ func TestInvalidHandshakesAreRefused(t *testing.T) {
 		{clusterIDHeader, "west", http.StatusConflict, "east and west are different clusters"},
 	} {
 		request, recorder := httptest.NewRequest(http.MethodGet, Path, nil), httptest.NewRecorder()
-		request.Header = newUpgradeHeader("")
+		request.Header = NewUpgradeHeader("")
 		request.Header.Set(test.header, test.value)
 		server.ServeHTTP(recorder, request)
 		require.Equal(t, test.expectedStatus, recorder.Code)
