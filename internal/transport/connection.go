@@ -66,7 +66,7 @@ func newConnection(parent context.Context) *connection {
 
 // newReader returns the reader of socket that run needs.
 func (c *connection) newReader(socket net.Conn) *bufio.Reader {
-	c.activity.socket = socket
+	c.activity.socket, c.activity.answerTimer = socket, time.NewTimer(livenessInterval)
 	return bufio.NewReaderSize(&c.activity, readBufferSize)
 }
 
@@ -181,7 +181,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	}
 	byteCount := 0
 	for index, frame := range c.unsent {
-		c.activity.hasWritten.Store(true)
+		c.activity.recordWrite()
 		count, err := write(frame.bytes[c.unsentOffset:])
 		if err != nil {
 			c.unsent, c.unsentOffset = slices.Delete(c.unsent, 0, index), c.unsentOffset+count

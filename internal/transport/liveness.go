@@ -27,11 +27,20 @@ type activity struct {
 	readPhase atomic.Uint64
 	// hasWritten means that a write has begun since the last read ended.
 	hasWritten atomic.Bool
+	// answerTimer runs only while hasWritten is true, so that an idle connection wakes no goroutine.
+	answerTimer *time.Timer
+}
+
+func (a *activity) recordWrite() {
+	if !a.hasWritten.Swap(true) {
+		a.answerTimer.Reset(livenessInterval)
+	}
 }
 
 func (a *activity) Read(buffer []byte) (int, error) {
 	a.readPhase.Add(1)
 	count, err := a.socket.Read(buffer)
+	a.answerTimer.Stop()
 	a.hasWritten.Store(false)
 	a.readPhase.Add(1)
 	return count, err
@@ -39,6 +48,20 @@ func (a *activity) Read(buffer []byte) (int, error) {
 
 // isPeersTurn reports whether the connection has answered all data that arrived, and waits for more.
 func (a *activity) isPeersTurn() bool { return a.readPhase.Load()%2 == 1 && a.hasWritten.Load() }
+
+// tickWhileUnanswered calls tick once per livenessInterval while a write awaits its answer, until ctx ends.
+func (a *activity) tickWhileUnanswered(ctx context.Context, tick func()) {
+	for {
+		select {
+		case <-a.answerTimer.C:
+			if tick(); a.hasWritten.Load() {
+				a.answerTimer.Reset(livenessInterval)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // runTicker calls tick once per livenessInterval until ctx ends. A stall of the process counts as one interval.
 func runTicker(ctx context.Context, tick func()) {
@@ -66,7 +89,7 @@ func (p *Pool) watchConnection(c *connection, address string, handshakeTime time
 	isUnanswered := func() bool { return c.activity.isPeersTurn() && c.activity.readPhase.Load() == readPhase }
 	firstProbeTick := maxUnansweredTicks + int(handshakeTime/livenessInterval)
 	tickCount, probeTick, abortTick := 0, firstProbeTick, 0
-	runTicker(c.ctx, func() {
+	c.activity.tickWhileUnanswered(c.ctx, func() {
 		switch tickCount++; {
 		case !isUnanswered():
 			readPhase, tickCount, probeTick, abortTick = c.activity.readPhase.Load(), 0, firstProbeTick, 0
