@@ -19,7 +19,7 @@ const neighbourTimeout = 30 * time.Second
 var largeNeighbourInterferences = []interference{
 	largeNeighbour{workerCount: 16, keyCount: 1, valueSize: 1 << 20}.buildInterference("large-values"),
 	largeNeighbour{workerCount: 8, keyCount: 100, valueSize: 100 << 10}.buildInterference("large-transactions"),
-	largeNeighbour{workerCount: 1000, keyCount: 16, valueSize: 1 << 20, isReader: true}.buildInterference("large-reads"),
+	largeNeighbour{workerCount: 1000, keyCount: 9, valueSize: 1 << 20, isReader: true}.buildInterference("large-reads"),
 }
 
 // largeNeighbour is a closed loop on a client of its own. A writer overwrites its keyCount keys in each
