@@ -59,11 +59,21 @@ func searchModel(configurations []string, limits modelBudget, mutant modelMutant
 	initial.replicas[0].role = modelLeader
 	m.visit(&initial, modelStep{"replica %d leads term %d", 0, 1})
 	for len(m.queue) > 0 && m.violation == "" {
-		current := m.queue[0]
-		m.queue[0], m.queue, m.trace = nil, m.queue[1:], current.trace
+		current := m.takeNextState()
+		m.trace = current.trace
 		m.expand(&current.state)
 	}
 	return len(m.fingerprints), m.violation
+}
+
+// takeNextState searches the large cases depth first, which needs a fraction of the memory.
+func (m *modelSearch) takeNextState() (next *tracedState) {
+	if last := len(m.queue) - 1; *isModelLarge && m.mutant == noMutant {
+		next, m.queue = m.queue[last], m.queue[:last]
+	} else {
+		next, m.queue[0], m.queue = m.queue[0], nil, m.queue[1:]
+	}
+	return next
 }
 
 func (m *modelSearch) getFinalConfiguration() uint8 { return uint8(len(m.configurations) - 1) }

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+const (
+	confirmed  = wire.ReplicaTrust_TRUST_CONFIRMED
+	resumed    = wire.ReplicaTrust_TRUST_RESUMED
+	recovering = wire.ReplicaTrust_TRUST_RECOVERING
+)
+
+// testReplica is replica 1 of 5, with a log that ends at index 10 of term 1. It campaigns in term 2, or leads it.
+type testReplica struct {
+	*State
+	peer           Peer
+	sent           []*wire.RaftMessage
+	roundCallbacks []func()
+}
+
+func startTestReplica() *testReplica {
+	return &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), DiskState{ReplicaID: 1, Term: 1, Last: Position{1, 10}})}
+}
+
+func (r *testReplica) GetCommitted() Position    { return Position{1, 10} }
+func (r *testReplica) Contradicts(Position) bool { return false }
+
+// makeMessage returns a message of the replica from, which knows the candidate's fence.
+func (r *testReplica) makeMessage(kind wire.RaftMessageType, from uint64, trust wire.ReplicaTrust) *wire.RaftMessage {
+	message := &wire.RaftMessage{Type: kind, From: from, Term: 2, Index: 10, Challenge: r.runID}
+	r.Stamp(message)
+	message.Trust, message.RunId = trust, from
+	return message
+}
+
+// deliverVotes delivers the votes of replicas 1, 2 and so on, and reports whether they have won.
+func (r *testReplica) deliverVotes(kind wire.RaftMessageType, trusts ...wire.ReplicaTrust) (isWon bool) {
+	for index, trust := range trusts {
+		isWon = r.deliverVote(r.makeMessage(kind, uint64(index+1), trust))
+	}
+	return isWon
+}
+
+func (r *testReplica) deliverVote(vote *wire.RaftMessage) (isWon bool) {
+	r.MergeFence(vote)
+	campaign := Campaign{CandidateID: 1, Term: 2, IsPreVote: vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, VoterSets: [][]uint64{{1, 2, 3, 4, 5}}}
+	progress := r.HandleVote(vote, campaign)
+	isWon = progress.WinningVotes != nil
+	for _, probe := range progress.Probes {
+		response := &wire.RaftMessage{From: probe.To, RunId: probe.To, Challenge: probe.Challenge}
+		isWon = isWon || r.HandleProbeResponse(response, campaign).WinningVotes != nil
+	}
+	return isWon
+}
+
+func (r *testReplica) deliverRejoinRequest(from uint64, trust wire.ReplicaTrust) {
+	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, from, trust), &r.peer, Leader{
+		Log: r, IsPeerVoter: true,
+		Send:              func(message *wire.RaftMessage) { r.sent = append(r.sent, message) },
+		ConfirmLeadership: func(done func()) { r.roundCallbacks = append(r.roundCallbacks, done) },
+	})
+}
+
+func TestResumedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
+	for fenceTerm, expected := range map[uint64]bool{0: true, 1: false} {
+		r := startTestReplica()
+		require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, resumed))
+		vote := r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 3, confirmed)
+		vote.FenceTerm, vote.FenceIndex = fenceTerm, 11*fenceTerm
+		require.Equal(t, expected, r.deliverVote(vote))
+	}
+}
+
+// It is trusted once it leads, so its marker on a former host must become void.
+func TestRecoveringCandidateRaisesTheFenceDespiteATrustedMajority(t *testing.T) {
+	r := startTestReplica()
+	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, recovering, confirmed, confirmed, confirmed))
+	require.Equal(t, Position{Term: 2}, r.record.fence)
+}
+
+func TestRecoveringVoterGainsNothingFromAnElectionWithoutAFence(t *testing.T) {
+	r := startTestReplica()
+	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, recovering, resumed, confirmed))
+	require.Zero(t, r.record.fence)
+	require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, recovering, recovering, confirmed))
+	require.True(t, r.deliverVote(r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 5, confirmed)))
+	r.deliverRejoinRequest(2, recovering)
+	require.Empty(t, r.sent)
+}
+
+func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
+	r := startTestReplica()
+	r.deliverRejoinRequest(2, resumed)
+	require.Empty(t, r.sent)
+	r.roundCallbacks[0]()
+	require.Equal(t, wire.RaftMessageType_RAFT_REJOIN_RESPONSE, r.sent[0].Type)
+	require.Zero(t, r.record.fence)
+}
+
+// The request may be a delayed one, and the pending fence withholds the entries that its healthy sender needs.
+func TestResponseCancelsAPendingFence(t *testing.T) {
+	r := startTestReplica()
+	for range 2 {
+		r.deliverRejoinRequest(2, recovering)
+		require.EqualValues(t, 11, r.peer.GetPendingFenceIndex())
+		r.peer.RecordResponse()
+		require.Zero(t, r.peer.GetPendingFenceIndex())
+	}
+}
