@@ -50,32 +50,32 @@ func (f *faultInjector) wipeDisksInSequence() {
 // revertDisksInSequence takes all copies first, so each later copy predates the rebuilds of the earlier nodes.
 func (f *faultInjector) revertDisksInSequence() {
 	nodes := f.chooseNodes(3)
-	var oldCopies []string
+	var staleCopies []string
 	for _, n := range nodes {
-		oldCopies = append(oldCopies, f.takeDiskCopy(n))
+		staleCopies = append(staleCopies, f.takeDiskCopy(n))
 	}
 	for index, n := range nodes {
-		f.restartOnCopy(n, oldCopies[index])
+		f.restartOnCopy(n, staleCopies[index])
 		f.waitUntilHealthy()
 	}
 }
 
 func (f *faultInjector) revertRebuiltDisk() {
 	n := f.chooseNodes(1)[0]
-	oldCopy := f.takeDiskCopy(n)
+	staleCopy := f.takeDiskCopy(n)
 	f.wipeDiskOf(n)
 	f.waitUntilHealthy()
-	f.restartOnCopy(n, oldCopy)
+	f.restartOnCopy(n, staleCopy)
 }
 
 func (f *faultInjector) revertDiskAfterReplacement() {
 	nodes := f.chooseNodes(2)
-	oldCopy := f.takeDiskCopy(nodes[0])
+	staleCopy := f.takeDiskCopy(nodes[0])
 	f.addMember().start(f.getEndpoints())
 	f.waitUntilHealthy()
 	f.removeNode(nodes[1])
 	f.waitUntilHealthy()
-	f.restartOnCopy(nodes[0], oldCopy)
+	f.restartOnCopy(nodes[0], staleCopy)
 }
 
 func (f *faultInjector) wipeDiskDuringMove() {
@@ -96,10 +96,10 @@ func (f *faultInjector) wipeDiskDuringRestart() {
 
 func (f *faultInjector) revertDiskDuringRestart() {
 	n := f.chooseNodes(1)[0]
-	oldCopy := f.takeDiskCopy(n)
+	staleCopy := f.takeDiskCopy(n)
 	f.sleepForOutage()
 	f.killAllNodes()
-	n.replaceDisk(oldCopy)
+	n.replaceDisk(staleCopy)
 	f.startNodes(f.members)
 }
 

@@ -90,7 +90,7 @@ func (f *faultInjector) wipeDiskOf(n *node) {
 	n.start(f.getEndpoints())
 }
 
-// revertDisk restarts a node on an old copy of its data directory.
+// revertDisk restarts a node on a stale copy of its data directory.
 func (f *faultInjector) revertDisk() {
 	n := f.chooseNodes(1)[0]
 	f.restartOnCopy(n, f.takeDiskCopy(n))
@@ -98,15 +98,15 @@ func (f *faultInjector) revertDisk() {
 
 // takeDiskCopy restarts n and returns the path of a copy of its data directory.
 func (f *faultInjector) takeDiskCopy(n *node) string {
-	oldCopy := n.copyDisk()
+	staleCopy := n.copyDisk()
 	n.start(f.getEndpoints())
 	f.waitUntilHealthy()
-	return oldCopy
+	return staleCopy
 }
 
-func (f *faultInjector) restartOnCopy(n *node, oldCopy string) {
+func (f *faultInjector) restartOnCopy(n *node, staleCopy string) {
 	f.sleepForOutage()
-	n.replaceDisk(oldCopy)
+	n.replaceDisk(staleCopy)
 	n.start(f.getEndpoints())
 }
 

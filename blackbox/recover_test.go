@@ -13,14 +13,14 @@ func TestOldDiskIsNotTrusted(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	current, reverted, lagging := c.members[0], c.members[1], c.members[2]
 	c.mustRun("put", "key", "old")
-	oldCopy := reverted.copyDisk()
+	staleCopy := reverted.copyDisk()
 	reverted.start(c.getEndpoints())
 	c.waitUntilHealthy()
 
 	lagging.sendSignal(syscall.SIGSTOP)
 	c.mustRun("put", "key", "new", "--timeout", "100s", "--endpoints", current.address)
 	current.stop(syscall.SIGKILL)
-	reverted.replaceDisk(oldCopy)
+	reverted.replaceDisk(staleCopy)
 	reverted.start(c.getEndpoints())
 	lagging.sendSignal(syscall.SIGCONT)
 	if result := c.run("get", "key", "--timeout", "4s"); result.exitCode != 4 {

@@ -2183,7 +2183,7 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 	return NodeState_ACTIVE
 }
 
-// RecoverRequest vouches for the disk of the node that receives it.
+// RecoverRequest declares that the disk of the node that receives it is current.
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes nothing.

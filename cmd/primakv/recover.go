@@ -20,9 +20,9 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Declare a restarted node's disk current, so that its replicas vote again",
 		Long: `Declare a restarted node's disk current, so that its replicas vote again. It needs no quorum.
 
-A restarted replica votes only after its peers have confirmed that its disk is not an old copy. If
-they are down, its shard waits. Start them if you can: if the disk is an old copy, recover loses
-acknowledged writes.
+After a reboot, a replica counts toward a quorum only once its peers have confirmed that its disk is
+not a stale copy. If they are down, its shard waits. Start them if you can: if the disk is a stale
+copy, recover loses acknowledged writes.
 
 It first states what could be lost, with --json for each replica. Without --yes it then changes
 nothing and exits with code 2.`,
@@ -78,7 +78,7 @@ func summarizePossibleLoss(address string, replicas []*wire.ReplicaStatus) strin
 		groups[index] = replica.Group
 	}
 	slices.Sort(groups)
-	summary += "\nIf this disk is an old copy or the other disks are lost, whatever is missing from this disk is lost:"
+	summary += "\nIf this disk is a stale copy or the other disks are lost, whatever is missing from this disk is lost:"
 	if groups[0] == keyspace.MetadataGroup {
 		summary, groups = summary+"\n- membership changes and reserved timestamps of the metadata group", groups[1:]
 	}

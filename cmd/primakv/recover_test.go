@@ -14,7 +14,7 @@ func TestSummaryOfPossibleLoss(t *testing.T) {
 		replicas = append(replicas, &wire.ReplicaStatus{Group: 128 - index})
 	}
 	require.Equal(t, `node a:1 has 129 unconfirmed replicas
-If this disk is an old copy or the other disks are lost, whatever is missing from this disk is lost:
+If this disk is a stale copy or the other disks are lost, whatever is missing from this disk is lost:
 - membership changes and reserved timestamps of the metadata group
 - acknowledged commits of shards 1, 2, 3, 4, 5, 6, 7, 8 and 120 more
 --json lists the last log index and term of each replica.`, summarizePossibleLoss("a:1", replicas))

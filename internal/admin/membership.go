@@ -30,7 +30,7 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	})
 }
 
-// Recover vouches for the disk of the node at address, so that its unconfirmed replicas vote again.
+// Recover declares the disk of the node at address current, so that its unconfirmed replicas vote again.
 // It needs no quorum. With dryRun it only states what could be lost.
 func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wire.RecoverResponse, error) {
 	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun}}}

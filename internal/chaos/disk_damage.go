@@ -12,8 +12,8 @@ import (
 // diskDamage changes the data directory of a node that is down.
 type diskDamage struct {
 	name string
-	// needsOldCopy asks for an earlier copy of the directory at getCopyPath.
-	needsOldCopy bool
+	// needsStaleCopy asks for an earlier copy of the directory at getCopyPath.
+	needsStaleCopy bool
 	// isLatent means that the node starts, and finds the damage later.
 	isLatent bool
 	apply    func(directory string, random *rand.Rand) error
@@ -21,7 +21,7 @@ type diskDamage struct {
 
 var diskDamages = []diskDamage{
 	{name: "empty_disk", apply: func(directory string, _ *rand.Rand) error { return os.RemoveAll(directory) }},
-	{name: "old_copy", needsOldCopy: true, apply: restoreOldCopy},
+	{name: "old_copy", needsStaleCopy: true, apply: restoreStaleCopy},
 	{name: "torn_log_tail", apply: tearLogTail},
 	{name: "corrupt_log_block", apply: corruptLogBlock},
 	{name: "corrupt_sstable_block", isLatent: true, apply: corruptSSTables},
@@ -29,7 +29,7 @@ var diskDamages = []diskDamage{
 
 func getCopyPath(directory string) string { return directory + ".copy" }
 
-func restoreOldCopy(directory string, _ *rand.Rand) error {
+func restoreStaleCopy(directory string, _ *rand.Rand) error {
 	return errors.Join(os.RemoveAll(directory), os.Rename(getCopyPath(directory), directory))
 }
 

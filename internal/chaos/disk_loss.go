@@ -49,6 +49,9 @@ func runDiskLoss(r *run) error {
 			return err
 		}
 	}
+	if err := d.runCase("restart_peer_down", d.restartWithPeerDown); err != nil {
+		return err
+	}
 	if err := d.runCase("recover_command", d.recoverWithPeerDown); err != nil {
 		return err
 	}
@@ -101,9 +104,20 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 	return d.waitForLatentRepair(damage)
 }
 
-// recoverWithPeerDown vouches for an intact disk, which loses nothing.
+// restartWithPeerDown requires that writes resume without an operator.
+func (d *diskLoss) restartWithPeerDown() error {
+	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target)); err != nil {
+		return err
+	}
+	start := readClock()
+	err := errors.Join(d.restartNode(d.target), d.writeToAllShards())
+	d.raiseDuration("restart_peer_down_service_ms", start)
+	return errors.Join(err, d.restartNode(d.peer))
+}
+
+// recoverWithPeerDown declares the intact disk of a rebooted node current, which loses nothing.
 func (d *diskLoss) recoverWithPeerDown() error {
-	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartNode(d.target)); err != nil {
+	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), os.RemoveAll(d.getRuntimeDirectory()), d.restartNode(d.target)); err != nil {
 		return err
 	}
 	if err := d.checkShardWaits(); err != nil {
@@ -122,7 +136,7 @@ func (d *diskLoss) recoverWithPeerDown() error {
 func (d *diskLoss) prepareDamage(damage diskDamage) error {
 	directory := d.cluster.NodeDirectory(d.target)
 	switch {
-	case damage.needsOldCopy:
+	case damage.needsStaleCopy:
 		return errors.Join(d.cluster.Pause(d.target), sleep(d.ctx, pollInterval), os.CopyFS(getCopyPath(directory), os.DirFS(directory)), d.cluster.Resume(d.target))
 	case damage.isLatent:
 		return d.writeUntilFlushed(directory)

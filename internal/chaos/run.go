@@ -100,10 +100,13 @@ func (r *run) start() error {
 	return r.connect()
 }
 
+func (r *run) getRuntimeDirectory() string { return filepath.Join(r.directory, "runtime") }
+
 func (r *run) startCluster() error {
 	config := localcluster.Config{
-		Executable: r.nodeExecutable, DataDirectory: r.directory, ServerArguments: r.scenario.serverArguments,
-		NodeCount: r.NodeCount, ShardCount: r.ShardCount,
+		Executable: r.nodeExecutable, DataDirectory: r.directory,
+		ServerArguments: append([]string{"--runtime-dir", r.getRuntimeDirectory()}, r.scenario.serverArguments...),
+		NodeCount:       r.NodeCount, ShardCount: r.ShardCount,
 		OnExit: func(_ int, err error) {
 			if r.logger.Print(err); !r.isExitExpected.Load() {
 				r.addViolation(err)

@@ -94,15 +94,15 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	}
 	switch {
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
-		// recover skips an empty replica, whose abstention counts for a recovered survivor.
-		vouchedIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
-		cause := d.describeRestarts(vouchedIDs)
-		if len(vouchedIDs) == 0 {
-			vouchedIDs, cause = survivorIDs, fmt.Sprintf("the replicas on %s have no data", d.nameNodes(emptyIDs))
+		// recover skips an empty replica, whose vote counts for a recovered survivor.
+		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
+		cause := d.describeRestarts(intactIDs)
+		if len(intactIDs) == 0 {
+			intactIDs, cause = survivorIDs, fmt.Sprintf("the replicas on %s have no data", d.nameNodes(emptyIDs))
 		}
 		return diagnosis{
 			fmt.Sprintf("no leader; %s, and those on %s are down", cause, d.nameNodes(downIDs)),
-			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(vouchedIDs))),
+			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(intactIDs))),
 		}
 	case len(downIDs) > 0:
 		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
@@ -131,7 +131,7 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 }
 
 func (d diagnoser) describeRestarts(nodeIDs []uint32) string {
-	return fmt.Sprintf("the replicas on %s have restarted and may be old copies", d.nameNodes(nodeIDs))
+	return fmt.Sprintf("the replicas on %s have restarted and may be stale copies", d.nameNodes(nodeIDs))
 }
 
 func adviseRecovery(nodeNames string) string {

@@ -95,7 +95,7 @@ func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
 		status.WaitReason = "no leader: of 3 voters, 2 have restarted and may have an old disk"
 	}
 	problem := Assemble(clusterMap, reports).Problems[0]
-	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be old copies", problem.Description)
+	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be stale copies", problem.Description)
 	require.Contains(t, problem.Action, "primakv recover")
 }
 

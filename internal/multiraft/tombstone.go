@@ -9,7 +9,7 @@ import (
 
 // A tombstone records that a node deleted a replica because it was removed. The node then never
 // answers for that replica as if it had lost its disk, since a quorum tolerates only one loss.
-// abstention.go covers a tombstone that is lost with its disk.
+// The log check of package recovery covers a tombstone that is lost with its disk.
 //
 // Its key in engine.NodeSpace is tombstonePrefix, the group and the replica ID. It has no value.
 const tombstonePrefix = "\x00removed/1/"

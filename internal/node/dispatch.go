@@ -22,7 +22,9 @@ func (n *Node) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	if host != nil {
 		groupCount = len(n.ClusterMap().Groups)
 	}
-	isForNode := func(request *wire.Request) bool { return int(request.Group) >= groupCount || request.Relay || !isForGroup(request) }
+	isForNode := func(request *wire.Request) bool {
+		return int(request.Group) >= groupCount || request.Relay || !isForGroup(request)
+	}
 	if slices.ContainsFunc(frame.Requests, isForNode) {
 		var nodeRequests, groupRequests []*wire.Request
 		for _, request := range frame.Requests {

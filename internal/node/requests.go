@@ -84,7 +84,7 @@ func describePossibleLoss(status *wire.ReplicaStatus) string {
 	if status.Group == keyspace.MetadataGroup {
 		name, loss = "the metadata group", "membership changes and reserved timestamps"
 	}
-	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is an old copy or the other disks are lost, the %s after that index are lost",
+	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is a stale copy or the other disks are lost, the %s after that index are lost",
 		name, status.LastIndex, status.Term, loss)
 }
 

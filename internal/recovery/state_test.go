@@ -69,6 +69,7 @@ func (r *testReplica) deliverRejoinRequest(from uint64, trust wire.ReplicaTrust)
 func TestResumedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
 	for fenceTerm, expected := range map[uint64]bool{0: true, 1: false} {
 		r := startTestReplica()
+		require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, resumed, confirmed))
 		require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, resumed))
 		vote := r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 3, confirmed)
 		vote.FenceTerm, vote.FenceIndex = fenceTerm, 11*fenceTerm

@@ -52,8 +52,8 @@ func (s *simulation) injectFaults() {
 	activeCount := 0
 	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {
 		for _, m := range s.machines {
-			if m.oldCopy == nil || random.IntN(3) == 0 {
-				m.oldCopy = new(m.captureDisk())
+			if m.staleCopy == nil || random.IntN(3) == 0 {
+				m.staleCopy = new(m.captureDisk())
 			}
 		}
 		s.scheduler.Advance(drawDuration(random, s.settings.faultInterval))

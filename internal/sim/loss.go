@@ -42,10 +42,10 @@ func (s *simulation) replaceDisk(target *machine) func() {
 	if !s.crashForLoss(m) {
 		return nil
 	}
-	if m.oldCopy == nil || s.scheduler.Rand().IntN(2) == 0 {
+	if m.staleCopy == nil || s.scheduler.Rand().IntN(2) == 0 {
 		m.wipeDisk()
 	} else {
-		m.restoreOldCopy()
+		m.restoreStaleCopy()
 	}
 	return m.start
 }
@@ -55,9 +55,9 @@ func (m *machine) wipeDisk() {
 	m.disk = m.newEmptyDisk()
 }
 
-func (m *machine) restoreOldCopy() {
-	m.sim.logf("%s gets an old copy", m.address)
-	m.disk, m.oldCopy = *m.oldCopy, nil
+func (m *machine) restoreStaleCopy() {
+	m.sim.logf("%s gets a stale copy", m.address)
+	m.disk, m.staleCopy = *m.staleCopy, nil
 }
 
 // loseMachine ends a node for good, and adds a machine that can take its replicas.
@@ -115,7 +115,7 @@ func (s *simulation) isOneOfTwoVoters(m *machine) bool {
 }
 
 // assembleStaleMajority isolates the three former replicas of a shard: one that was stopped until it
-// had been replaced, one that was then wiped and replaced, and one on an old copy from before both.
+// had been replaced, one that was then wiped and replaced, and one on a stale copy from before both.
 // Independent faults almost never form this sequence. It is long, so only some settings allow it.
 func (s *simulation) assembleStaleMajority(*machine) func() {
 	if s.settings.nodeCount < maxMachineCount-1 || s.settings.replaceAfter > 2*time.Second || !s.detectRepair() {
@@ -132,7 +132,7 @@ func (s *simulation) assembleStaleMajority(*machine) func() {
 	if len(s.machines) < maxMachineCount {
 		s.addMachine().start() // It takes the metadata replica of stopped.
 	}
-	restored.oldCopy = new(restored.captureDisk())
+	restored.staleCopy = new(restored.captureDisk())
 	stopped.crash()
 	waitUntilReplaced := func(m *machine) bool {
 		return s.advanceUntil(func() bool { return !s.isMember(m, shard) && s.areEarlierReplicasRemoved(m, shard) })
@@ -147,7 +147,7 @@ func (s *simulation) assembleStaleMajority(*machine) func() {
 		return stopped.start
 	}
 	s.coverage["stale majority assembled"]++
-	restored.restoreOldCopy()
+	restored.restoreStaleCopy()
 	restored.start()
 	stopped.start()
 	return s.isolateMachines(members...)

@@ -26,7 +26,7 @@ type machine struct {
 	sim        *simulation
 	address    string
 	disk       disk
-	oldCopy    *disk           // An earlier crash-consistent state of disk, or nil.
+	staleCopy  *disk           // An earlier crash-consistent state of disk, or nil.
 	marker     recovery.Marker // nil until the node opens it on its present host.
 	formerHost *formerHost     // May be nil.
 	endpoint   *endpoint       // The latest process.

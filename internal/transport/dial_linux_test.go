@@ -55,7 +55,7 @@ func TestOnlyFailedHandshakesLengthenTheRedialDelay(t *testing.T) {
 	var backoff redialBackoff
 	now := time.Now()
 	for _, step := range []struct {
-		cause      error
+		cause         error
 		expectedDelay time.Duration
 	}{
 		{syscall.ECONNREFUSED, 100}, {syscall.ECONNREFUSED, 100}, {errHandshake, 200}, {errHandshake, 400},
