@@ -20,7 +20,7 @@ type Config struct {
 	Zone    string   // The failure domain. May be empty.
 	Join    []string // The nodes to probe until this one is initialized. May include Address.
 
-	Loops       []eventloop.Loop // From 1 to 256.
+	Loops       []eventloop.Loop // From 1 to 255.
 	Log         wal.Log
 	Engine      engine.Engine
 	Sender      rpc.Sender // Its Receiver must be the Node.

@@ -30,7 +30,7 @@ type Node struct {
 	config   Config
 	settings metadata.Settings
 	budget   *mvcc.Budget
-	workers  []*worker      // Indexed like config.Loops.
+	workers  []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
 	loop     eventloop.Loop // The control loop.
 	router   *router.Router // The control loop's.
 
@@ -38,6 +38,8 @@ type Node struct {
 	host           atomic.Pointer[multiraft.Host]  // nil until the node is initialized.
 	status         atomic.Pointer[Status]
 	isShuttingDown atomic.Bool
+
+	delegateWorker delegateWorker
 
 	identity identity
 	joiner   joiner
@@ -57,8 +59,8 @@ type Status struct {
 // Start recovers the node from its storage. A node that belongs to no cluster waits for init, or
 // joins the cluster of a peer.
 func Start(config Config) (*Node, error) {
-	if len(config.Loops) < 1 || len(config.Loops) > math.MaxUint8+1 {
-		return nil, fmt.Errorf("loop count %d is not between 1 and %d", len(config.Loops), math.MaxUint8+1)
+	if len(config.Loops) < 1 || len(config.Loops) > math.MaxUint8 {
+		return nil, fmt.Errorf("loop count %d is not between 1 and %d", len(config.Loops), math.MaxUint8)
 	}
 	if min(config.VersionRetention, config.OutcomeRetention, config.MaxPinAge, config.ReportInterval, config.ReplaceAfter) < 0 {
 		return nil, errors.New("a retention or an interval is negative")
@@ -93,6 +95,7 @@ func newNode(config Config) *Node {
 			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), IgnoresRestore: true}),
 		})
 	}
+	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
 	n.status.Store(&Status{Report: &wire.NodeReport{Zone: config.Zone}})
 	return n

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// delegateWorker serves the lightly loaded clients of all shards that the node leads. One per node,
+// instead of one per loop, makes the largest batches.
+type delegateWorker struct {
+	worker
+	delegate *coordinator.Delegate // Nil until the first call.
+}
+
+// addDelegateWorker requires the workers of the loops. The delegate has a router of its own, because
+// it acts for applications and so must not ignore a restore.
+func (n *Node) addDelegateWorker() {
+	w := &n.delegateWorker
+	w.loop = n.config.Loops[len(n.config.Loops)-1]
+	w.router = router.New(router.Config{Loop: w.loop, Sender: n.config.Sender, IDPrefix: uint8(len(n.workers))})
+	n.workers = append(n.workers, &w.worker)
+}
+
+// HandleCall implements multiraft.StateMachine.
+func (s *hostedShard) HandleCall(call rpc.Call) {
+	if !coordinator.IsDelegated(call.Request) {
+		s.Shard.HandleCall(call)
+		return
+	}
+	w := &s.node.delegateWorker
+	w.loop.Dispatch(func() {
+		if w.delegate == nil {
+			w.delegate = coordinator.NewDelegate(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: len(s.node.ClusterMap().Groups) - 1})
+		}
+		w.delegate.HandleCall(call)
+	})
+}
