@@ -33,7 +33,7 @@ func DescribeHealth(health *wire.NodeHealth) string {
 		state = "was recently slow"
 	}
 	texts := causeTexts[health.Cause]
-	return fmt.Sprintf("%s (%s): %s %v, while its peers had delays of up to %v",
+	return fmt.Sprintf("%s (%s): %s %v, against a reference of %v from its peers",
 		state, texts.name, texts.symptom, roundDelay(health.DelayUs), roundDelay(health.PeerDelayUs))
 }
 

@@ -24,6 +24,10 @@ const (
 	speedFactor = 2
 	// minExcessDelay is about what a leadership transfer costs the requests that meet it.
 	minExcessDelay = 20 * time.Millisecond
+	// A node whose sustained delay exceeds saturationDelay, the latency target of a whole transaction, is
+	// saturated. Under such a load, nodes in working order have bursts of burstFactor times that excess.
+	saturationDelay = 25 * time.Millisecond
+	burstFactor     = 10
 )
 
 func isExcessive(delay, reference time.Duration) bool {
@@ -62,6 +66,11 @@ type nodeDelays struct{ cpu, disk, network, queueing summary }
 
 // getPeak includes the delays that come from the load.
 func (d nodeDelays) getPeak() time.Duration { return d.merge().merge(d.queueing).peak }
+
+// getExpectedPeak adds the burst that a saturated node may have next.
+func (d nodeDelays) getExpectedPeak() time.Duration {
+	return d.getPeak() + burstFactor*max(0, d.merge().merge(d.queueing).sustained-saturationDelay)
+}
 
 // merge combines the delays for which the node is responsible.
 func (d nodeDelays) merge() summary { return d.cpu.merge(d.disk).merge(d.network) }
@@ -111,7 +120,7 @@ func (m *Monitor) Tick() {
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	// The local node's own delays are part of each round trip.
-	reference, probe := m.delays[shortTerm].getPeak(), m.makeProbe(now)
+	reference, probe := m.delays[shortTerm].getExpectedPeak(), m.makeProbe(now)
 	for _, p := range m.peers {
 		p.unansweredTicks++
 		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))

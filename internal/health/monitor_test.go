@@ -90,8 +90,8 @@ func TestSyncDelaysAreComparedWithPeers(t *testing.T) {
 
 func TestQueueingOnPeersRaisesTheThreshold(t *testing.T) {
 	scheduler, nodes := startNodes()
-	nodes[0].syncDelay = 90 * time.Millisecond
-	for range 100 {
+	nodes[0].syncDelay = 390 * time.Millisecond
+	for range 30 {
 		nodes[1].meters[0].RecordQueueing(time.Second)
 		nodes[2].meters[0].RecordQueueing(50 * time.Millisecond)
 		scheduler.Advance(testInterval)
@@ -127,7 +127,7 @@ func TestSlowNetworkIsAttributedToOneEnd(t *testing.T) {
 	for _, node := range nodes {
 		require.Equal(t, []wire.HealthCondition{normal, slow, normal}, listConditions(node))
 	}
-	require.Equal(t, "is slow (network): round trips to most of its peers took 80ms, while its peers had delays of up to 2ms", DescribeHealth(nodes[1].GetHealth()))
+	require.Equal(t, "is slow (network): round trips to most of its peers took 80ms, against a reference of 2ms from its peers", DescribeHealth(nodes[1].GetHealth()))
 	require.Empty(t, DescribeHealth(nodes[0].GetHealth()))
 }
 
