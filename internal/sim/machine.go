@@ -23,6 +23,7 @@ type disk struct {
 
 // machine runs one node at a time.
 type machine struct {
+	degradation
 	sim        *simulation
 	address    string
 	disk       disk
@@ -55,10 +56,6 @@ func (s *simulation) findMachine(address string) *machine {
 		return s.machines[index]
 	}
 	return nil
-}
-
-func (m *machine) scheduleSync(complete func()) {
-	m.endpoint.schedule(drawDuration(m.endpoint.Rand(), m.sim.settings.syncLatency), complete)
 }
 
 func (m *machine) newEmptyDisk() disk { return disk{wal.NewMemory(m.scheduleSync), engine.NewMemory()} }

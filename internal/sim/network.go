@@ -22,14 +22,15 @@ type link struct{ from, to string }
 
 // network delivers encoded frames between endpoints, each with its own random delay.
 type network struct {
-	scheduler *eventloop.Scheduler
-	latency   time.Duration // The most that an ordinary message takes.
-	faults    networkFaults
-	cuts      map[link]int // The number of partitions that include each link.
-	endpoints []*endpoint
-	trace     *xxh3.Hasher // Of every frame and the time at which it was sent.
-	observer  *observer
-	sim       *simulation
+	scheduler  *eventloop.Scheduler
+	latency    time.Duration // The most that an ordinary message takes.
+	faults     networkFaults
+	packetLoss packetLoss
+	cuts       map[link]int // The number of partitions that include each link.
+	endpoints  []*endpoint
+	trace      *xxh3.Hasher // Of every frame and the time at which it was sent.
+	observer   *observer
+	sim        *simulation
 }
 
 // endpoint is a process's address. It implements rpc.Sender.
@@ -71,7 +72,7 @@ func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Fra
 		return
 	}
 	for isCopyDue := true; isCopyDue; isCopyDue = random.Float64() < n.faults.duplication {
-		delay := drawDuration(random, n.latency)
+		delay := drawDuration(random, n.latency) + n.drawRetransmissionDelay(route)
 		if random.Float64() < n.faults.longDelay {
 			delay = drawDuration(random, 2*time.Second>>random.IntN(8))
 		}
