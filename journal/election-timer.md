@@ -18,7 +18,8 @@ broken connection has already revealed the failure.
 - Each loop has one timer of 100 ms. Silence is counted in its ticks, so a stalled loop counts as one
   tick and does not depose a healthy leader.
 - A follower that is never ticked never lets its leader's lease expire, and would ignore every vote
-  request. So it forgets the leader after 7 ticks, and campaigns after 7 to 12.
+  request. So it forgets the leader after 7 ticks, and campaigns after 7 to 12. The first campaign under a lost leader
+  has since been ordered by rank instead, and comes sooner if its node is slow: see [slow-nodes.md](slow-nodes.md).
 - After a disconnect from the leader's node, followers forget it at once and campaign 20 ms apart, in
   the order of the cluster map. A follower that rejects a pre-vote for its short log campaigns too.
   Pre-vote makes a false alarm harmless: the other followers still know the leader.

@@ -98,6 +98,8 @@ Counting the requests of a congested leader by type showed that its load *rose* 
 
 ## Moving a leadership off a slow machine
 
+The mechanism of [slow-nodes.md](slow-nodes.md) has since replaced this one.
+
 Shard 122's preferred machine was about 1.6 times slower than the median. It lost its leadership, got it back
 2 s later and lost it again, 33 terms in all. A loop with a lasting backlog now transfers the leadership
 to a node that should lead nothing, and declines it for a minute.

@@ -30,9 +30,9 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 				Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
 				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
 			})
-		} else if description := health.DescribeHealth(node.Health); description != "" {
+		} else if node.Health.GetCondition() == wire.HealthCondition_HEALTH_SLOW {
 			nodeProblems = append(nodeProblems, &wire.Problem{
-				Description: fmt.Sprintf("node %d at %s %s", node.Id, node.Address, description),
+				Description: fmt.Sprintf("node %d at %s %s", node.Id, node.Address, health.DescribeHealth(node.Health)),
 				Action:      fmt.Sprintf("faster nodes lead in its place; if this lasts, repair its machine or run `primakv node remove %s`", node.Address),
 			})
 		}

@@ -115,9 +115,9 @@ func TestGroupThatAwaitsMoreReplicasIsNotReady(t *testing.T) {
 
 func TestSlowNodeIsNamedWithItsCause(t *testing.T) {
 	clusterMap, reports := newHealthyCluster()
-	reports[1].Health = &wire.NodeHealth{Condition: wire.HealthCondition_HEALTH_COOLDOWN, Cause: wire.DelayCause_DELAY_CPU, DelayUs: 160_000}
+	reports[1].Health = &wire.NodeHealth{Condition: wire.HealthCondition_HEALTH_SLOW, Cause: wire.DelayCause_DELAY_CPU, DelayUs: 160_000}
 	status := Assemble(clusterMap, reports)
 	require.True(t, status.Ready)
 	require.Len(t, status.Problems, 1)
-	require.Contains(t, status.Problems[0].Description, "node 2 at b:1 was recently slow (cpu): its event loops ran late by 160ms")
+	require.Contains(t, status.Problems[0].Description, "node 2 at b:1 is slow (cpu): its event loops ran late by 160ms")
 }

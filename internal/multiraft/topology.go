@@ -64,16 +64,6 @@ func (t *topology) getRole(group keyspace.GroupID, nodeID uint32) desiredRole {
 	return desiredNonMember
 }
 
-// isPreferredLeader reports whether the node nodeID should lead any group.
-func (t *topology) isPreferredLeader(nodeID uint32) bool {
-	for group := range t.groups {
-		if t.getRole(keyspace.GroupID(group), nodeID) == desiredLeader {
-			return true
-		}
-	}
-	return false
-}
-
 // guessLeader returns the node that most likely leads group, or 0.
 func (t *topology) guessLeader(group keyspace.GroupID) uint32 {
 	desired := t.getDesiredNodes(group)
