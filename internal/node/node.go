@@ -51,8 +51,8 @@ type Node struct {
 // Status is an immutable snapshot of a node, at most one report interval old.
 type Status struct {
 	Report *wire.NodeReport
-	// IsReady is true if the node is initialized and not shutting down, and each replica that the map
-	// assigns to it is a trusted voter and knows a leader.
+	// IsReady is true if the node is initialized, not stalled and not shutting down, and each replica that
+	// the map assigns to it is a trusted voter and knows a leader.
 	IsReady bool
 }
 
@@ -92,7 +92,7 @@ func newNode(config Config) *Node {
 	for index, loop := range config.Loops {
 		n.workers = append(n.workers, &worker{
 			loop:   loop,
-			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), IgnoresRestore: true}),
+			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), UsesRelays: true, IgnoresRestore: true}),
 		})
 	}
 	n.addDelegateWorker()
