@@ -43,6 +43,9 @@ func GetWriteCost(size int) Cost { return Cost(rowSize + size) }
 // GetReadCost returns the cost of returning a row of size bytes.
 func GetReadCost(size int) Cost { return GetWriteCost(size) / writeFactor }
 
+// GetDiskReadCost returns the cost of reading rowCount rows of size bytes in all from the disk.
+func GetDiskReadCost(rowCount, size int) Cost { return Cost(rowCount*rowSize + size) }
+
 // Throttle spaces the large requests of one node while it also serves small ones. Fair queueing cannot
 // protect those: they share the log, the disk and the connections with a large request once it has
 // started. A Throttle is safe for concurrent use.
@@ -81,9 +84,20 @@ func (t *Throttle) TryStart(cost Cost) bool {
 	if len(t.held) > 0 || t.credit < 0 {
 		return false
 	}
+	t.subtractCredit(cost)
+	return true
+}
+
+// Charge adds cost to that of a request that has started, and so delays the following ones.
+func (t *Throttle) Charge(cost Cost) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.subtractCredit(cost)
+}
+
+func (t *Throttle) subtractCredit(cost Cost) {
 	t.credit, t.isUsed = t.credit-float64(cost), true
 	t.startTicking()
-	return true
 }
 
 // Hold calls start, which must not block, once a request with cost may start. It returns false instead

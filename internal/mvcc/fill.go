@@ -79,7 +79,7 @@ func (t *traversal) planPreload() *Preload {
 		}
 	}
 	p := t.store.newPreload(t.ts, rollbacks)
-	if hasUnknownGap {
+	if p.keyCount = keyLimit; hasUnknownGap {
 		p.fill = fill
 	}
 	return p

@@ -123,10 +123,11 @@ func (h *rollbackHeap) Pop() any {
 
 // historyReader reads undo records for reads at ts, concurrently with calls to the Store.
 type historyReader struct {
-	space    engine.Space
-	ts       Timestamp
-	resident []undoChunk // Consecutive. The log only appends to their data.
-	stored   undoChunk   // The last chunk from the engine.
+	space     engine.Space
+	ts        Timestamp
+	resident  []undoChunk // Consecutive. The log only appends to their data.
+	stored    undoChunk   // The last chunk from the engine.
+	readBytes int         // Of the chunks from the engine.
 }
 
 func (s *Store) newHistoryReader(ts Timestamp) historyReader {
@@ -188,6 +189,7 @@ func (h *historyReader) readChunk(number uint64, offset int) []byte {
 	if h.stored.number != number {
 		h.stored.number = number
 		h.stored.data, _ = h.space.Get(makeChunkKey(number), h.stored.data[:0])
+		h.readBytes += len(h.stored.data)
 	}
 	return h.stored.data
 }

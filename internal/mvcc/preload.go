@@ -11,6 +11,7 @@ type Preload struct {
 	store      *Store
 	ts         Timestamp
 	endedCount uint64 // Of the store's checkpoints, when the preload was planned.
+	keyCount   int    // An estimate.
 
 	keys    [][]byte   // Uncached.
 	fill    *rangeFill // nil unless a range is read.
@@ -57,7 +58,7 @@ func (s *Store) PlanPreload(keys [][]byte, ts Timestamp) *Preload {
 		return nil
 	}
 	p := s.newPreload(ts, rollbacks)
-	p.keys = uncached
+	p.keys, p.keyCount = uncached, len(uncached)+len(rollbacks)
 	return p
 }
 
@@ -65,6 +66,17 @@ func (s *Store) isHistoryResident(current *item, ts Timestamp) bool {
 	r := rollback{state: current.state()}
 	s.rollBackInMemory(&r, current.key(), ts)
 	return r.isComplete(ts)
+}
+
+// IsBulk reports whether the preload may read hundreds of keys for its caller.
+func (p *Preload) IsBulk() bool { return p.keyCount >= maxFillKeys/4 }
+
+// MeasureReads returns the number of keys that ReadEngine has read, and their size with that of the undo chunks.
+func (p *Preload) MeasureReads() (keyCount, size int) {
+	for _, entry := range p.entries {
+		size += len(entry.key) + len(entry.state.value)
+	}
+	return len(p.entries), size + p.history.readBytes
 }
 
 // ReadEngine reads the first keys, up to about maxSize bytes. It may run concurrently with calls to

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/mvcc"
 )
 
@@ -30,6 +31,9 @@ func (l *leader) runPreload(preload *mvcc.Preload, done func()) {
 			l.waiterCount--
 			start()
 		}
+		if preload.IsBulk() {
+			l.config.Throttle.Charge(loadcontrol.GetDiskReadCost(preload.MeasureReads()))
+		}
 		if l.isCurrent() {
 			preload.Use(done)
 		} else {
@@ -51,6 +55,9 @@ func (l *leader) runAfterPause(pause mvcc.Pause, done func()) {
 func (l *leader) resumeAfterPause(r request, pause mvcc.Pause, resume func(request)) {
 	if l.waiterCount >= maxWaiterCount {
 		l.refuseAsOverloaded(r, "waiting requests")
+		return
+	}
+	if pause.Preload != nil && pause.Preload.IsBulk() && l.throttleRequest(&r, loadcontrol.MinLargeCost) {
 		return
 	}
 	r.isPreloaded = true

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +24,8 @@ func newColdHarness(t *testing.T) *harness {
 }
 
 func (h *harness) sendRead(key string) {
-	h.labels = append(h.labels, key)
 	body := &wire.Request_Read{Read: &wire.ReadRequest{Ts: 10, Keys: [][]byte{[]byte(localTag + key)}}}
-	h.leader.HandleCall(rpc.Call{Request: &wire.Request{Id: uint64(len(h.labels)), Body: body}, Responder: h})
+	h.sendLabelled(key, &wire.Request{Body: body})
 }
 
 func TestReadFromTheDiskDelaysNoOtherRequest(t *testing.T) {
@@ -45,4 +45,35 @@ func TestReadFromTheDiskFailsAfterTheTerm(t *testing.T) {
 	h.leader.StopLeading()
 	h.loop.Advance(0)
 	require.Equal(t, []string{"a: error NOT_LEADER"}, h.output)
+}
+
+func (h *harness) sendLabelled(label string, request *wire.Request) {
+	h.labels = append(h.labels, label)
+	request.Id = uint64(len(h.labels))
+	h.leader.HandleCall(rpc.Call{Request: request, Responder: h})
+}
+
+func TestScanFromTheDiskDelaysNoOtherRequest(t *testing.T) {
+	h := newColdHarness(t)
+	h.leader.store.Put([]byte(localTag+"a"), []byte("new"), 20)
+	h.sendLabelled("scan", &wire.Request{Body: &wire.Request_Scan{Scan: &wire.ScanRequest{Ts: 10, Range: &wire.KeyRange{}, Limit: 10}}})
+	require.Empty(t, h.output)
+	h.loop.Advance(0)
+	require.Equal(t, []string{"scan: a=1 b=2"}, h.output)
+}
+
+func TestValidationOfALongRangeContinuesAfterEachPause(t *testing.T) {
+	for changeTS, expected := range map[uint64]string{5: "validate: ok", 11: "validate: error CONFLICT"} {
+		h := newColdHarness(t)
+		for index := range 3 * maxScanEntryCount {
+			h.leader.store.Put(fmt.Appendf(nil, "%sc%d", localTag, index), nil, 3)
+		}
+		h.leader.store.Put([]byte(localTag+"d"), nil, changeTS)
+		h.leader.store.Put([]byte(localTag+"e"), nil, 11)
+		ranges := []*wire.KeyRange{{End: []byte(localTag + "b")}, {Start: []byte(localTag + "b"), End: []byte(localTag + "e")}}
+		h.sendLabelled("validate", &wire.Request{Body: &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: 10, CommitTs: 12, Ranges: ranges}}})
+		require.Empty(t, h.output)
+		h.loop.Advance(rpc.MaxWait)
+		require.Contains(t, h.output[len(h.output)-1], expected)
+	}
 }

@@ -39,6 +39,7 @@ func (l *leader) throttleRequest(r *request, cost loadcontrol.Cost) bool {
 }
 
 func (l *leader) holdRequest(r request, cost loadcontrol.Cost) {
+	r.isPreloaded = false // The results of a preload do not last.
 	resume := func() {
 		if l.isCurrent() {
 			l.dispatch(r)
