@@ -56,9 +56,11 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
+	shardCount := len(clusterMap.Groups) - 1
+	loadShare := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount))
 	for index := range c.workers {
 		w := &c.workers[index]
-		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: len(clusterMap.Groups) - 1})
+		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare})
 	}
 	return c, nil
 }

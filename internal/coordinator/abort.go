@@ -34,9 +34,6 @@ func (m *commit) fail(cause error) {
 	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
 		// The record belongs to another commit, which an Abort would destroy.
 		m.stop(stateInDoubt, cause)
-	case !m.isShared && m.hasOldStartTS && errors.Is(cause, ErrTxnTooOld):
-		// The caller has no snapshot that could be too old, and a rerun takes a fresh StartTS.
-		m.abortAlone(fmt.Errorf("txn %v: %w: its start timestamp has expired", m.prepared.ID, ErrTxnAborted))
 	case !m.isShared:
 		m.abortAlone(cause)
 	case !m.ownsRecord && (errors.Is(cause, ErrUnavailable) || m.sentCount == 0):

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -262,6 +264,10 @@ func (m *commit) finalizeSecondaries(decided decision) {
 
 // stop ends the commit, frees what the transaction holds besides locks and reports the result.
 func (m *commit) stop(state txnState, err error) {
+	if state == stateAborted && m.hasOldStartTS && errors.Is(err, ErrTxnTooOld) {
+		// The caller has no snapshot that could be too old, and a rerun takes a fresh StartTS.
+		err = fmt.Errorf("txn %v: %w: its start timestamp has expired", m.prepared.ID, ErrTxnAborted)
+	}
 	m.txn.releaseAll()
 	m.untrackCommit(m)
 	m.report(state, err)
