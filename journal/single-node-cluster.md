@@ -32,12 +32,14 @@ Their maps have no replication factor, so a single voter in one may be such a co
   quorum. The next metadata leader then sets the factor: 1 if the map has one node, which makes later restarts automatic, and
   otherwise 3, so a copy from the rest of the growth is distrusted too.
 
-A stale copy that reaches its cluster is now rebuilt by the leaders, where it used to stop and need an operator.
+A stale copy that reaches its cluster is now rebuilt by the leaders, where it used to stop and need an operator. The first
+version also removed the fetch of an unknown member's map. A real directory of format 1 then stayed unavailable, since its map named no
+peer to answer, so that rule is back.
 
 ## What was removed
 
 Both `only_voter.go` files (186 lines), `RAFT_STATE_QUERY` and `RAFT_STATE_RESPONSE`, two fields of every Raft message, two forged
-heartbeats, the rule that a snapshot must name its sender as a voter, the fetch of an unknown member's map, and the comparison of
+heartbeats, the rule that a snapshot must name its sender as a voter, and the comparison of
 two maps' histories. The metadata leader still refuses a report under another node's ID, since `recover` can lose a registration.
 
 ## Tests

@@ -16,15 +16,17 @@ type diskDamage struct {
 	needsStaleCopy bool
 	// isLatent means that the node starts, and finds the damage later.
 	isLatent bool
-	apply    func(directory string, random *rand.Rand) error
+	// isPartial means that the log of a replica may remain intact, so that it resumes if the node has its marker.
+	isPartial bool
+	apply     func(directory string, random *rand.Rand) error
 }
 
 var diskDamages = []diskDamage{
 	{name: "empty_disk", apply: func(directory string, _ *rand.Rand) error { return os.RemoveAll(directory) }},
 	{name: "old_copy", needsStaleCopy: true, apply: restoreStaleCopy},
-	{name: "torn_log_tail", apply: tearLogTail},
+	{name: "torn_log_tail", isPartial: true, apply: tearLogTail},
 	{name: "corrupt_log_block", apply: corruptLogBlock},
-	{name: "corrupt_sstable_block", isLatent: true, apply: corruptSSTables},
+	{name: "corrupt_sstable_block", isLatent: true, isPartial: true, apply: corruptSSTables},
 }
 
 func getCopyPath(directory string) string { return directory + ".copy" }

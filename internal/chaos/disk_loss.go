@@ -39,6 +39,10 @@ func runDiskLoss(r *run) error {
 	}
 	r.startWorkload(r.newWorkloadConfig("background", fullMix, max(r.Rate/2, 1)))
 	d := &diskLoss{run: r, status: status}
+	// It comes first, because later cases delete the markers of all nodes.
+	if err := d.runCase("restart_peer_down", d.restartWithPeerDown); err != nil {
+		return err
+	}
 	for _, damage := range diskDamages {
 		if err := d.runCase(damage.name, func() error { return d.damageAlone(damage) }); err != nil {
 			return err
@@ -48,9 +52,6 @@ func runDiskLoss(r *run) error {
 		if err := d.runCase(damage.name+"_peer_down", func() error { return d.damageWithPeerDown(damage) }); err != nil {
 			return err
 		}
-	}
-	if err := d.runCase("restart_peer_down", d.restartWithPeerDown); err != nil {
-		return err
 	}
 	if err := d.runCase("recover_command", d.recoverWithPeerDown); err != nil {
 		return err
@@ -96,7 +97,11 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 		return err
 	}
 	heal := d.isolateNodes(d.other)
-	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartDamaged(damage))
+	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target))
+	if damage.isPartial {
+		err = errors.Join(err, os.RemoveAll(d.getRuntimeDirectory()))
+	}
+	err = errors.Join(err, d.restartDamaged(damage))
 	heal()
 	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
 		return err

@@ -41,8 +41,13 @@ func (n *Node) handleProbe(call rpc.Call, senderAddress string) {
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Probe{Probe: response}})
 	// Only a member announces itself.
-	if call.Request.Id == 0 && senderAddress != "" && n.canJoin() {
+	switch {
+	case call.Request.Id != 0 || senderAddress == "":
+	case n.canJoin():
 		n.probePeer(senderAddress)
+	case n.host.Load() != nil && placement.FindAddress(n.ClusterMap(), senderAddress) == nil:
+		// A node on a stale copy may know no current member.
+		n.router.CallNode(senderAddress, newMapRequest(), joinTimeout, func(response *wire.Response) { n.updateClusterMap(response.GetClusterMap()) })
 	}
 }
 

@@ -63,16 +63,16 @@ func TestSingleNodeOfFormat1NeedsRecoverOnce(t *testing.T) {
 	c.requireJoinRefused()
 }
 
-// The cluster is upgraded while it grows. The copies precede and follow the operator's confirmation.
+// The cluster is upgraded while it grows. The first copy knows no other node, and the second follows the operator's confirmation.
 func TestStaleSingleVoterOfAGrownClusterNeverServes(t *testing.T) {
 	c := startFormat1Node(t, 3)
-	copyStorage := func() *process {
+	copyStorage := func(c *cluster) *process {
 		return &process{engine: c.getNode(1).engine.Clone(), log: c.getNode(1).log.Clone(nil)}
 	}
-	staleCopies := []*process{copyStorage()}
+	staleCopies := []*process{copyStorage(startFormat1Node(t, 1))}
 	c.recoverFirstNode()
 	c.scheduler.Advance(time.Second)
-	staleCopies = append(staleCopies, copyStorage())
+	staleCopies = append(staleCopies, copyStorage(c))
 	require.NoError(t, c.startNode(2, nil))
 	require.NoError(t, c.startNode(3, nil))
 	c.scheduler.Advance(time.Minute)
