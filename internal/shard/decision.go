@@ -73,9 +73,7 @@ func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *prepar
 	l.proposals.push(command, r)
 	l.requestProposalFor(r)
 	l.locks.release(txn, command.Finalize)
-	if l.notifyDecision(txn, command.Finalize.CommitTs) {
-		l.config.Replica.RequestProposal() // The woken client's scan waits for it.
-	}
+	l.notifyDecision(txn, command.Finalize.CommitTs)
 	l.wakeWaiters(txn)
 }
 

@@ -29,7 +29,7 @@ type reservationTable struct {
 // isTaken reports whether a skip-locked scan of the transaction startTS must skip key. The sweeper
 // resolves the expired locks that it skips.
 func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
-	if owner, isReserved := l.reservations.owners[string(key)]; isReserved && owner != startTS {
+	if l.reservations.isReservedByOther(key, startTS) {
 		return true
 	}
 	for held := l.locks.getLocks(key); held != nil; held = held.next {
@@ -38,6 +38,19 @@ func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
 		}
 	}
 	return l.intents.coversKeys(startTS, key)
+}
+
+// isFreeReleasedPut reports whether held is a committed put that a skip-locked scan of the transaction
+// startTS may return.
+func (l *leader) isFreeReleasedPut(held *lock, startTS keyspace.Timestamp) bool {
+	key := held.mutation.Key
+	return held.isReleasedPut() && held.txn.mayCommitBy(startTS) &&
+		!l.reservations.isReservedByOther(key, startTS) && !l.intents.coversKeys(startTS, key)
+}
+
+func (t *reservationTable) isReservedByOther(key []byte, startTS keyspace.Timestamp) bool {
+	owner, isReserved := t.owners[string(key)]
+	return isReserved && owner != startTS
 }
 
 func (l *leader) reserveEntries(entries []*wire.KeyValue, owner keyspace.Timestamp) {

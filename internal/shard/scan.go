@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -22,18 +23,17 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 		return
 	}
 	examined, remainder := splitRange(scan.Range, pause.Resume, scan.Reverse)
-	if blocker := l.findScanBlocker(scan, examined, remainder == nil); blocker != nil {
-		l.waitForLock(r, blocker)
-		return
-	}
-	if l.throttleRequest(&r, getScanCost(entries)) {
-		return
-	}
 	if scan.SkipLocked {
+		if remainder == nil {
+			entries, remainder = l.mergeReleasedPuts(scan, entries)
+		}
 		l.reserveEntries(entries, scan.Ts)
 		if len(entries) == 0 && remainder == nil {
 			l.repeatOffer(aliasKey(scan.Range.GetStart()))
 		}
+	} else if blocker := l.findScanBlocker(scan.Ts, examined); blocker != nil {
+		l.waitForLock(r, blocker)
+		return
 	} else if l.intents.coversRange(scan.Ts, examined.GetStart(), examined.GetEnd()) {
 		l.waitForIntents(r)
 		return
@@ -54,7 +54,7 @@ func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValu
 		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.Ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
 		ExpectedCount: limit,
 	}
-	size, isPageFull := 0, false
+	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.Ts) {
 			return true
@@ -65,17 +65,12 @@ func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValu
 		buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 		entries = append(entries, &wire.KeyValue{Key: buffer[:len(key)], Value: buffer[len(key):]})
 		size += len(buffer)
-		isPageFull = len(entries) >= limit || size >= maxResponseSize
-		return !isPageFull
+		return !isPageFull(scan, len(entries), size)
 	})
-	if !isPageFull {
+	if !isPageFull(scan, len(entries), size) {
 		return entries, pause
 	}
-	lastKey := entries[len(entries)-1].Key
-	if scan.Reverse {
-		return entries, mvcc.Pause{Resume: lastKey}
-	}
-	return entries, mvcc.Pause{Resume: keyspace.Successor(lastKey)}
+	return entries, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.
@@ -94,22 +89,54 @@ func splitRange(whole *wire.KeyRange, boundary []byte, isReverse bool) (examined
 	return examined, remainder
 }
 
-// findScanBlocker returns a lock in examined that could change the result of scan, or nil.
-//
-// A skip-locked scan waits for no undecided lock. If it exhausted its range, it does wait for a
-// released put, so that a worker finds the job whose enqueue was just acknowledged.
-func (l *leader) findScanBlocker(scan *wire.ScanRequest, examined *wire.KeyRange, isExhausted bool) *lock {
-	if scan.SkipLocked && !isExhausted {
-		return nil
-	}
-	iterateLocks := l.locks.iterateRange
-	if scan.SkipLocked {
-		iterateLocks = l.locks.iterateReleasedPuts
-	}
-	for held := range iterateLocks(examined.GetStart(), examined.GetEnd()) {
-		if held.txn.mayCommitBy(scan.Ts) {
+// findScanBlocker returns a lock in examined that could change the result of a scan at ts, or nil.
+func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange) *lock {
+	for held := range l.locks.iterateRange(examined.GetStart(), examined.GetEnd()) {
+		if held.txn.mayCommitBy(ts) {
 			return held
 		}
 	}
 	return nil
+}
+
+// mergeReleasedPuts completes the last page of a skip-locked scan with the puts whose Finalize is not
+// applied yet, so that a worker finds the job whose enqueue was just acknowledged. Waiting for them
+// instead would make every waiting scan start again after each one. See journal/watches.md.
+func (l *leader) mergeReleasedPuts(scan *wire.ScanRequest, stored []*wire.KeyValue) (entries []*wire.KeyValue, remainder *wire.KeyRange) {
+	entries = stored
+	for held := range l.locks.iterateReleasedPuts(scan.Range.GetStart(), scan.Range.GetEnd()) {
+		if l.isFreeReleasedPut(held, scan.Ts) {
+			entry := &wire.KeyValue{Key: held.mutation.Key}
+			if entries = append(entries, entry); !scan.KeysOnly {
+				entry.Value = held.mutation.Value
+			}
+		}
+	}
+	if len(entries) == len(stored) {
+		return entries, nil
+	}
+	slices.SortFunc(entries, func(a, b *wire.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	if scan.Reverse {
+		slices.Reverse(entries)
+	}
+	size := 0
+	for index, entry := range entries {
+		if size += len(entry.Key) + len(entry.Value); isPageFull(scan, index+1, size) {
+			_, remainder = splitRange(scan.Range, getBoundaryAfter(scan, entry.Key), scan.Reverse)
+			return entries[:index+1], remainder
+		}
+	}
+	return entries, nil
+}
+
+func isPageFull(scan *wire.ScanRequest, entryCount, size int) bool {
+	return entryCount >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize
+}
+
+// getBoundaryAfter returns the bound that separates key from the keys that follow it in scan order.
+func getBoundaryAfter(scan *wire.ScanRequest, key []byte) []byte {
+	if scan.Reverse {
+		return key
+	}
+	return keyspace.Successor(key)
 }

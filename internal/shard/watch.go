@@ -154,33 +154,29 @@ func (l *leader) removeWatch(w *watch) {
 }
 
 // notifyDecision reports the outcome of txn to the watches of its keys. commitTS is 0 after an abort.
-// It returns whether there are any.
-func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) (isWatched bool) {
+func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) {
 	if l.watches.byteCount == 0 {
-		return false
+		return
 	}
 	for _, mutation := range txn.prewrite.Mutations {
 		key := aliasKey(mutation.Key)
 		if commitTS != 0 && mutation.Operation == wire.Operation_DELETE {
 			l.removeWatch(l.watches.getOffer(key))
 		}
-		isWatched = l.notifyWatches(key, commitTS) || isWatched
+		l.notifyWatches(key, commitTS)
 	}
-	return isWatched
 }
 
 // notifyWatches reports that key may have become free, and was written at commitTS unless that is 0.
-// It returns whether key is watched.
-func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) (isWatched bool) {
+func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) {
 	if l.watches.byteCount == 0 {
-		return false
+		return
 	}
 	ranges, _ := l.watches.ranges.AllIntersections(key, key)
 	for _, watched := range ranges {
 		if key == watched.end { // The tree's intervals are closed.
 			continue
 		}
-		isWatched = true
 		l.deferOffers(watched)
 		for w := range watched.iterateWaiting(wire.WatchKind_WATCH_CHANGE) {
 			if commitTS > w.afterTS {
@@ -189,7 +185,6 @@ func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) (isWatch
 			}
 		}
 	}
-	return isWatched
 }
 
 // iterateWaiting yields the watches of kind, oldest first. The consumer may remove the current one.

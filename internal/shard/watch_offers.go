@@ -44,9 +44,8 @@ func (l *leader) offerEntries(watched *watchedRange, start []byte) {
 		})
 		return
 	}
-	// A put whose Finalize has arrived is applied while the woken client obtains its timestamp.
 	for held := range l.locks.iterateReleasedPuts([]byte(watched.start), options.End) {
-		if held.txn.release.State == wire.TxnState_COMMITTED && !l.offerEntry(watched, held.mutation.Key) {
+		if l.isFreeReleasedPut(held, math.MaxUint64) && !l.offerEntry(watched, held.mutation.Key) {
 			return
 		}
 	}
@@ -86,7 +85,7 @@ func (l *leader) repeatOffer(scanStart string) {
 	var unused *watch
 	l.watches.offers.Ascend(scanStart, func(key string, w *watch) bool {
 		isInRange := w.watched.start <= scanStart
-		if isInRange && l.isFreeOnceApplied([]byte(key)) {
+		if isInRange && l.isFree([]byte(key)) {
 			unused = w
 		}
 		return isInRange && unused == nil
@@ -94,9 +93,9 @@ func (l *leader) repeatOffer(scanStart string) {
 	l.removeWatch(unused)
 }
 
-func (l *leader) isFreeOnceApplied(key []byte) bool {
+func (l *leader) isFree(key []byte) bool {
 	held := l.locks.getLocks(key)
-	return held != nil && held.isReleasedPut() || !l.isTaken(key, 0)
+	return held != nil && l.isFreeReleasedPut(held, math.MaxUint64) || !l.isTaken(key, 0)
 }
 
 // findAcceptingWatch returns the oldest watch for which the entry at key is due. If there is none, it
