@@ -17,6 +17,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
@@ -29,6 +30,7 @@ import (
 type Node struct {
 	config   Config
 	settings metadata.Settings
+	throttle *loadcontrol.Throttle
 	budget   *mvcc.Budget
 	workers  []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
 	loop     eventloop.Loop // The control loop.
@@ -97,6 +99,7 @@ func newNode(config Config) *Node {
 	}
 	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
+	n.throttle = loadcontrol.NewThrottle(n.loop)
 	n.status.Store(&Status{Report: &wire.NodeReport{Zone: config.Zone}})
 	return n
 }
