@@ -14,7 +14,7 @@ const (
 	pollingClientCount = 5000
 	pollPeriod         = time.Second
 	// pollingWarmup lets the clients connect before the first restart.
-	pollingWarmup = 8 * time.Second
+	pollingWarmup = 12 * time.Second
 	// fullPollFraction of the offered polls counts as the full rate.
 	fullPollFraction = 0.9
 )

@@ -29,6 +29,8 @@ type Config struct {
 	Seeds []string
 	// IDPrefix is the top byte of every request ID, so that several routers can share one Sender.
 	IDPrefix uint8
+	// IsClient makes timeouts and searches coarser while calls are rare, because there may be thousands of clients.
+	IsClient bool
 	// UsesRelays lets the router reach a leader through another replica, which needs the rights of a node.
 	UsesRelays bool
 	// IgnoresRestore obtains timestamps while a restore is unfinished, which applications must not.
@@ -41,12 +43,14 @@ type Router struct {
 	sender     rpc.Sender
 	seeds      []string
 	usesRelays bool
+	isClient   bool
 
 	calls      callTable
 	routes     []*route // Indexed by group; grown on demand.
 	maps       mapCache
 	timestamps timestampBatcher
-	isTicking  bool
+	pace       callPace
+	nextTickAt time.Duration // 0 while the timer is stopped.
 }
 
 var _ rpc.Caller = (*Router)(nil)
@@ -58,6 +62,7 @@ func New(config Config) *Router {
 		sender:     config.Sender,
 		seeds:      config.Seeds,
 		usesRelays: config.UsesRelays,
+		isClient:   config.IsClient,
 		calls:      callTable{prefix: config.IDPrefix},
 		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore},
 	}
@@ -74,6 +79,7 @@ func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*w
 		r.failLater(done, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist", request.Group))
 		return
 	}
+	r.pace.recordCall(r.loop.Now())
 	if call := r.addCall(request, timeout, done); call != nil {
 		call.route = route
 		route.callCount++
@@ -154,16 +160,24 @@ func (r *Router) failLater(done func(*wire.Response), failure *wire.Error) {
 	r.loop.Defer(func() { done(&wire.Response{Error: failure}) })
 }
 
-// startTicking arms the timer. It stops by itself when nothing is pending.
+// startTicking arms the timer, or advances it if calls have become frequent. It stops by itself when
+// nothing is pending.
 func (r *Router) startTicking() {
-	if !r.isTicking {
-		r.isTicking = true
-		r.loop.After(r.addJitter(tickInterval), r.tick)
+	now, interval := r.loop.Now(), r.getTickInterval()
+	if r.nextTickAt != 0 && r.nextTickAt <= now+4*interval {
+		return
 	}
+	dueAt := now + r.addJitter(interval)
+	r.nextTickAt = dueAt
+	r.loop.After(dueAt-now, func() {
+		if r.nextTickAt == dueAt {
+			r.tick()
+		}
+	})
 }
 
 func (r *Router) tick() {
-	r.isTicking = false
+	r.nextTickAt = 0
 	now := r.loop.Now()
 	r.checkCalls(now)
 	r.expireTimestampWaiters(now)

@@ -77,13 +77,13 @@ func (r *Router) runSearchRound(route *route) {
 		r.pingRedirect(route, true)
 	}
 	if len(route.addresses) > 0 && (!followsRedirect || route.leader != "") {
-		r.ping(route, route.takeNextAddress(), true)
+		r.ping(route, route.takeNextAddress(route.leader), true)
 	}
 }
 
-// takeNextAddress returns the group's nodes in turn, but the suspected leader only if there is no other.
-func (rt *route) takeNextAddress() string {
-	if rt.nextAddress++; rt.addresses[rt.nextAddress%len(rt.addresses)] == rt.leader {
+// takeNextAddress returns the group's nodes in turn, but avoided only if there is no other.
+func (rt *route) takeNextAddress(avoided string) string {
+	if rt.nextAddress++; rt.addresses[rt.nextAddress%len(rt.addresses)] == avoided {
 		rt.nextAddress++
 	}
 	return rt.addresses[rt.nextAddress%len(rt.addresses)]
@@ -117,6 +117,8 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 			}
 			if mayFollow && route.redirect != "" && route.redirect != route.leader {
 				r.pingRedirect(route, false)
+			} else if mayFollow && response.Error.Code == wire.ErrorCode_UNAVAILABLE && len(route.addresses) > 1 {
+				r.ping(route, route.takeNextAddress(address), false) // The next round may be far off.
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -62,4 +63,23 @@ func TestQueuedCallIsResentOnlyAfterMaxQueueTime(t *testing.T) {
 	c.serveRead = nil
 	c.Advance(time.Second)
 	requireSuccess(t, read)
+}
+
+func TestIdleClientSearchesSlowlyUntilItGetsBusy(t *testing.T) {
+	c := newCluster()
+	c.router = router.New(router.Config{Loop: c, Sender: c, IsClient: true})
+	c.router.SetClusterMap(c.clusterMap)
+	for range 5 {
+		c.startReads(1)
+		c.Advance(time.Second)
+	}
+	c.nodes["a"].isDown = true
+	reads := c.startReads(1)
+	c.Advance(2 * time.Second)
+	require.Less(t, c.countSent(isPing), 20)
+
+	reads = append(reads, c.startReads(100)...)
+	c.nodes["b"].leader, c.nodes["c"].leader = "b", "b"
+	c.Advance(100 * time.Millisecond)
+	requireSuccess(t, reads...)
 }

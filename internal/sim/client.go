@@ -25,7 +25,7 @@ func (s *simulation) startClient() *client {
 	s.clientCount++
 	c := &client{endpoint: s.network.attach(fmt.Sprint("client-", s.clientCount)), sim: s, seeds: s.listNodeAddresses()}
 	c.receiver = c
-	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds})
+	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds, IsClient: true})
 	// A node count of 0 makes the client always delegate, and one of 1 makes it alternate.
 	loadShare := coordinator.NewLoadShare(drawOne(c.Rand(), []int{0, 1, 1000}))
 	c.coordinator = coordinator.New(coordinator.Config{Loop: c.process, Router: c.router, ShardCount: s.settings.shardCount, LoadShare: loadShare})

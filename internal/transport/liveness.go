@@ -18,6 +18,9 @@ const (
 	livenessInterval = 100 * time.Millisecond
 	// maxUnansweredTicks is the number of intervals, beyond the duration of the handshake, before a probe.
 	maxUnansweredTicks = 3
+	// maxIdleTicks bounds the further intervals of a connection that is rarely used. A slow node would
+	// otherwise be dialed by thousands of clients at once.
+	maxIdleTicks = 15
 )
 
 // activity is an io.Reader on a connection's socket that tells other goroutines what the connection waits for.
@@ -87,12 +90,15 @@ func (c *acceptedConnection) sendAcknowledgement() {
 func (p *Pool) watchConnection(c *connection, address string, handshakeTime time.Duration) {
 	var readPhase uint64
 	isUnanswered := func() bool { return c.activity.isPeersTurn() && c.activity.readPhase.Load() == readPhase }
+	openedAt := time.Now()
 	firstProbeTick := maxUnansweredTicks + int(handshakeTime/livenessInterval)
 	tickCount, probeTick, abortTick := 0, firstProbeTick, 0
 	c.activity.tickWhileUnanswered(c.ctx, func() {
 		switch tickCount++; {
 		case !isUnanswered():
 			readPhase, tickCount, probeTick, abortTick = c.activity.readPhase.Load(), 0, firstProbeTick, 0
+			timePerRead := time.Since(openedAt) / time.Duration(1+readPhase/2)
+			probeTick += min(int(4*timePerRead/livenessInterval), maxIdleTicks)
 		case tickCount == abortTick:
 			c.abort(rpc.ErrConnectionStalled)
 		case tickCount == probeTick:
