@@ -44,6 +44,8 @@ const (
 	GatewayGetOutcomeProcedure = "/primakv.gateway.v1.Gateway/GetOutcome"
 	// GatewayAbortProcedure is the fully-qualified name of the Gateway's Abort RPC.
 	GatewayAbortProcedure = "/primakv.gateway.v1.Gateway/Abort"
+	// GatewayWaitProcedure is the fully-qualified name of the Gateway's Wait RPC.
+	GatewayWaitProcedure = "/primakv.gateway.v1.Gateway/Wait"
 )
 
 // GatewayClient is a client for the primakv.gateway.v1.Gateway service.
@@ -61,6 +63,9 @@ type GatewayClient interface {
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error)
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
+	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
+	// misses nothing, also between two calls.
+	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 
 // NewGatewayClient constructs a client for the primakv.gateway.v1.Gateway service. By default, it
@@ -110,6 +115,12 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(gatewayMethods.ByName("Abort")),
 			connect.WithClientOptions(opts...),
 		),
+		wait: connect.NewClient[WaitRequest, WaitResponse](
+			httpClient,
+			baseURL+GatewayWaitProcedure,
+			connect.WithSchema(gatewayMethods.ByName("Wait")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -121,6 +132,7 @@ type gatewayClient struct {
 	commit     *connect.Client[CommitRequest, Outcome]
 	getOutcome *connect.Client[GetOutcomeRequest, Outcome]
 	abort      *connect.Client[AbortRequest, Outcome]
+	wait       *connect.Client[WaitRequest, WaitResponse]
 }
 
 // Begin calls primakv.gateway.v1.Gateway.Begin.
@@ -177,6 +189,15 @@ func (c *gatewayClient) Abort(ctx context.Context, req *AbortRequest) (*Outcome,
 	return nil, err
 }
 
+// Wait calls primakv.gateway.v1.Gateway.Wait.
+func (c *gatewayClient) Wait(ctx context.Context, req *WaitRequest) (*WaitResponse, error) {
+	response, err := c.wait.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayHandler is an implementation of the primakv.gateway.v1.Gateway service.
 type GatewayHandler interface {
 	// Begin takes a snapshot, which stays readable for at least 10 seconds.
@@ -192,6 +213,9 @@ type GatewayHandler interface {
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error)
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
+	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
+	// misses nothing, also between two calls.
+	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 
 // NewGatewayHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -237,6 +261,12 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(gatewayMethods.ByName("Abort")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayWaitHandler := connect.NewUnaryHandlerSimple(
+		GatewayWaitProcedure,
+		svc.Wait,
+		connect.WithSchema(gatewayMethods.ByName("Wait")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/primakv.gateway.v1.Gateway/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayBeginProcedure:
@@ -251,6 +281,8 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewayGetOutcomeHandler.ServeHTTP(w, r)
 		case GatewayAbortProcedure:
 			gatewayAbortHandler.ServeHTTP(w, r)
+		case GatewayWaitProcedure:
+			gatewayWaitHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -282,4 +314,8 @@ func (UnimplementedGatewayHandler) GetOutcome(context.Context, *GetOutcomeReques
 
 func (UnimplementedGatewayHandler) Abort(context.Context, *AbortRequest) (*Outcome, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("primakv.gateway.v1.Gateway.Abort is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) Wait(context.Context, *WaitRequest) (*WaitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("primakv.gateway.v1.Gateway.Wait is not implemented"))
 }

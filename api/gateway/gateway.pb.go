@@ -130,8 +130,11 @@ type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key whose shard records the outcome. Naming a key that will be written saves a replication
 	// round. The default is a random key, which is not written.
-	Primary       string `protobuf:"bytes,1,opt,name=primary,proto3" json:"primary,omitempty"`
-	PrimaryBytes  []byte `protobuf:"bytes,2,opt,name=primary_bytes,json=primaryBytes,proto3" json:"primary_bytes,omitempty"`
+	Primary      string `protobuf:"bytes,1,opt,name=primary,proto3" json:"primary,omitempty"`
+	PrimaryBytes []byte `protobuf:"bytes,2,opt,name=primary_bytes,json=primaryBytes,proto3" json:"primary_bytes,omitempty"`
+	// The primakv-retry-token of the previous attempt's ABORTED error. Begin then waits for a turn on the
+	// key that conflicted, or else for a random delay. A turn lasts until Commit, or for 100 ms.
+	RetryToken    string `protobuf:"bytes,3,opt,name=retry_token,json=retryToken,proto3" json:"retry_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +181,13 @@ func (x *BeginRequest) GetPrimaryBytes() []byte {
 		return x.PrimaryBytes
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetRetryToken() string {
+	if x != nil {
+		return x.RetryToken
+	}
+	return ""
 }
 
 type BeginResponse struct {
@@ -730,7 +740,16 @@ type Mutation struct {
 	//	*Mutation_PutBytes
 	//	*Mutation_Delete
 	//	*Mutation_Add
-	Operation     isMutation_Operation `protobuf_oneof:"operation"`
+	Operation isMutation_Operation `protobuf_oneof:"operation"`
+	// What the key's latest committed value must be, for a put or a delete. Otherwise Commit fails with
+	// FAILED_PRECONDITION, whose metadata has the key in primakv-condition-key-bin.
+	//
+	// Types that are valid to be assigned to Condition:
+	//
+	//	*Mutation_Expected
+	//	*Mutation_ExpectedBytes
+	//	*Mutation_ExpectAbsent
+	Condition     isMutation_Condition `protobuf_oneof:"condition"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +841,40 @@ func (x *Mutation) GetAdd() int64 {
 	return 0
 }
 
+func (x *Mutation) GetCondition() isMutation_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *Mutation) GetExpected() string {
+	if x != nil {
+		if x, ok := x.Condition.(*Mutation_Expected); ok {
+			return x.Expected
+		}
+	}
+	return ""
+}
+
+func (x *Mutation) GetExpectedBytes() []byte {
+	if x != nil {
+		if x, ok := x.Condition.(*Mutation_ExpectedBytes); ok {
+			return x.ExpectedBytes
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetExpectAbsent() bool {
+	if x != nil {
+		if x, ok := x.Condition.(*Mutation_ExpectAbsent); ok {
+			return x.ExpectAbsent
+		}
+	}
+	return false
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -852,6 +905,29 @@ func (*Mutation_Delete) isMutation_Operation() {}
 
 func (*Mutation_Add) isMutation_Operation() {}
 
+type isMutation_Condition interface {
+	isMutation_Condition()
+}
+
+type Mutation_Expected struct {
+	Expected string `protobuf:"bytes,7,opt,name=expected,proto3,oneof"`
+}
+
+type Mutation_ExpectedBytes struct {
+	ExpectedBytes []byte `protobuf:"bytes,8,opt,name=expected_bytes,json=expectedBytes,proto3,oneof"`
+}
+
+type Mutation_ExpectAbsent struct {
+	// Must be true.
+	ExpectAbsent bool `protobuf:"varint,9,opt,name=expect_absent,json=expectAbsent,proto3,oneof"`
+}
+
+func (*Mutation_Expected) isMutation_Condition() {}
+
+func (*Mutation_ExpectedBytes) isMutation_Condition() {}
+
+func (*Mutation_ExpectAbsent) isMutation_Condition() {}
+
 // CommitRequest needs exactly one of read_tokens, no_reads and snapshot_isolation.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -865,8 +941,14 @@ type CommitRequest struct {
 	NoReads bool `protobuf:"varint,4,opt,name=no_reads,json=noReads,proto3" json:"no_reads,omitempty"`
 	// Checks only the keys that are put or deleted, which permits write skew.
 	SnapshotIsolation bool `protobuf:"varint,5,opt,name=snapshot_isolation,json=snapshotIsolation,proto3" json:"snapshot_isolation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As BeginRequest.primary, for the next_txn of the response.
+	NextPrimary      string `protobuf:"bytes,6,opt,name=next_primary,json=nextPrimary,proto3" json:"next_primary,omitempty"`
+	NextPrimaryBytes []byte `protobuf:"bytes,7,opt,name=next_primary_bytes,json=nextPrimaryBytes,proto3" json:"next_primary_bytes,omitempty"`
+	// How long the locks outlast a node that fails during the commit, up to 600,000. The default is 50,
+	// more under load and after a retry_token, and at most 2,000.
+	LockTtlMs     uint32 `protobuf:"varint,8,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -932,6 +1014,27 @@ func (x *CommitRequest) GetSnapshotIsolation() bool {
 		return x.SnapshotIsolation
 	}
 	return false
+}
+
+func (x *CommitRequest) GetNextPrimary() string {
+	if x != nil {
+		return x.NextPrimary
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetNextPrimaryBytes() []byte {
+	if x != nil {
+		return x.NextPrimaryBytes
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetLockTtlMs() uint32 {
+	if x != nil {
+		return x.LockTtlMs
+	}
+	return 0
 }
 
 type GetOutcomeRequest struct {
@@ -1026,7 +1129,10 @@ type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State State                  `protobuf:"varint,1,opt,name=state,proto3,enum=primakv.gateway.v1.State" json:"state,omitempty"`
 	// Set if state is COMMITTED.
-	CommitTs      uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// From Commit: the ID for one further Commit with no_reads, which then needs no Begin. It stays valid
+	// for at least 10 seconds from the request, and cannot read. If it is empty, call Begin.
+	NextTxn       string `protobuf:"bytes,3,opt,name=next_txn,json=nextTxn,proto3" json:"next_txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,14 +1181,236 @@ func (x *Outcome) GetCommitTs() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetNextTxn() string {
+	if x != nil {
+		return x.NextTxn
+	}
+	return ""
+}
+
+type Watch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range, as in ScanRequest.
+	Prefix      string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PrefixBytes []byte `protobuf:"bytes,2,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
+	Start       string `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	StartBytes  []byte `protobuf:"bytes,4,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
+	End         string `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	EndBytes    []byte `protobuf:"bytes,6,opt,name=end_bytes,json=endBytes,proto3" json:"end_bytes,omitempty"`
+	// Fires once a commit that this transaction's snapshot lacks has written in the range. If empty, the
+	// watch fires while a skip_locked scan would return an entry, and each entry wakes one caller at a time.
+	ChangedAfterTxn string `protobuf:"bytes,7,opt,name=changed_after_txn,json=changedAfterTxn,proto3" json:"changed_after_txn,omitempty"`
+	// Unless 0, the caller's time in Unix nanoseconds. Each key then follows the prefix with a time in 8
+	// big-endian bytes, and its entry counts only once that time is reached.
+	NowNs         int64 `protobuf:"varint,8,opt,name=now_ns,json=nowNs,proto3" json:"now_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_gateway_gateway_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Watch) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Watch) GetPrefixBytes() []byte {
+	if x != nil {
+		return x.PrefixBytes
+	}
+	return nil
+}
+
+func (x *Watch) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *Watch) GetStartBytes() []byte {
+	if x != nil {
+		return x.StartBytes
+	}
+	return nil
+}
+
+func (x *Watch) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *Watch) GetEndBytes() []byte {
+	if x != nil {
+		return x.EndBytes
+	}
+	return nil
+}
+
+func (x *Watch) GetChangedAfterTxn() string {
+	if x != nil {
+		return x.ChangedAfterTxn
+	}
+	return ""
+}
+
+func (x *Watch) GetNowNs() int64 {
+	if x != nil {
+		return x.NowNs
+	}
+	return 0
+}
+
+type WaitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 1,024.
+	Watches []*Watch `protobuf:"bytes,1,rep,name=watches,proto3" json:"watches,omitempty"`
+	// At most 50,000. The default is 30,000.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitRequest) Reset() {
+	*x = WaitRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitRequest) ProtoMessage() {}
+
+func (x *WaitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
+func (*WaitRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WaitRequest) GetWatches() []*Watch {
+	if x != nil {
+		return x.Watches
+	}
+	return nil
+}
+
+func (x *WaitRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type WaitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False after the timeout.
+	Fired bool `protobuf:"varint,1,opt,name=fired,proto3" json:"fired,omitempty"`
+	// The index of the watch that fired.
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitResponse) Reset() {
+	*x = WaitResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitResponse) ProtoMessage() {}
+
+func (x *WaitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
+func (*WaitResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WaitResponse) GetFired() bool {
+	if x != nil {
+		return x.Fired
+	}
+	return false
+}
+
+func (x *WaitResponse) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x15gateway/gateway.proto\x12\x12primakv.gateway.v1\"M\n" +
+	"\x15gateway/gateway.proto\x12\x12primakv.gateway.v1\"n\n" +
 	"\fBeginRequest\x12\x18\n" +
 	"\aprimary\x18\x01 \x01(\tR\aprimary\x12#\n" +
-	"\rprimary_bytes\x18\x02 \x01(\fR\fprimaryBytes\"!\n" +
+	"\rprimary_bytes\x18\x02 \x01(\fR\fprimaryBytes\x12\x1f\n" +
+	"\vretry_token\x18\x03 \x01(\tR\n" +
+	"retryToken\"!\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"\xaf\x01\n" +
 	"\x05Entry\x12\x12\n" +
@@ -1128,29 +1456,54 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x19.primakv.gateway.v1.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"read_token\x18\x03 \x01(\fR\treadToken\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xa7\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xa2\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x12\n" +
 	"\x03put\x18\x03 \x01(\tH\x00R\x03put\x12\x1d\n" +
 	"\tput_bytes\x18\x04 \x01(\fH\x00R\bputBytes\x12\x18\n" +
 	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12\x12\n" +
-	"\x03add\x18\x06 \x01(\x12H\x00R\x03addB\v\n" +
-	"\toperation\"\xc8\x01\n" +
+	"\x03add\x18\x06 \x01(\x12H\x00R\x03add\x12\x1c\n" +
+	"\bexpected\x18\a \x01(\tH\x01R\bexpected\x12'\n" +
+	"\x0eexpected_bytes\x18\b \x01(\fH\x01R\rexpectedBytes\x12%\n" +
+	"\rexpect_absent\x18\t \x01(\bH\x01R\fexpectAbsentB\v\n" +
+	"\toperationB\v\n" +
+	"\tcondition\"\xb9\x02\n" +
 	"\rCommitRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1f\n" +
 	"\vread_tokens\x18\x02 \x03(\fR\n" +
 	"readTokens\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.primakv.gateway.v1.MutationR\tmutations\x12\x19\n" +
 	"\bno_reads\x18\x04 \x01(\bR\anoReads\x12-\n" +
-	"\x12snapshot_isolation\x18\x05 \x01(\bR\x11snapshotIsolation\"%\n" +
+	"\x12snapshot_isolation\x18\x05 \x01(\bR\x11snapshotIsolation\x12!\n" +
+	"\fnext_primary\x18\x06 \x01(\tR\vnextPrimary\x12,\n" +
+	"\x12next_primary_bytes\x18\a \x01(\fR\x10nextPrimaryBytes\x12\x1e\n" +
+	"\vlock_ttl_ms\x18\b \x01(\rR\tlockTtlMs\"%\n" +
 	"\x11GetOutcomeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\" \n" +
 	"\fAbortRequest\x12\x10\n" +
-	"\x03txn\x18\x01 \x01(\tR\x03txn\"W\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\"r\n" +
 	"\aOutcome\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.primakv.gateway.v1.StateR\x05state\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs**\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x19\n" +
+	"\bnext_txn\x18\x03 \x01(\tR\anextTxn\"\xeb\x01\n" +
+	"\x05Watch\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
+	"\fprefix_bytes\x18\x02 \x01(\fR\vprefixBytes\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\x12\x1f\n" +
+	"\vstart_bytes\x18\x04 \x01(\fR\n" +
+	"startBytes\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\tR\x03end\x12\x1b\n" +
+	"\tend_bytes\x18\x06 \x01(\fR\bendBytes\x12*\n" +
+	"\x11changed_after_txn\x18\a \x01(\tR\x0fchangedAfterTxn\x12\x15\n" +
+	"\x06now_ns\x18\b \x01(\x03R\x05nowNs\"a\n" +
+	"\vWaitRequest\x123\n" +
+	"\awatches\x18\x01 \x03(\v2\x19.primakv.gateway.v1.WatchR\awatches\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\":\n" +
+	"\fWaitResponse\x12\x14\n" +
+	"\x05fired\x18\x01 \x01(\bR\x05fired\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index**\n" +
 	"\x06Format\x12\b\n" +
 	"\x04TEXT\x10\x00\x12\t\n" +
 	"\x05BYTES\x10\x01\x12\v\n" +
@@ -1159,7 +1512,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
-	"\aABORTED\x10\x032\xd1\x03\n" +
+	"\aABORTED\x10\x032\x9c\x04\n" +
 	"\aGateway\x12L\n" +
 	"\x05Begin\x12 .primakv.gateway.v1.BeginRequest\x1a!.primakv.gateway.v1.BeginResponse\x12I\n" +
 	"\x04Read\x12\x1f.primakv.gateway.v1.ReadRequest\x1a .primakv.gateway.v1.ReadResponse\x12I\n" +
@@ -1167,7 +1520,8 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x06Commit\x12!.primakv.gateway.v1.CommitRequest\x1a\x1b.primakv.gateway.v1.Outcome\x12P\n" +
 	"\n" +
 	"GetOutcome\x12%.primakv.gateway.v1.GetOutcomeRequest\x1a\x1b.primakv.gateway.v1.Outcome\x12F\n" +
-	"\x05Abort\x12 .primakv.gateway.v1.AbortRequest\x1a\x1b.primakv.gateway.v1.OutcomeB(Z&github.com/primakv/primakv/api/gatewayb\x06proto3"
+	"\x05Abort\x12 .primakv.gateway.v1.AbortRequest\x1a\x1b.primakv.gateway.v1.Outcome\x12I\n" +
+	"\x04Wait\x12\x1f.primakv.gateway.v1.WaitRequest\x1a .primakv.gateway.v1.WaitResponseB(Z&github.com/primakv/primakv/api/gatewayb\x06proto3"
 
 var (
 	file_gateway_gateway_proto_rawDescOnce sync.Once
@@ -1182,7 +1536,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Format)(0),               // 0: primakv.gateway.v1.Format
 	(State)(0),                // 1: primakv.gateway.v1.State
@@ -1198,6 +1552,9 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*GetOutcomeRequest)(nil), // 11: primakv.gateway.v1.GetOutcomeRequest
 	(*AbortRequest)(nil),      // 12: primakv.gateway.v1.AbortRequest
 	(*Outcome)(nil),           // 13: primakv.gateway.v1.Outcome
+	(*Watch)(nil),             // 14: primakv.gateway.v1.Watch
+	(*WaitRequest)(nil),       // 15: primakv.gateway.v1.WaitRequest
+	(*WaitResponse)(nil),      // 16: primakv.gateway.v1.WaitResponse
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	0,  // 0: primakv.gateway.v1.ReadRequest.format:type_name -> primakv.gateway.v1.Format
@@ -1206,23 +1563,26 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	4,  // 3: primakv.gateway.v1.ScanResponse.entries:type_name -> primakv.gateway.v1.Entry
 	9,  // 4: primakv.gateway.v1.CommitRequest.mutations:type_name -> primakv.gateway.v1.Mutation
 	1,  // 5: primakv.gateway.v1.Outcome.state:type_name -> primakv.gateway.v1.State
-	2,  // 6: primakv.gateway.v1.Gateway.Begin:input_type -> primakv.gateway.v1.BeginRequest
-	5,  // 7: primakv.gateway.v1.Gateway.Read:input_type -> primakv.gateway.v1.ReadRequest
-	7,  // 8: primakv.gateway.v1.Gateway.Scan:input_type -> primakv.gateway.v1.ScanRequest
-	10, // 9: primakv.gateway.v1.Gateway.Commit:input_type -> primakv.gateway.v1.CommitRequest
-	11, // 10: primakv.gateway.v1.Gateway.GetOutcome:input_type -> primakv.gateway.v1.GetOutcomeRequest
-	12, // 11: primakv.gateway.v1.Gateway.Abort:input_type -> primakv.gateway.v1.AbortRequest
-	3,  // 12: primakv.gateway.v1.Gateway.Begin:output_type -> primakv.gateway.v1.BeginResponse
-	6,  // 13: primakv.gateway.v1.Gateway.Read:output_type -> primakv.gateway.v1.ReadResponse
-	8,  // 14: primakv.gateway.v1.Gateway.Scan:output_type -> primakv.gateway.v1.ScanResponse
-	13, // 15: primakv.gateway.v1.Gateway.Commit:output_type -> primakv.gateway.v1.Outcome
-	13, // 16: primakv.gateway.v1.Gateway.GetOutcome:output_type -> primakv.gateway.v1.Outcome
-	13, // 17: primakv.gateway.v1.Gateway.Abort:output_type -> primakv.gateway.v1.Outcome
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	14, // 6: primakv.gateway.v1.WaitRequest.watches:type_name -> primakv.gateway.v1.Watch
+	2,  // 7: primakv.gateway.v1.Gateway.Begin:input_type -> primakv.gateway.v1.BeginRequest
+	5,  // 8: primakv.gateway.v1.Gateway.Read:input_type -> primakv.gateway.v1.ReadRequest
+	7,  // 9: primakv.gateway.v1.Gateway.Scan:input_type -> primakv.gateway.v1.ScanRequest
+	10, // 10: primakv.gateway.v1.Gateway.Commit:input_type -> primakv.gateway.v1.CommitRequest
+	11, // 11: primakv.gateway.v1.Gateway.GetOutcome:input_type -> primakv.gateway.v1.GetOutcomeRequest
+	12, // 12: primakv.gateway.v1.Gateway.Abort:input_type -> primakv.gateway.v1.AbortRequest
+	15, // 13: primakv.gateway.v1.Gateway.Wait:input_type -> primakv.gateway.v1.WaitRequest
+	3,  // 14: primakv.gateway.v1.Gateway.Begin:output_type -> primakv.gateway.v1.BeginResponse
+	6,  // 15: primakv.gateway.v1.Gateway.Read:output_type -> primakv.gateway.v1.ReadResponse
+	8,  // 16: primakv.gateway.v1.Gateway.Scan:output_type -> primakv.gateway.v1.ScanResponse
+	13, // 17: primakv.gateway.v1.Gateway.Commit:output_type -> primakv.gateway.v1.Outcome
+	13, // 18: primakv.gateway.v1.Gateway.GetOutcome:output_type -> primakv.gateway.v1.Outcome
+	13, // 19: primakv.gateway.v1.Gateway.Abort:output_type -> primakv.gateway.v1.Outcome
+	16, // 20: primakv.gateway.v1.Gateway.Wait:output_type -> primakv.gateway.v1.WaitResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -1242,6 +1602,9 @@ func file_gateway_gateway_proto_init() {
 		(*Mutation_PutBytes)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_Add)(nil),
+		(*Mutation_Expected)(nil),
+		(*Mutation_ExpectedBytes)(nil),
+		(*Mutation_ExpectAbsent)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1249,7 +1612,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

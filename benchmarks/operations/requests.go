@@ -111,6 +111,7 @@ type gatewayMutation struct {
 type gatewayMessage struct {
 	Txn       string            `json:"txn,omitempty"`
 	NoReads   bool              `json:"noReads,omitempty"`
+	LockTTLMs int               `json:"lockTtlMs,omitempty"`
 	Mutations []gatewayMutation `json:"mutations,omitempty"`
 }
 
@@ -145,7 +146,7 @@ func measureGateway(ctx context.Context, f *fixture, scale int) error {
 		for row := index * rowCount; row < (index+1)*rowCount; row++ {
 			request.Mutations = append(request.Mutations, gatewayMutation{string(rows.getKey(row)), string(rows.getValue(row))})
 		}
-		request.NoReads = true
+		request.NoReads, request.LockTTLMs = true, 2000
 		_, err = f.callGateway("Commit", request)
 		return err
 	}); err != nil {

@@ -79,6 +79,13 @@ func (t *Txn) ExportReadSet() coordinator.ReadSet {
 	return t.txn.ExportReadSet()
 }
 
+// GetNextRetryState returns Options.Retry for the attempt that follows this failed one.
+func (t *Txn) GetNextRetryState() coordinator.RetryState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.GetNextRetryState()
+}
+
 // Prepared returns the result of a successful Prepare, or the commit timestamp after Commit.
 func (t *Txn) Prepared() coordinator.PreparedTxn {
 	t.mutex.Lock()

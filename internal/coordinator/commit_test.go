@@ -240,13 +240,13 @@ func TestHeartbeatsLastUntilPrepareReturns(t *testing.T) {
 
 func TestTTLGrowsWithLatencyAndAttempts(t *testing.T) {
 	h := newHarness(t)
-	m := &commit{Coordinator: h.coordinator, txn: &Txn{attempt: 1}, lastPhase: afterFinalize}
+	m := &commit{Coordinator: h.coordinator, txn: &Txn{options: Options{Retry: RetryState{Attempt: 1}}}, lastPhase: afterFinalize}
 	require.Equal(t, 2*minAdaptiveTTL, m.chooseTTL())
 	for range 200 {
 		h.coordinator.observeCommitLatency(20 * time.Millisecond)
 	}
 	require.InDelta(t, 320*time.Millisecond, m.chooseTTL(), float64(2*time.Millisecond))
-	m.txn.attempt = 1000
+	m.txn.options.Retry.Attempt = 1000
 	require.Equal(t, MaxAdaptiveTTL, m.chooseTTL())
 	m.lastPhase = afterValidation
 	require.Equal(t, preparedTTL, m.chooseTTL())

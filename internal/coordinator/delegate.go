@@ -127,8 +127,9 @@ func (d *Delegate) needsUnreachableGroup(request *wire.DelegateCommitRequest) bo
 // planCommit is the inverse of commit.newDelegateRequest. It takes ownership of request.
 func (r *delegatedCall) planCommit(c *Coordinator, request *wire.DelegateCommitRequest, done func(error)) {
 	t, m := &r.txn, &r.commit
-	t.coordinator, t.isResumed, t.primary, t.attempt = c, true, request.Primary, int(request.Attempt)
+	t.coordinator, t.isResumed, t.primary = c, true, request.Primary
 	t.options = Options{LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
+	t.options.Retry.Attempt = int(request.Attempt)
 	t.startTS.Store(request.StartTs)
 	*m = commit{
 		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: r.Request.Group, done: done,

@@ -99,7 +99,7 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	if t.primary == nil {
 		t.primary = placeholderPrimary
 	}
-	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, done: done}
+	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS, done: done}
 	m.prepared.ID, m.validations = t.getID(), t.planValidations()
 	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)

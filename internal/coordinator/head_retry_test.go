@@ -40,7 +40,7 @@ func TestHeadDeletionQueuesAtStartOfRange(t *testing.T) {
 	txn := h.beginLazily()
 	// A conflict despite the turn of the range comes from a writer of that key alone.
 	for _, expectedKey := range [][]byte{queuePrefix, key1, queuePrefix} {
-		committed := h.commitHeadDeletion(txn, txn.attempt > 0)
+		committed := h.commitHeadDeletion(txn, txn.options.Retry.Attempt > 0)
 		h.answer(newConflict(key1), "prewrite@1")
 		committed.expect(ErrConflict)
 		txn = h.retryInQueue(txn, expectedKey)

@@ -38,7 +38,7 @@ func (m *commit) chooseTTL() time.Duration {
 	case m.lastPhase == afterValidation:
 		return preparedTTL
 	default:
-		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.attempt+1)
+		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.options.Retry.Attempt+1)
 		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize)*ttlPerByte
 		return min(ttl, MaxAdaptiveTTL).Truncate(time.Millisecond)
 	}

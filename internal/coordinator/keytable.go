@@ -206,7 +206,10 @@ func (t *Txn) importReadSet(reads ReadSet) error {
 			return err
 		}
 		if !keyRange.isEmpty() {
-			t.ranges = append(t.ranges, &scannedRange{whole: keyRange.clone()})
+			scanned := &scannedRange{whole: keyRange.clone()}
+			// A limited scan ends at the successor of its last key, which stands in for the first.
+			scanned.firstKey = bytes.TrimSuffix(scanned.whole.End, []byte{0})
+			t.ranges = append(t.ranges, scanned)
 		}
 	}
 	return checkKeys(reads.Keys)

@@ -44,7 +44,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	byKey := slices.Grow(make([]keyUse, 0, 2*typicalKeyCount), t.keys.writeCount)
 	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), primaryShard)
 	var digest uint64
-	hasSnapshot := !t.NeedsSnapshot()
+	hasSnapshot := !t.NeedsSnapshot() && !t.options.HasOldStartTS
 	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {
 			use.mutation.Blind = use.isOverwritten() && (!hasSnapshot || use.condition != nil && !use.isRead)
@@ -74,10 +74,10 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
 			Mutations: byShard[start:], Conditions: conditions, Digest: digest,
-			FailFast: t.options.UsesRetry && t.attempt == 0, // A later attempt waits, so that it cannot starve.
+			FailFast: t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if t.turn.isAdmitted {
-			p.prewrite.TurnTicket = t.ticket
+			p.prewrite.TurnTicket = t.options.Retry.Ticket
 		}
 	}
 	return participants, shards

@@ -21,9 +21,24 @@ const (
 	maxBackoffFactor = 16
 )
 
+// RetryState is what an attempt inherits from the earlier ones. The zero value is that of the first.
+type RetryState struct {
+	Attempt  int                // The number of earlier attempts.
+	Ticket   keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
+	QueueKey []byte             // The key whose retry queue the attempt joins, or nil.
+	IsShared bool               // See wire.AcquireTurnRequest.
+}
+
+// getTurn returns the turn of an attempt that has left its queue.
+func (s RetryState) getTurn() turn {
+	if s.IsShared {
+		return turn{isAdmitted: true}
+	}
+	return turn{isAdmitted: s.QueueKey != nil, heldKey: s.QueueKey}
+}
+
 // turn is a transaction's admission from the retry queue of a contended key.
 type turn struct {
-	queueKey   []byte // The key whose queue the attempt joins, or nil. Immutable, so the caller may read it.
 	isAdmitted bool
 	heldKey    []byte // The key whose other writers wait for the release. Nil for a shared turn.
 }
@@ -40,23 +55,33 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	if !t.IsRetryable() {
 		panic(fmt.Sprintf("txn %v is not retryable: state %d, failure %v", t.ID(), t.state, t.failure))
 	}
-	next := &Txn{
-		coordinator: t.coordinator, options: t.options, ticket: cmp.Or(t.ticket, t.startTS.Load()),
-		primary: t.options.Primary, isLazy: t.isLazy, attempt: t.attempt + 1, previousSize: t.keys.writeSize,
-	}
-	conflict, isConflict := errors.AsType[*conflictError](t.failure)
-	if !isConflict || len(conflict.key) == 0 {
-		t.coordinator.loop.Post(func() { next.startAfterBackoff(done) })
-		return next
-	}
-	queueKey, isShared := t.chooseRetryQueue(conflict.key)
-	next.turn.queueKey = queueKey
-	acquire := &wire.AcquireTurnRequest{Key: queueKey, Ticket: next.ticket, Shared: isShared}
+	next := &Txn{coordinator: t.coordinator, options: t.options, primary: t.options.Primary, isLazy: t.isLazy, previousSize: t.keys.writeSize}
+	next.options.Retry = t.GetNextRetryState()
 	t.coordinator.loop.Post(func() {
-		next.hasWaited = t.hasWaited
-		next.startInTurn(acquire, done)
+		next.hasWaited = t.hasWaited && next.options.Retry.QueueKey != nil
+		next.startWhenDue(done)
 	})
 	return next
+}
+
+// GetNextRetryState returns Options.Retry for the attempt that follows this failed one.
+func (t *Txn) GetNextRetryState() RetryState {
+	next := RetryState{Attempt: t.options.Retry.Attempt + 1, Ticket: cmp.Or(t.options.Retry.Ticket, t.startTS.Load())}
+	if conflict, ok := errors.AsType[*conflictError](t.failure); ok && len(conflict.key) > 0 {
+		next.QueueKey, next.IsShared = t.chooseRetryQueue(conflict.key)
+	}
+	return next
+}
+
+func (t *Txn) startWhenDue(done func(error)) {
+	switch retry := t.options.Retry; {
+	case retry.QueueKey != nil:
+		t.startInTurn(&wire.AcquireTurnRequest{Key: retry.QueueKey, Ticket: retry.Ticket, Shared: retry.IsShared}, done)
+	case retry.Attempt > 0:
+		t.startAfterBackoff(done)
+	default:
+		t.start(done)
+	}
 }
 
 // chooseRetryQueue returns the key in whose queue the next attempt waits after a conflict on conflictKey.
@@ -65,7 +90,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 // instead. If this attempt did, then the conflict came from a writer of conflictKey that is not among them.
 func (t *Txn) chooseRetryQueue(conflictKey []byte) (queueKey []byte, isShared bool) {
 	use := t.keys.get(conflictKey)
-	if scanned := t.findDeletedHead(); scanned != nil && !use.isQueued && !bytes.Equal(scanned.getQueueKey(), t.turn.queueKey) {
+	if scanned := t.findDeletedHead(); scanned != nil && !use.isQueued && !bytes.Equal(scanned.getQueueKey(), t.options.Retry.QueueKey) {
 		return scanned.getQueueKey(), false
 	}
 	return conflictKey, use.mutation != nil && !use.isOverwritten() && !use.isRead
@@ -85,7 +110,7 @@ func (r *scannedRange) getQueueKey() []byte { return keyspace.GetLowestKey(r.who
 
 func (t *Txn) startAfterBackoff(done func(error)) {
 	loop := t.coordinator.loop
-	bound := min(minBackoff<<min(t.attempt-1, 16), maxBackoff) * time.Duration(min(1+t.previousSize/backoffSizeUnit, maxBackoffFactor))
+	bound := min(minBackoff<<min(t.options.Retry.Attempt-1, 16), maxBackoff) * time.Duration(min(1+t.previousSize/backoffSizeUnit, maxBackoffFactor))
 	loop.After(time.Duration(loop.Rand().Int64N(int64(bound))), func() { t.start(done) })
 }
 
@@ -99,10 +124,7 @@ func (t *Txn) startInTurn(acquire *wire.AcquireTurnRequest, done func(error)) {
 			t.startAfterBackoff(done)
 			return
 		}
-		t.turn.isAdmitted = true
-		if !acquire.Shared {
-			t.turn.heldKey = acquire.Key
-		}
+		t.turn = t.options.Retry.getTurn()
 		t.start(done)
 	})
 }
@@ -110,7 +132,7 @@ func (t *Txn) startInTurn(acquire *wire.AcquireTurnRequest, done func(error)) {
 func (t *Txn) releaseTurn() {
 	if key := t.turn.heldKey; key != nil {
 		t.turn.heldKey = nil
-		body := &wire.ReleaseTurnRequest{Key: key, Ticket: t.ticket}
+		body := &wire.ReleaseTurnRequest{Key: key, Ticket: t.options.Retry.Ticket}
 		t.coordinator.router.Send(&wire.Request{Group: t.coordinator.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
 	}
 }

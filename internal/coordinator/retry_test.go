@@ -84,7 +84,7 @@ func TestRetryWaitsForTurn(t *testing.T) {
 	third := second.Retry(begun.set)
 	h.advance(maxBackoff)
 	begun.expect()
-	require.Equal(t, acquire.Ticket, third.ticket)
+	require.Equal(t, acquire.Ticket, third.options.Retry.Ticket)
 	h.expectSent()
 }
 

@@ -25,7 +25,7 @@ func (c *Coordinator) Begin(options Options, done func(error)) *Txn {
 	if t.isLazy = false; err != nil {
 		done(err)
 	} else {
-		c.loop.Post(func() { t.start(done) })
+		c.loop.Post(func() { t.startWhenDue(done) })
 	}
 	return t
 }
@@ -106,7 +106,7 @@ func (t *Txn) setStartTS(startTS keyspace.Timestamp) {
 // transaction, so an unused one serves. A one-phase commit needs a fresh one, from which the shard
 // derives the commit timestamp. So does a rerun, which must be younger than the locks that it meets.
 func (m *commit) chooseStartTS(done func(error)) {
-	if m.txn.startTS.Load() == 0 && m.txn.attempt == 0 && !m.canCommitInOnePhase() {
+	if m.txn.startTS.Load() == 0 && m.txn.options.Retry.Attempt == 0 && !m.canCommitInOnePhase() {
 		if startTS, ok := m.takeUnusedTimestamp(); ok {
 			m.txn.setStartTS(startTS)
 			m.hasOldStartTS = true

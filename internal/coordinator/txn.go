@@ -21,6 +21,10 @@ type Options struct {
 	LockTTL           time.Duration // 0 selects an adaptive TTL.
 	// Timeout is the time that the caller allows, or 0. It bounds the wait for an overloaded shard.
 	Timeout time.Duration
+	// Retry makes Begin wait as Txn.Retry does, and gives Resume the turn that such a Begin obtained.
+	Retry RetryState
+	// HasOldStartTS tells Resume that the StartTS was issued before the transaction began. It must not read.
+	HasOldStartTS bool
 }
 
 func (o *Options) check() error {
@@ -49,7 +53,6 @@ type Txn struct {
 	options      Options
 	isResumed    bool // Another coordinator may commit the same TxnID.
 	isLazy       bool // See BeginLazily.
-	attempt      int  // The number of earlier attempts.
 	previousSize int  // The bytes that the previous attempt wrote.
 
 	// startTS is 0 until the loop sets it, which a read that its caller dropped can do at any time.
@@ -65,7 +68,6 @@ type Txn struct {
 	keys       keyTable    // Invariant: immutable once the state is not stateOpen.
 	ranges     []*scannedRange
 	queueScans queueScanTable
-	ticket     keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
 
 	// These fields belong to the loop.
 
@@ -86,15 +88,20 @@ type Txn struct {
 func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 
 // Release frees the pin, the reservations and the pending reads, and decides nothing. The caller
-// then uses only ID, with which any coordinator may Resume the transaction.
-func (t *Txn) Release() { t.coordinator.loop.Post(t.releaseAll) }
+// then uses only ID, with which any coordinator may Resume the transaction and its turn.
+func (t *Txn) Release() {
+	t.coordinator.loop.Post(func() {
+		t.turn.heldKey = nil
+		t.releaseAll()
+	})
+}
 
 // Resume continues the transaction id, which read reads so far, and is usable after done(nil). Any
 // number of coordinators may resume and commit one id. A resumed transaction has no pin and needs no
 // Rollback, which aborts it for all of them. options.Primary is ignored.
 func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func(error)) *Txn {
 	id.Primary, options.Primary = bytes.Clone(id.Primary), nil
-	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary}
+	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary, turn: options.Retry.getTurn()}
 	t.startTS.Store(id.StartTS)
 	if err := cmp.Or(id.checkComplete(), options.check(), t.importReadSet(reads)); err != nil {
 		done(err)

@@ -31,6 +31,9 @@ const (
 
 var errBudgetExhausted = fmt.Errorf("the gateway is overloaded: its requests in flight exceed %d MiB", budgetSize>>20)
 
+// reservationKey is the context key of a request's *bufferbudget.Reservation.
+type reservationKey struct{}
+
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
@@ -51,9 +54,9 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	body.source = reservation.WatchReader(request.Body)
-	metered := *request
+	metered := request.WithContext(context.WithValue(request.Context(), reservationKey{}, reservation))
 	metered.Body = body
-	g.handler.ServeHTTP(meteredWriter{writer, reservation}, &metered)
+	g.handler.ServeHTTP(meteredWriter{writer, reservation}, metered)
 }
 
 func checkHeaders(request *http.Request) error {

@@ -14,6 +14,23 @@ import (
 // errRestart marks a failure that only a new transaction can overcome.
 var errRestart = errors.New("run the transaction again from Begin")
 
+// The keys of an error's metadata.
+const (
+	retryTokenHeader   = "primakv-retry-token"
+	conditionKeyHeader = "primakv-condition-key-bin"
+)
+
+// maxMetadataKeySize keeps an error's metadata below 8 KiB, the default limit of gRPC clients.
+const maxMetadataKeySize = 1 << 10
+
+// retryError matches errRestart and holds the BeginRequest.retry_token of the next attempt.
+type retryError struct {
+	error
+	token string
+}
+
+func (e *retryError) Unwrap() error { return e.error }
+
 func newArgumentError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", coordinator.ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }
@@ -28,6 +45,7 @@ var errorCodes = []struct {
 	{coordinator.ErrOutcomeUnknown, connect.CodeUnavailable},
 	{coordinator.ErrTxnMismatch, connect.CodeAlreadyExists},
 	{coordinator.ErrTxnCommitted, connect.CodeFailedPrecondition},
+	{coordinator.ErrConditionFailed, connect.CodeFailedPrecondition},
 	{coordinator.ErrNotInteger, connect.CodeFailedPrecondition},
 	{coordinator.ErrTooLarge, connect.CodeResourceExhausted},
 	{coordinator.ErrInvalidArgument, connect.CodeInvalidArgument},
@@ -52,5 +70,12 @@ func convertError(err error) *connect.Error {
 	if code == connect.CodeUnavailable {
 		message += "; send the same request again, to any node"
 	}
-	return connect.NewError(code, errors.New(message))
+	converted := connect.NewError(code, errors.New(message))
+	if retry, ok := errors.AsType[*retryError](err); ok {
+		converted.Meta().Set(retryTokenHeader, retry.token)
+	}
+	if failed, ok := errors.AsType[*coordinator.ConditionFailedError](err); ok && len(failed.Key) <= maxMetadataKeySize {
+		converted.Meta().Set(conditionKeyHeader, connect.EncodeBinaryHeader(failed.Key))
+	}
+	return converted
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -37,6 +38,7 @@ type Gateway struct {
 	handler     http.Handler
 	errorWriter *connect.ErrorWriter
 	budget      *bufferbudget.Budget
+	waitBudget  *semaphore.Weighted // Of waitBudgetSize bytes.
 
 	ctx     context.Context // Ends in Close.
 	cancel  context.CancelFunc
@@ -48,6 +50,7 @@ type Gateway struct {
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budget: bufferbudget.New(budgetSize)}
+	g.waitBudget = semaphore.NewWeighted(waitBudgetSize)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),
@@ -92,7 +95,11 @@ func (g *Gateway) openClient() (_ *client.Client, err error) {
 // interceptCall limits the duration of a call and gives its error a code.
 func interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		timeout := callTimeout
+		if request.Spec().Procedure == api.GatewayWaitProcedure {
+			timeout = transferTimeout
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		response, err := next(ctx, request)
 		if err != nil {

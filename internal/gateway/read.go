@@ -89,7 +89,7 @@ func readEntries(ctx context.Context, txn *client.Txn, keys [][]byte, format api
 }
 
 func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanResponse, error) {
-	keyRange, err := selectRange(request)
+	keyRange, err := selectPageRange(request)
 	switch {
 	case err != nil:
 		return nil, err
@@ -106,11 +106,20 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	return response, err
 }
 
-// selectRange returns the part of the requested range that follows the cursor.
-func selectRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
-	prefix, prefixErr := selectBytes("prefix", request.Prefix, request.PrefixBytes)
-	start, startErr := selectBytes("start", request.Start, request.StartBytes)
-	end, endErr := selectBytes("end", request.End, request.EndBytes)
+// rangeFields is implemented by api.ScanRequest and api.Watch.
+type rangeFields interface {
+	GetPrefix() string
+	GetPrefixBytes() []byte
+	GetStart() string
+	GetStartBytes() []byte
+	GetEnd() string
+	GetEndBytes() []byte
+}
+
+func selectRange(request rangeFields) (coordinator.KeyRange, error) {
+	prefix, prefixErr := selectBytes("prefix", request.GetPrefix(), request.GetPrefixBytes())
+	start, startErr := selectBytes("start", request.GetStart(), request.GetStartBytes())
+	end, endErr := selectBytes("end", request.GetEnd(), request.GetEndBytes())
 	if err := cmp.Or(prefixErr, startErr, endErr); err != nil {
 		return coordinator.KeyRange{}, err
 	}
@@ -120,6 +129,16 @@ func selectRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
 		}
 		start, end = prefix, keyspace.PrefixEnd(prefix)
 	}
+	return coordinator.KeyRange{Start: start, End: end}, nil
+}
+
+// selectPageRange returns the part of the requested range that follows the cursor.
+func selectPageRange(request *api.ScanRequest) (coordinator.KeyRange, error) {
+	whole, err := selectRange(request)
+	if err != nil {
+		return whole, err
+	}
+	start, end := whole.Start, whole.End
 	switch cursor, ok := cursorFormat.decode(request.Cursor); {
 	case len(request.Cursor) == 0:
 	case !ok:
@@ -158,17 +177,17 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 // returns the transaction's ID and the token for what was read.
 func (s service) readSnapshot(ctx context.Context, txnText string, read func(*client.Txn) error) (string, []byte, error) {
 	if txnText == "" {
-		id, err := s.createTxnID(ctx, nil)
+		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
 			return "", nil, err
 		}
-		txnText = id.String()
+		txnText = handle.String()
 	}
-	id, cluster, err := s.parseTxnID(ctx, txnText)
-	if err != nil {
+	handle, cluster, err := s.resolveHandle(ctx, txnText)
+	if err := cmp.Or(err, handle.checkSnapshot()); err != nil {
 		return "", nil, err
 	}
-	txn, err := cluster.Resume(ctx, id, coordinator.ReadSet{}, coordinator.Options{})
+	txn, err := cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{})
 	if err != nil {
 		return "", nil, err
 	}
@@ -180,6 +199,6 @@ func (s service) readSnapshot(ctx context.Context, txnText string, read func(*cl
 		}
 		return "", nil, err
 	}
-	token, err := encodeReadToken(id.StartTS, txn.ExportReadSet())
+	token, err := encodeReadToken(handle.id.StartTS, txn.ExportReadSet())
 	return txnText, token, err
 }

@@ -17,7 +17,7 @@ import (
 func TestJSONFormats(t *testing.T) {
 	h := startHarness(t)
 	txn := getField(t, h.post("Begin", `{"primary": "text"}`), "txn")
-	outcome := h.post("Commit", `{"txn": `+txn+`, "noReads": true, "mutations": [
+	outcome := h.post("Commit", `{"txn": `+txn+`, "noReads": true, "lockTtlMs": 10000, "mutations": [
 		{"key": "text", "put": "grüß"}, {"key": "empty", "put": ""}, {"keyBytes": "/w==", "putBytes": "/v8="},
 		{"key": "count", "add": -3}, {"key": "gone", "put": "x"}, {"key": "gone", "delete": true}]}`)
 	require.Equal(t, `"COMMITTED"`, getField(t, outcome, "state"), outcome)
@@ -89,6 +89,15 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"Read", `{"keys": [` + strings.Repeat(`"a",`, 1000) + `"a"]}`, tooLarge, "the limit is 1000"},
 		{"Read", `{"txn": "` + futureTxn + `", "keys": ["a"]}`, invalid, "ahead of the oracle"},
 		{"Abort", `{"txn": "` + futureTxn + `"}`, invalid, "ahead of the oracle"},
+		{"Commit", newCommit(`"mutations": [{"key": "a", "add": 1, "expected": ""}]`), invalid, "an add cannot have a condition"},
+		{"Commit", newCommit(`"mutations": [{"key": "a", "put": "", "expectAbsent": false}]`), invalid, "expect_absent is false"},
+		{"Commit", newCommit(`"lockTtlMs": 600001`), invalid, "lock TTL"},
+		{"Commit", newCommit(`"nextPrimary": "` + strings.Repeat("k", keyspace.MaxKeySize+1) + `"`), tooLarge, "next_primary"},
+		{"Commit", `{"txn": "AAAA~` + txn + `", "noReads": true}`, invalid, "damaged"},
+		{"Begin", `{"retryToken": "AAAA"}`, invalid, "retry_token is damaged"},
+		{"Wait", `{}`, invalid, "no range"},
+		{"Wait", `{"watches": [{}], "timeoutMs": 50001}`, tooLarge, "50s"},
+		{"Wait", `{"watches": [{}, {"changedAfterTxn": "x"}]}`, invalid, "watches[1]"},
 		{"Scan", `{"limit": 10001}`, tooLarge, "at most 10000"},
 		{"Scan", `{"prefix": "a", "end": "b"}`, invalid, "prefix is set together"},
 		{"Commit", newCommit(`"snapshotIsolation": true`), invalid, "2 of read_tokens, no_reads and snapshot_isolation"},

@@ -17,6 +17,7 @@ type tokenFormat byte
 const (
 	readTokenFormat tokenFormat = 2 // The payload is a wire.ValidateRequest without a commit timestamp.
 	cursorFormat    tokenFormat = 3 // The payload is the last key of a page.
+	attemptFormat   tokenFormat = 4 // The payload is an attemptHeader and a queue key.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// nextTxnTimeout is how long a commit's response waits for next_txn while the oracle is unavailable.
+const nextTxnTimeout = time.Second
+
+func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.Outcome, error) {
+	// A cancelled commit would abort the transaction, and so the retry of a caller that timed out.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	txn, err := s.resumeForCommit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	nextTxn, err := s.startNextTxn(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := txn.Commit(ctx); err != nil {
+		return nil, explainCommitError(err, txn.GetNextRetryState())
+	}
+	return &api.Outcome{State: api.State_COMMITTED, CommitTs: txn.Prepared().CommitTS, NextTxn: <-nextTxn}, nil
+}
+
+// startNextTxn obtains Outcome.next_txn in parallel with the commit. It is empty after a failure.
+func (s service) startNextTxn(ctx context.Context, request *api.CommitRequest) (<-chan string, error) {
+	primary, err := selectBytes("next_primary", request.NextPrimary, request.NextPrimaryBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(primary) > keyspace.MaxKeySize {
+		return nil, fmt.Errorf("next_primary is %w: %d bytes, the limit is %d", coordinator.ErrTooLarge, len(primary), keyspace.MaxKeySize)
+	}
+	result := make(chan string, 1)
+	go func() {
+		defer close(result)
+		ctx, cancel := context.WithTimeout(ctx, nextTxnTimeout)
+		defer cancel()
+		if handle, err := s.createHandle(ctx, primary, attemptState{isWriteOnly: true}); err == nil {
+			result <- handle.String()
+		}
+	}()
+	return result, nil
+}
+
+func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest) (*client.Txn, error) {
+	handle, cluster, err := s.resolveHandle(ctx, request.Txn)
+	if err != nil {
+		return nil, err
+	}
+	reads, err := decodeReadTokens(handle.id.StartTS, request.ReadTokens)
+	if err = cmp.Or(err, checkIsolationFields(request)); err == nil && !request.NoReads {
+		err = handle.checkSnapshot()
+	}
+	if err != nil {
+		return nil, err
+	}
+	txn, err := cluster.Resume(ctx, handle.id, reads, coordinator.Options{
+		LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Retry: handle.retry, HasOldStartTS: handle.isWriteOnly,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, mutation := range request.Mutations {
+		if err := bufferMutation(txn, mutation); err != nil {
+			return nil, fmt.Errorf("mutations[%d]: %w", index, err)
+		}
+	}
+	return txn, nil
+}
+
+// checkIsolationFields keeps a caller that forgot its read tokens from getting snapshot isolation.
+func checkIsolationFields(request *api.CommitRequest) error {
+	setCount := 0
+	for _, isSet := range []bool{len(request.ReadTokens) > 0, request.NoReads, request.SnapshotIsolation} {
+		if isSet {
+			setCount++
+		}
+	}
+	if setCount != 1 {
+		return newArgumentError("%d of read_tokens, no_reads and snapshot_isolation are set, expected 1: "+
+			"send the token of every Read and Scan, or no_reads if there was none", setCount)
+	}
+	return nil
+}
+
+func bufferMutation(txn *client.Txn, mutation *api.Mutation) error {
+	key, keyErr := selectBytes("key", mutation.Key, mutation.KeyBytes)
+	expected, conditionErr := selectExpectedValue(mutation)
+	if err := cmp.Or(keyErr, conditionErr); err != nil {
+		return err
+	}
+	put, remove := txn.Put, txn.Delete
+	if mutation.Condition != nil {
+		put = func(key, value []byte) error { return txn.PutIf(key, value, expected) }
+		remove = func(key []byte) error { return txn.DeleteIf(key, expected) }
+	}
+	switch operation := mutation.Operation.(type) {
+	case *api.Mutation_Put:
+		return put(key, []byte(operation.Put))
+	case *api.Mutation_PutBytes:
+		return put(key, operation.PutBytes)
+	case *api.Mutation_Add:
+		if mutation.Condition != nil {
+			return newArgumentError("an add cannot have a condition")
+		}
+		return txn.Add(key, operation.Add)
+	}
+	if !mutation.GetDelete() {
+		return newArgumentError("no operation, expected put, put_bytes, add or delete: true")
+	}
+	return remove(key)
+}
+
+// selectExpectedValue returns nil only for an absent key, or without a condition.
+func selectExpectedValue(mutation *api.Mutation) ([]byte, error) {
+	switch condition := mutation.Condition.(type) {
+	case *api.Mutation_Expected:
+		return append([]byte{}, condition.Expected...), nil
+	case *api.Mutation_ExpectedBytes:
+		return append([]byte{}, condition.ExpectedBytes...), nil
+	case *api.Mutation_ExpectAbsent:
+		if !condition.ExpectAbsent {
+			return nil, newArgumentError("expect_absent is false, expected true or no such field")
+		}
+	}
+	return nil, nil
+}
+
+// explainCommitError returns a *retryError if the primary record reported an abort for a transient cause.
+// A resumed commit that has no such report fails with ErrOutcomeUnknown or with a refusal.
+func explainCommitError(err error, retry coordinator.RetryState) error {
+	isTransient := coordinator.IsRetryable(err) || errors.Is(err, coordinator.ErrTxnTooOld)
+	if !isTransient || errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		return err
+	}
+	if len(retry.QueueKey) > maxMetadataKeySize {
+		retry.QueueKey, retry.IsShared = nil, false
+	}
+	return &retryError{fmt.Errorf("%w; %w", err, errRestart), attemptState{retry: retry}.encode()}
+}

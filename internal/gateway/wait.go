@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	maxWatchCount      = 1024
+	defaultWaitTimeout = 30 * time.Second
+	// maxWaitTimeout leaves time for the response within transferTimeout.
+	maxWaitTimeout = 50 * time.Second
+
+	// waitBudgetSize bounds the calls of Wait in progress, in bytes. Each counts as its request, plus
+	// requestOverhead, plus watchOverhead for each shard of each watch.
+	waitBudgetSize = 256 << 20
+	watchOverhead  = 256
+)
+
+func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitResponse, error) {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultWaitTimeout)
+	if timeout > maxWaitTimeout || len(request.Watches) > maxWatchCount {
+		return nil, fmt.Errorf("wait is %w: %d watches for %v, the limits are %d and %v",
+			coordinator.ErrTooLarge, len(request.Watches), timeout, maxWatchCount, maxWaitTimeout)
+	}
+	cluster, err := s.getClient()
+	if err != nil {
+		return nil, err
+	}
+	conditions, size := make([]coordinator.WatchCondition, len(request.Watches)), proto.Size(request)+requestOverhead
+	for index, watch := range request.Watches {
+		if conditions[index], err = convertWatch(watch); err != nil {
+			return nil, fmt.Errorf("watches[%d]: %w", index, err)
+		}
+		size += watchOverhead * countShards(conditions[index].Range, cluster.ShardCount())
+	}
+	if !s.waitBudget.TryAcquire(int64(size)) {
+		return nil, fmt.Errorf("the gateway is %w: its calls of Wait exceed %d MiB", coordinator.ErrOverloaded, waitBudgetSize>>20)
+	}
+	defer s.waitBudget.Release(int64(size))
+	// Idle workers would otherwise exhaust the budget of the commits that wake them.
+	ctx.Value(reservationKey{}).(*bufferbudget.Reservation).Release()
+
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	index, err := cluster.Wait(ctx, conditions)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return &api.WaitResponse{}, nil
+	}
+	return &api.WaitResponse{Fired: true, Index: uint32(index)}, err
+}
+
+func countShards(keyRange coordinator.KeyRange, shardCount int) int {
+	if _, isOnOneShard := keyspace.LocateRange(keyRange.Start, keyRange.End, shardCount); isOnOneShard {
+		return 1
+	}
+	return shardCount
+}
+
+func convertWatch(watch *api.Watch) (coordinator.WatchCondition, error) {
+	keyRange, err := selectRange(watch)
+	condition := coordinator.WatchCondition{Range: keyRange, Now: watch.NowNs}
+	if err != nil || watch.ChangedAfterTxn == "" {
+		return condition, err
+	}
+	handle, err := parseTxnHandle(watch.ChangedAfterTxn)
+	if err == nil && handle.id.LacksChecksum {
+		err = newArgumentError("changed_after_txn has no checksum")
+	}
+	condition.AfterTS = handle.id.StartTS
+	return condition, cmp.Or(err, handle.checkSnapshot())
+}

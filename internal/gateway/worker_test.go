@@ -1,0 +1,118 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv"
+	api "github.com/primakv/primakv/api/gateway"
+)
+
+func getErrorMetadata(t *testing.T, err error, name string) string {
+	t.Helper()
+	failure, ok := errors.AsType[*connect.Error](err)
+	require.True(t, ok, "%v", err)
+	return failure.Meta().Get(name)
+}
+
+func TestEachCommitSuppliesTheNextID(t *testing.T) {
+	h := startHarness(t)
+	keys, adds := newAdds("counter", 1)
+	lease := &api.Mutation{Key: "lease", Operation: &api.Mutation_Put{Put: ""}, Condition: &api.Mutation_ExpectAbsent{ExpectAbsent: true}}
+	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, NextPrimary: "lease", Mutations: append(adds, lease, newPut("state", "own"))}
+	first, err := h.commit(request)
+	require.NoError(t, err)
+	_, err = h.nodes[0].Read(t.Context(), &api.ReadRequest{Txn: first.NextTxn, Keys: keys})
+	requireCode(t, connect.CodeInvalidArgument, err)
+
+	// The ID is older than this write, with which it must neither conflict nor be reordered.
+	other, err := h.commit(&api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("state", "other")}})
+	require.NoError(t, err)
+	request.Txn, lease.Operation, lease.Condition = first.NextTxn, &api.Mutation_Delete{Delete: true}, &api.Mutation_ExpectedBytes{}
+	var second *api.Outcome
+	for _, node := range h.nodes {
+		second, err = node.Commit(t.Context(), request)
+		require.NoError(t, err)
+		require.Greater(t, second.CommitTs, other.CommitTs)
+	}
+	require.Equal(t, "own", h.read("", "state").Entries[0].GetValue())
+
+	request.Txn = second.NextTxn
+	_, err = h.commit(request)
+	requireCode(t, connect.CodeFailedPrecondition, err)
+	require.Equal(t, connect.EncodeBinaryHeader([]byte("lease")), getErrorMetadata(t, err, "primakv-condition-key-bin"))
+	require.Equal(t, api.State_ABORTED, h.getState(request.Txn))
+	h.requireCounters(keys, 2)
+}
+
+func TestRetryTokenGivesATurnAmongGoWorkers(t *testing.T) {
+	const commitCount = 20
+	h := startHarness(t)
+	h.write(newPut("hot", "."))
+	client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: h.endpoints})
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var workers errgroup.Group
+	for range 4 {
+		workers.Go(func() (err error) {
+			for err == nil && ctx.Err() == nil {
+				err = client.Update(t.Context(), func(txn *primakv.Txn) error {
+					value, err := txn.Get(t.Context(), []byte("hot"))
+					return errors.Join(err, txn.Put([]byte("hot"), value))
+				})
+			}
+			return err
+		})
+	}
+	attemptCount, retryToken := 0, ""
+	for committedCount := 0; committedCount < commitCount; attemptCount++ {
+		require.Less(t, attemptCount, 10*commitCount)
+		begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{Primary: "hot", RetryToken: retryToken})
+		require.NoError(t, err)
+		read, err := h.nodes[1].Read(ctx, &api.ReadRequest{Txn: begun.Txn, Keys: []string{"hot"}})
+		require.NoError(t, err)
+		_, err = h.nodes[attemptCount%3].Commit(ctx, &api.CommitRequest{
+			Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}, Mutations: []*api.Mutation{newPut("hot", read.Entries[0].GetValue()+"x")},
+		})
+		if retryToken = ""; err == nil {
+			committedCount++
+		} else {
+			requireCode(t, connect.CodeAborted, err)
+			retryToken = getErrorMetadata(t, err, "primakv-retry-token")
+		}
+	}
+	stop()
+	require.NoError(t, workers.Wait())
+	require.Equal(t, "."+strings.Repeat("x", commitCount), h.read("", "hot").Entries[0].GetValue())
+	t.Logf("%d commits took %d attempts", commitCount, attemptCount)
+}
+
+func TestWaitFiresForEntriesAndChanges(t *testing.T) {
+	h := startHarness(t)
+	snapshot := h.begin()
+	for index, watch := range []*api.Watch{{Prefix: "0/"}, {Prefix: "1/", ChangedAfterTxn: snapshot}} {
+		watches := []*api.Watch{{Prefix: "{empty}"}, watch}
+		response, err := h.nodes[index].Wait(t.Context(), &api.WaitRequest{Watches: watches, TimeoutMs: 1})
+		require.NoError(t, err)
+		require.False(t, response.Fired)
+
+		var waiting errgroup.Group
+		waiting.Go(func() (err error) {
+			response, err = h.nodes[index].Wait(t.Context(), &api.WaitRequest{Watches: watches})
+			return err
+		})
+		h.write(newPut(fmt.Sprint(index, "/job"), ""))
+		require.NoError(t, waiting.Wait())
+		require.True(t, response.Fired)
+		require.EqualValues(t, 1, response.Index)
+	}
+}
