@@ -45,8 +45,8 @@ func (c *Client) Close() error {
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //
-// While the cluster is overloaded, Update waits before it starts. It fails at once with ErrOverloaded,
-// and without calling fn, if that wait would take more than half of the time until the deadline of ctx.
+// A transaction waits for an overloaded shard. If too little time would then remain until the deadline
+// of ctx, Update fails with ErrOverloaded and does not rerun fn.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {
 	return c.run(ctx, applyOptions(options), fn)
 }
