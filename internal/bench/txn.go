@@ -37,9 +37,17 @@ type txnResult struct {
 func (r txnResult) isAcknowledged() bool { return r.err == nil && !r.isAbandoned }
 
 // chooseClient returns runClient or one of Options.ExtraClients. It does not use w.random, so that
-// the number of clients does not change the workload.
+// the number of clients does not change the workload. The clients come into use over the first three
+// quarters of the warm-up, because their connections would all be opened at once on the CPUs of one machine.
 func (w *worker) chooseClient(runClient *primakv.Client) *primakv.Client {
-	if index := rand.IntN(len(w.options.ExtraClients) + 1); index > 0 {
+	count, rampTime := len(w.options.ExtraClients), w.options.Warmup*3/4
+	if count == 0 {
+		return runClient
+	}
+	if elapsed := max(time.Since(w.recorder.start)+w.options.Warmup, 0); elapsed < rampTime {
+		count = int(float64(count) * elapsed.Seconds() / rampTime.Seconds())
+	}
+	if index := rand.IntN(count + 1); index > 0 {
 		return w.options.ExtraClients[index-1]
 	}
 	return runClient

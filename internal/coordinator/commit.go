@@ -142,6 +142,7 @@ func (m *commit) sendPrewrite(p *participant) {
 	id, body := m.prepared.ID, p.body.Prewrite
 	body.StartTs, body.Primary, body.Participants, body.TtlMs = id.StartTS, id.Primary, m.prepared.Participants, countMilliseconds(m.ttl)
 	p.isSent = true
+	m.scheduleHeartbeats()
 	m.sentCount++
 	m.pendingCount++
 	shard := p.shard // p has left the cache when the response arrives.

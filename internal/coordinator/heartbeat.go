@@ -49,7 +49,6 @@ func (c *Coordinator) trackCommit(m *commit) {
 	m.ttl = m.chooseTTL()
 	m.nextHeartbeatAt = c.loop.Now() + m.ttl/3
 	c.commits.pushBack(&m.node, m)
-	c.scheduleHeartbeats()
 }
 
 func (c *Coordinator) untrackCommit(m *commit) {

@@ -8,7 +8,7 @@ import (
 
 // evidenceCount is the number of consecutive timestamps that change the result of LoadShare.isSmall. One
 // is not enough, because the oracle skips a range at a leader change.
-const evidenceCount = 16
+const evidenceCount = 8
 
 // LoadShare tells whether a client runs less than half of a node's share of the cluster's transactions.
 // A node then batches its requests better than the client itself. The measure is the client's share of
@@ -24,7 +24,7 @@ type LoadShare struct {
 // NewLoadShare returns the share of a new client of a cluster in which nodeCount nodes lead shards.
 func NewLoadShare(nodeCount int) *LoadShare {
 	thresholdGap := 2 * int64(nodeCount)
-	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount * thresholdGap}
+	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount / 2 * thresholdGap}
 }
 
 // recordTimestamp counts a timestamp that was issued to the client.
