@@ -14,7 +14,10 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 		return err
 	}
 	options.UsesRetry, options.Timeout = true, getTimeout(ctx)
-	txn, err := c.chooseCoordinator().BeginLazily(options)
+	txn, isDone, err := c.beginFirstAttempt(ctx, options)
+	if !isDone {
+		return err
+	}
 	var previousErr error
 	for {
 		if err == nil {
@@ -33,11 +36,24 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 		}
 		w := c.newWaiter()
 		txn, previousErr = txn.Retry(w.done), err
-		var isDone bool
 		if isDone, err = c.waitForBegin(ctx, w, txn); !isDone {
 			return addPreviousError(err, previousErr)
 		}
 	}
+}
+
+// beginFirstAttempt defers the snapshot to the first read, unless the transaction must wait in any case.
+// isDone is as in wait.
+func (c *Client) beginFirstAttempt(ctx context.Context, options coordinator.Options) (txn *coordinator.Txn, isDone bool, err error) {
+	chosen := c.chooseCoordinator()
+	if !chosen.IsOverloaded() {
+		txn, err = chosen.BeginLazily(options)
+		return txn, true, err
+	}
+	w := c.newWaiter()
+	txn = chosen.Begin(options, w.done)
+	isDone, err = c.waitForBegin(ctx, w, txn)
+	return txn, isDone, err
 }
 
 // addPreviousError explains an interruption with the failure that made the retry necessary, if any.

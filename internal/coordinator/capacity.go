@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
@@ -57,6 +60,7 @@ func (t *Txn) endReservation(window *loadcontrol.Window) {
 // waitForCapacity calls send once b.window, which is not nil, has room. It calls fail instead if the
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
+	t.coordinator.updateOverload()
 	start := t.coordinator.loop.Now()
 	b.window.Wait(t.options.Timeout, func(failure *wire.Error) {
 		t.waitTime = t.coordinator.loop.Now() - start
@@ -71,6 +75,55 @@ func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
 			t.hasWaited = true
 			send()
 		}
+	})
+}
+
+// IsOverloaded reports whether transactions were last seen waiting for most shards. A new one should then
+// use Begin, which waits or fails before the caller has spent any time on it.
+func (c *Coordinator) IsOverloaded() bool { return c.overload.isGeneral.Load() }
+
+// overload lists the windows for which transactions wait although their shards respond.
+type overload struct {
+	bottlenecks []bottleneck
+	updatedAt   time.Duration
+	isGeneral   atomic.Bool // The bottlenecks affect nearly every transaction. Read on any goroutine.
+}
+
+// updateOverload does its work once per batch of the loop.
+func (c *Coordinator) updateOverload() {
+	o := &c.overload
+	if o.updatedAt == c.loop.Now() {
+		return
+	}
+	o.bottlenecks, o.updatedAt = o.bottlenecks[:0], c.loop.Now()
+	for shard := keyspace.GroupID(1); int(shard) <= c.shardCount; shard++ {
+		if window := c.router.GetWindow(shard); window.IsSaturated() {
+			o.bottlenecks = append(o.bottlenecks, bottleneck{shard, window})
+		} else if c.delegationWindow.IsSaturated() {
+			o.bottlenecks = append(o.bottlenecks, bottleneck{shard, c.delegationWindow})
+		}
+	}
+	if isGeneral := 2*len(o.bottlenecks) > c.shardCount; isGeneral != o.isGeneral.Load() {
+		o.isGeneral.Store(isGeneral)
+	}
+}
+
+// startWithCapacity is start for a new transaction, whose shards are unknown. In a general overload it
+// waits for any saturated one first, so that its snapshot is fresh.
+func (t *Txn) startWithCapacity(done func(error)) {
+	c := t.coordinator
+	var b bottleneck
+	if c.updateOverload(); c.IsOverloaded() {
+		chosen := c.overload.bottlenecks[c.loop.Rand().IntN(len(c.overload.bottlenecks))]
+		t.considerWindow(&b, chosen.shard, chosen.window)
+	}
+	if b.window == nil {
+		t.start(done)
+		return
+	}
+	t.waitForCapacity(b, func() { t.start(done) }, func(err error) {
+		t.state, t.failure = stateAborted, err
+		done(err)
 	})
 }
 

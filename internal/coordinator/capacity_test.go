@@ -109,3 +109,24 @@ func TestWaitAtTheDelegateLimitsTheClient(t *testing.T) {
 	d.client.loop.Advance(0)
 	require.Greater(t, len(d.client.exchanges), d.client.checked)
 }
+
+func TestBeginWaitsOnlyIfMostShardsAreSaturated(t *testing.T) {
+	h := newHarness(t)
+	for shard := keyspace.GroupID(1); shard <= testShardCount/2+1; shard++ {
+		h.advance(time.Millisecond)
+		h.begin(Options{})
+		h.fillWindow(shard)
+		h.windows[shard].Wait(0, func(*wire.Error) {})
+	}
+	h.advance(time.Millisecond)
+	begun := h.newResult()
+	h.coordinator.Begin(Options{}, begun.set)
+	h.advance(time.Millisecond)
+	require.False(t, begun.isDone)
+	require.True(t, h.coordinator.IsOverloaded())
+	for _, window := range h.windows[1 : testShardCount/2+2] {
+		window.RemoveRequest()
+	}
+	h.advance(time.Millisecond)
+	begun.expect()
+}

@@ -73,6 +73,7 @@ type Coordinator struct {
 
 	unusedTimestamps []unusedTimestamp // In order of arrival.
 
+	overload overload
 	// delegationWindow counts the delegated commits, and follows their waits for the delegates' windows.
 	delegationWindow *loadcontrol.Window
 	isDelegating     bool // The latest result of loadShare.isSmall for a commit.

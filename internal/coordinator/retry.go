@@ -58,7 +58,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	next := &Txn{coordinator: t.coordinator, options: t.options, primary: t.options.Primary, isLazy: t.isLazy, previousSize: t.keys.writeSize}
 	next.options.Retry = t.GetNextRetryState()
 	t.coordinator.loop.Post(func() {
-		next.hasWaited = t.hasWaited && next.options.Retry.QueueKey != nil
+		next.hasWaited = next.options.Retry.QueueKey != nil // The holder of a turn delays its whole queue.
 		next.startWhenDue(done)
 	})
 	return next
@@ -80,7 +80,7 @@ func (t *Txn) startWhenDue(done func(error)) {
 	case retry.Attempt > 0:
 		t.startAfterBackoff(done)
 	default:
-		t.start(done)
+		t.startWithCapacity(done)
 	}
 }
 

@@ -74,6 +74,9 @@ func (w *Window) GetUsage() float64 {
 // IsReduced reports whether queue delays have lowered the limit.
 func (w *Window) IsReduced() bool { return w.limiter.limit < baseLimit }
 
+// IsSaturated reports whether transactions wait although the leader responds.
+func (w *Window) IsSaturated() bool { return len(w.waiters) > 0 && !w.isSuspended }
+
 // IsOpen reports whether a transaction may send requests without calling Wait.
 func (w *Window) IsOpen() bool { return len(w.waiters) == 0 && w.GetUsage() < 1 }
 
