@@ -29,7 +29,7 @@ type Caller struct {
 // Dial returns a Caller that connects on demand. tlsConfig may be nil.
 func Dial(endpoints []string, tlsConfig *tls.Config) *Caller {
 	c := &Caller{Loop: eventloop.StartRunner(), closed: make(chan struct{})}
-	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}})
+	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, HasPriority: true})
 	c.Router = router.New(router.Config{Loop: c.Loop, Sender: c.pool, Seeds: endpoints})
 	return c
 }

@@ -2,13 +2,33 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
+
+	"github.com/primakv/primakv/internal/transport"
 )
+
+// clientHandshakesPerProcessor is the TLS handshakes per second that use about a third of a processor.
+const clientHandshakesPerProcessor = 400
+
+// refusalFilter drops the line that net/http logs for each handshake above the budget.
+type refusalFilter struct{ slog.Handler }
+
+// Handle implements slog.Handler.
+func (f refusalFilter) Handle(ctx context.Context, record slog.Record) error {
+	if strings.HasSuffix(record.Message, transport.ErrHandshakeBudget.Error()) {
+		return nil
+	}
+	return f.Handler.Handle(ctx, record)
+}
 
 // listen binds config.Listen, and returns the listener and the advertised address.
 func listen(config Config) (net.Listener, string, error) {
@@ -31,7 +51,8 @@ func listen(config Config) (net.Listener, string, error) {
 	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
-		tlsConfig.NextProtos = []string{"h2", "http/1.1"} // The transport offers neither, and so gets HTTP/1.1.
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		transport.LimitHandshakes(tlsConfig, clientHandshakesPerProcessor*runtime.GOMAXPROCS(0))
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, net.JoinHostPort(host, strconv.Itoa(port)), nil

@@ -23,8 +23,6 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
-	// maxPeerRedialDelay is below that of clients, so that a restarted node hears from its few peers first.
-	maxPeerRedialDelay = 100 * time.Millisecond
 )
 
 // network is a node's listener and its connections to other nodes. It runs before the node exists,
@@ -64,7 +62,7 @@ func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
 	n := &network{logger: config.Logger, bufferLimit: splitMemory(config.MemoryLimit).network, started: make(chan struct{})}
 	n.pool = transport.NewPool(transport.PoolConfig{
-		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, MaxRedialDelay: maxPeerRedialDelay,
+		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, HasPriority: true,
 	})
 	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
 	var protocols http.Protocols
@@ -76,7 +74,7 @@ func startNetwork(listener net.Listener, address string, config Config, onFailur
 		Protocols:         &protocols,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(refusalFilter{config.Logger.Handler()}, slog.LevelWarn),
 	}
 	n.serving.Go(func() {
 		if err := n.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -20,8 +20,8 @@ const (
 	// nextAddressDelay is RFC 8305's delay between the dials to the addresses of one name.
 	nextAddressDelay = 250 * time.Millisecond
 	// The delay between two dials is in this range, before jitter.
-	minRedialDelay        = 100 * time.Millisecond
-	defaultMaxRedialDelay = time.Second
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = time.Second
 )
 
 var errHandshake = errors.New("handshake")
@@ -43,6 +43,13 @@ func (b redialBackoff) advance(start, end time.Time, cause error, maxDelay time.
 	}
 	delay := min(max(2*b.delay, minRedialDelay), maxDelay)
 	return redialBackoff{delay, end.Add(addJitter(delay))}
+}
+
+func (p *Pool) getMaxRedialDelay() time.Duration {
+	if p.config.HasPriority {
+		return minRedialDelay
+	}
+	return maxRedialDelay
 }
 
 // upgradedSocket has completed the handshake.
@@ -79,7 +86,10 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 
 func (p *Pool) newTLSConfig(address string) *tls.Config {
 	config := p.config.TLS.Clone()
-	config.NextProtos = nil // HTTP/2 has no Upgrade.
+	config.NextProtos = []string{"http/1.1"} // HTTP/2 has no Upgrade.
+	if !p.config.HasPriority {
+		config.NextProtos = append(config.NextProtos, clientProtocol)
+	}
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // The lookup has already parsed address.

@@ -106,7 +106,7 @@ func (p *Pool) watchConnection(c *connection, address string, handshakeTime time
 				// A peer that has just resumed answers at its next tick.
 				abortTick = tickCount + maxUnansweredTicks + int(probeTime/livenessInterval)
 			} else {
-				probeTick += 1 + int(addJitter(p.config.MaxRedialDelay)/livenessInterval)
+				probeTick += 1 + int(addJitter(p.getMaxRedialDelay())/livenessInterval)
 			}
 		}
 	})

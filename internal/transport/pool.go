@@ -38,8 +38,9 @@ type PoolConfig struct {
 	Logger *slog.Logger
 	// Resolver defaults to net.DefaultResolver.
 	Resolver Resolver
-	// MaxRedialDelay bounds the backoff after failed handshakes, before jitter. The default is 1 s.
-	MaxRedialDelay time.Duration
+	// HasPriority marks the few pools of nodes and administrators. They do not back off and are exempt from
+	// LimitHandshakes, so they reach a restarted node before its clients do.
+	HasPriority bool
 }
 
 // connectionMap is keyed by address.
@@ -68,7 +69,6 @@ func NewPool(config PoolConfig) *Pool {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Resolver = cmp.Or[Resolver](config.Resolver, net.DefaultResolver)
-	config.MaxRedialDelay = cmp.Or(config.MaxRedialDelay, defaultMaxRedialDelay)
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, backoffs: map[string]redialBackoff{}}
 	p.connections.Store(&connectionMap{})
@@ -179,7 +179,7 @@ func (p *Pool) runConnection(connection *connection, address string, backoff red
 
 	p.mutex.Lock()
 	p.updateConnections(func(connections connectionMap) { delete(connections, address) })
-	p.backoffs[address] = backoff.advance(start, time.Now(), context.Cause(connection.ctx), p.config.MaxRedialDelay)
+	p.backoffs[address] = backoff.advance(start, time.Now(), context.Cause(connection.ctx), p.getMaxRedialDelay())
 	isClosed := p.isClosed
 	p.mutex.Unlock()
 	if !isClosed {
