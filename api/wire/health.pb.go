@@ -206,7 +206,7 @@ type HealthProbe struct {
 	// The remaining fields describe the sender. run_id is random, and changes when it restarts.
 	RunId     uint64          `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Condition HealthCondition `protobuf:"varint,4,opt,name=condition,proto3,enum=primakv.wire.HealthCondition" json:"condition,omitempty"`
-	// The longest delay of any cause, in the short and in the long window. A saturated sender raises the first.
+	// The longest delay of any cause, in the short and in the long window. A bulk load raises both.
 	PeakDelayNs         int64 `protobuf:"varint,5,opt,name=peak_delay_ns,json=peakDelayNs,proto3" json:"peak_delay_ns,omitempty"`
 	LongTermPeakDelayNs int64 `protobuf:"varint,7,opt,name=long_term_peak_delay_ns,json=longTermPeakDelayNs,proto3" json:"long_term_peak_delay_ns,omitempty"`
 	// It has synced its log recently.

@@ -12,6 +12,7 @@ import (
 type LoopMeter struct {
 	loop                   eventloop.Loop
 	ticks, syncs, queueing history
+	bulkLoads              history         // Only whether an interval has a delay matters.
 	syncStarts             []time.Duration // Of the syncs in progress, the oldest first.
 
 	mutex  sync.Mutex // Guards the delays as of the last tick.
@@ -34,6 +35,12 @@ func (m *LoopMeter) RecordQueueing(delay time.Duration) {
 	m.queueing.recordDelay(now-delay, now)
 }
 
+// RecordBulkLoad records that large requests were most of the recent writes.
+func (m *LoopMeter) RecordBulkLoad() {
+	now := m.loop.Now()
+	m.bulkLoads.recordDelay(now-1, now)
+}
+
 // RecordTick records that a timer with the period Config.Interval, which was due at dueAt, runs now.
 func (m *LoopMeter) RecordTick(dueAt time.Duration) {
 	now := m.loop.Now()
@@ -45,6 +52,9 @@ func (m *LoopMeter) RecordTick(dueAt time.Duration) {
 	defer m.mutex.Unlock()
 	for scale := range timescaleCount {
 		m.delays[scale] = nodeDelays{cpu: m.ticks[scale].summarize(now), disk: m.syncs[scale].summarize(now), queueing: m.queueing[scale].summarize(now)}
+		if m.bulkLoads[scale].summarize(now).peak > 0 {
+			m.delays[scale].allowance = bulkLoadDelay
+		}
 	}
 }
 

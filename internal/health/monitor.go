@@ -24,10 +24,9 @@ const (
 	speedFactor = 2
 	// minExcessDelay is about what a leadership transfer costs the requests that meet it.
 	minExcessDelay = 20 * time.Millisecond
-	// A node whose sustained delay exceeds saturationDelay, the latency target of a whole transaction, is
-	// saturated. Under such a load, nodes in working order have bursts of burstFactor times that excess.
-	saturationDelay = 25 * time.Millisecond
-	burstFactor     = 10
+	// bulkLoadDelay is what a node in working order may have during a bulk load, in which the nodes stall
+	// in turn as they allocate and collect memory.
+	bulkLoadDelay = 500 * time.Millisecond
 )
 
 func isExcessive(delay, reference time.Duration) bool {
@@ -62,24 +61,25 @@ type assessment struct {
 }
 
 // nodeDelays holds the delays of one node by cause.
-type nodeDelays struct{ cpu, disk, network, queueing summary }
+type nodeDelays struct {
+	cpu, disk, network, queueing summary
+	allowance                    time.Duration // bulkLoadDelay or 0.
+}
 
 // getPeak includes the delays that come from the load.
-func (d nodeDelays) getPeak() time.Duration { return d.merge().merge(d.queueing).peak }
-
-// getExpectedPeak adds the burst that a saturated node may have next.
-func (d nodeDelays) getExpectedPeak() time.Duration {
-	return d.getPeak() + burstFactor*max(0, d.merge().merge(d.queueing).sustained-saturationDelay)
-}
+func (d nodeDelays) getPeak() time.Duration { return max(d.merge().peak, d.queueing.peak, d.allowance) }
 
 // merge combines the delays for which the node is responsible.
 func (d nodeDelays) merge() summary { return d.cpu.merge(d.disk).merge(d.network) }
 
-// findCause attributes the sustained delay. A late loop also prolongs the measured syncs and round
-// trips, which have more samples than the timer, so a fraction of their delay suffices to blame the CPU.
+// isCausedByCPU reports whether a late loop explains delay. It also prolongs the measured syncs and round
+// trips, while the timer may sample only a fraction of it.
+func (d nodeDelays) isCausedByCPU(delay time.Duration) bool { return d.cpu.peak >= delay/4 }
+
+// findCause attributes the sustained delay.
 func (d nodeDelays) findCause() wire.DelayCause {
 	switch delay := d.merge().sustained; {
-	case d.cpu.peak >= delay/4:
+	case d.isCausedByCPU(delay):
 		return wire.DelayCause_DELAY_CPU
 	case d.disk.sustained == delay:
 		return wire.DelayCause_DELAY_DISK
@@ -97,7 +97,7 @@ func NewMonitor(config Config) *Monitor {
 // AddLoop returns the meter of one of the node's loops. It is called before the loops use the monitor.
 func (m *Monitor) AddLoop(loop eventloop.Loop) *LoopMeter {
 	empty := newHistory(m.config.Interval)
-	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty, queueing: empty}
+	meter := &LoopMeter{loop: loop, ticks: empty, syncs: empty, queueing: empty, bulkLoads: empty}
 	m.meters = append(m.meters, meter)
 	return meter
 }
@@ -120,7 +120,7 @@ func (m *Monitor) Tick() {
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	// The local node's own delays are part of each round trip.
-	reference, probe := m.delays[shortTerm].getExpectedPeak(), m.makeProbe(now)
+	reference, probe := m.delays[shortTerm].getPeak(), m.makeProbe(now)
 	for _, p := range m.peers {
 		p.unansweredTicks++
 		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
@@ -134,14 +134,19 @@ func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays node
 	for _, meter := range m.meters {
 		loop := meter.getDelays(scale)
 		delays.cpu, delays.disk, delays.queueing = delays.cpu.merge(loop.cpu), delays.disk.merge(loop.disk), delays.queueing.merge(loop.queueing)
+		delays.allowance = max(delays.allowance, loop.allowance)
 	}
-	var sustained, peaks []time.Duration
+	var sustained, brief, peaks []time.Duration
 	for _, p := range m.peers {
 		if roundTrips := p.roundTrips[scale].summarize(now); roundTrips.peak > 0 {
-			sustained, peaks = append(sustained, roundTrips.sustained), append(peaks, roundTrips.peak)
+			sustained, brief, peaks = append(sustained, roundTrips.sustained), append(brief, roundTrips.brief), append(peaks, roundTrips.peak)
 		}
 	}
-	delays.network = summary{computeLowerMedian(sustained), computeLowerMedian(peaks)}
+	delays.network = summary{computeLowerMedian(sustained), computeLowerMedian(brief), computeLowerMedian(peaks)}
+	// Brief stalls of most links are as many separate events, unless one late loop caused them all.
+	if scale == shortTerm && !delays.isCausedByCPU(delays.network.brief) {
+		delays.network.sustained = delays.network.brief
+	}
 	return delays
 }
 
@@ -167,7 +172,7 @@ func (m *Monitor) getPeerDelay(scale timescale) (delay time.Duration, isKnown bo
 func (m *Monitor) findExcessDelay(scale timescale) *wire.NodeHealth {
 	delay := m.delays[scale].merge().sustained
 	peerDelay, isKnown := m.getPeerDelay(scale)
-	if !isKnown || !isExcessive(delay, peerDelay) {
+	if !isKnown || !isExcessive(delay, max(peerDelay, m.delays[scale].allowance)) {
 		return nil
 	}
 	return &wire.NodeHealth{Cause: m.delays[scale].findCause(), DelayUs: uint64(delay.Microseconds()), PeerDelayUs: uint64(peerDelay.Microseconds())}

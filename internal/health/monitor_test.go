@@ -90,13 +90,25 @@ func TestSyncDelaysAreComparedWithPeers(t *testing.T) {
 
 func TestQueueingOnPeersRaisesTheThreshold(t *testing.T) {
 	scheduler, nodes := startNodes()
-	nodes[0].syncDelay = 390 * time.Millisecond
-	for range 30 {
+	nodes[0].syncDelay = 90 * time.Millisecond
+	for range 100 {
 		nodes[1].meters[0].RecordQueueing(time.Second)
 		nodes[2].meters[0].RecordQueueing(50 * time.Millisecond)
 		scheduler.Advance(testInterval)
 	}
 	require.Equal(t, []wire.HealthCondition{normal, normal, normal}, listConditions(nodes[0]))
+}
+
+func TestBulkLoadExcusesAllButAStall(t *testing.T) {
+	for syncDelay, expected := range map[time.Duration]wire.HealthCondition{500 * time.Millisecond: normal, time.Hour: slow} {
+		scheduler, nodes := startNodes()
+		nodes[0].syncDelay = syncDelay
+		for range 100 {
+			nodes[0].meters[0].RecordBulkLoad()
+			scheduler.Advance(testInterval)
+		}
+		require.Equal(t, expected, nodes[1].GetCondition(0))
+	}
 }
 
 func TestSingleStallIsTolerated(t *testing.T) {

@@ -73,7 +73,7 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	}
 	return &wire.HealthProbe{
 		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.delays[shortTerm].disk.peak > 0,
-		PeakDelayNs: int64(m.delays[shortTerm].getExpectedPeak()), LongTermPeakDelayNs: int64(m.delays[longTerm].getPeak()),
+		PeakDelayNs: int64(m.delays[shortTerm].getPeak()), LongTermPeakDelayNs: int64(m.delays[longTerm].getPeak()),
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	// toleratedIntervalCount is how many of them may be slow without effect, as in one garbage
 	// collection or one retransmission timeout.
 	toleratedIntervalCount = windowLength / 4
+	// briefIntervalCount is the number of short intervals that one retransmission timeout overlaps.
+	briefIntervalCount = 3
 )
 
 // timescale selects a window of a history.
@@ -48,11 +50,12 @@ type window struct {
 // summary describes the delays of a window.
 type summary struct {
 	sustained time.Duration // The longest apart from toleratedIntervalCount intervals.
+	brief     time.Duration // The longest that briefIntervalCount intervals reach.
 	peak      time.Duration
 }
 
 func (s summary) merge(other summary) summary {
-	return summary{max(s.sustained, other.sustained), max(s.peak, other.peak)}
+	return summary{max(s.sustained, other.sustained), max(s.brief, other.brief), max(s.peak, other.peak)}
 }
 
 func (w *window) advanceTo(now time.Duration) {
@@ -75,7 +78,7 @@ func (w *window) summarize(now time.Duration) summary {
 	w.advanceTo(now)
 	sorted := w.delays
 	slices.Sort(sorted[:])
-	return summary{sustained: sorted[windowLength-1-toleratedIntervalCount], peak: sorted[windowLength-1]}
+	return summary{sustained: sorted[windowLength-1-toleratedIntervalCount], brief: sorted[windowLength-briefIntervalCount], peak: sorted[windowLength-1]}
 }
 
 // computeLowerMedian returns the highest value that more than half of values reach, or 0 if there are

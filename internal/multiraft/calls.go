@@ -42,6 +42,7 @@ func (w *worker) Serve(requests []*wire.Request, responder rpc.Responder) int {
 		if isServing && !r.machine.CanServe(request) {
 			return index
 		}
+		w.countWriteCost(request)
 		w.routeCall(rpc.Call{Request: request, Responder: responder})
 	}
 	return len(requests)

@@ -7,6 +7,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
 // The health monitor runs on the loop of the metadata group, and its probes are messages of that group.
@@ -32,7 +33,23 @@ func (w *worker) setTopology(t *topology) {
 	}
 }
 
+// countWriteCost adds a large prewrite to w.bulkCostExcess, and subtracts any other.
+func (w *worker) countWriteCost(request *wire.Request) {
+	var cost loadcontrol.Cost
+	for _, mutation := range request.GetPrewrite().GetMutations() {
+		cost += loadcontrol.GetWriteCost(len(mutation.GetValue()))
+	}
+	if cost < loadcontrol.MinLargeCost {
+		cost = -cost
+	}
+	w.bulkCostExcess += cost
+}
+
 func (w *worker) tickHealth() {
+	if w.bulkCostExcess > 0 {
+		w.writer.meter.RecordBulkLoad()
+	}
+	w.bulkCostExcess = min(w.bulkCostExcess, 0) * 9 / 10 // The small writes of about a second must be outweighed.
 	w.writer.meter.RecordQueueing(w.queue.GetDelay())
 	for _, r := range w.replicas {
 		r.recordEntryDelay()

@@ -31,7 +31,8 @@ type worker struct {
 	runID           uint64                      // Random. It stands for that of a replica that the node does not have.
 
 	nextTickAt      time.Duration
-	checkpointCount int // The checkpoints in progress.
+	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
+	checkpointCount int              // The checkpoints in progress.
 	isShuttingDown  bool
 }
 
