@@ -15,6 +15,8 @@
 // Transactions that read and write the same key commit one at a time. [Txn.Add] lets counters be
 // updated concurrently, and [ScanOptions].SkipLocked gives concurrent workers different entries.
 //
+// [Txn.Watch] and [Client.WaitForEntry] wait for a change or for such an entry without polling.
+//
 // # Errors
 //
 // Test errors with [errors.Is]. If a read or a commit fails with [ErrConflict], [ErrTxnAborted],

@@ -39,19 +39,16 @@ func sendReceipt(ctx context.Context) error {
 		return err
 	}
 
-	// A worker claims the job. It would poll again after ErrEmpty, or if the job has expired.
-	var lease jobqueue.Lease
-	if err := client.Update(ctx, func(txn *primakv.Txn) (err error) {
-		job, lease, err = queue.Claim(ctx, txn, "acme", 0, time.Now())
-		return err
-	}); err != nil || job.State == jobqueue.Dead {
+	// A worker waits until it has claimed a job.
+	claimed, err := queue.WaitAndClaim(ctx, client, "acme", 1)
+	if err != nil {
 		return err
 	}
-	fmt.Printf("sending %s\n", job.Payload)
+	fmt.Printf("sending %s\n", claimed[0].Job.Payload)
 
 	// This fails with ErrLeaseLost if the job was requeued in the meantime.
 	return client.Update(ctx, func(txn *primakv.Txn) error {
-		_, err := queue.Complete(ctx, txn, lease, time.Now())
+		_, err := queue.Complete(ctx, txn, claimed[0].Lease, time.Now())
 		return err
 	})
 }
