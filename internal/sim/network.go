@@ -23,6 +23,7 @@ type link struct{ from, to string }
 // network delivers encoded frames between endpoints, each with its own random delay.
 type network struct {
 	scheduler  *eventloop.Scheduler
+	minLatency time.Duration
 	latency    time.Duration // The most that an ordinary message takes.
 	faults     networkFaults
 	packetLoss packetLoss
@@ -72,7 +73,7 @@ func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Fra
 		return
 	}
 	for isCopyDue := true; isCopyDue; isCopyDue = random.Float64() < n.faults.duplication {
-		delay := drawDuration(random, n.latency) + n.drawRetransmissionDelay(route)
+		delay := n.minLatency + drawDuration(random, n.latency-n.minLatency) + n.drawRetransmissionDelay(route)
 		if random.Float64() < n.faults.longDelay {
 			delay = drawDuration(random, 2*time.Second>>random.IntN(8))
 		}
