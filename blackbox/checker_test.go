@@ -83,6 +83,9 @@ func (c *checker) checkRealTimeOrder(history []*txnRecord) {
 	}
 	var events []event
 	for _, r := range history {
+		if r.ID.StartTS == 0 && len(r.Operations)+len(r.Reports) == 0 {
+			continue // Txn.ID obtained no snapshot, as in a failed Begin, and no later call succeeded.
+		}
 		events = append(events, event{r.Invoked, r.ID.StartTS, r, true}, event{r.Returned, r.ID.StartTS, r, false})
 		for _, report := range r.Reports {
 			if report.State == primakv.Committed {
