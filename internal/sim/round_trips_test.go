@@ -56,6 +56,7 @@ func addWrites(body ...step) []step {
 }
 
 func (s *simulation) measureTxn(t *testing.T, body []step) (latency time.Duration) {
+	s.scheduler.Advance(50 * time.Millisecond) // An entry with the previous Finalize would delay the next one.
 	s.runUntilDone(func(done func()) {
 		a := s.operator.newAttempt(body, false)
 		a.onEnd = func(err error) {
