@@ -78,13 +78,14 @@ func proxyConnection(client net.Conn, nodeAddress string) {
 	if err != nil || upgrade.Write(node) != nil {
 		return
 	}
+	const headerSize = 12
 	for {
 		header, err := requests.Peek(4)
 		if err != nil {
 			return
 		}
-		encoded, frame := make([]byte, 4+binary.BigEndian.Uint32(header)), &wire.Frame{}
-		if _, err := io.ReadFull(requests, encoded); err != nil || frame.UnmarshalVT(encoded[4:]) != nil {
+		encoded, frame := make([]byte, headerSize+binary.BigEndian.Uint32(header)), &wire.Frame{}
+		if _, err := io.ReadFull(requests, encoded); err != nil || frame.UnmarshalVT(encoded[headerSize:]) != nil {
 			return
 		}
 		if slices.ContainsFunc(frame.Requests, func(request *wire.Request) bool { return request.GetCommit() != nil }) {

@@ -185,7 +185,8 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{},
 		{Group: 1},
 		{Group: 3, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}},
-		{Group: 1, Body: newTimestampRequest().Body},
+		{Group: 1, Body: &wire.Request_Pin{Pin: new(wire.PinRequest)}},
+		{Group: 1, Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, Above: 1 << 30}}},
 		newAdminRequest(new(wire.AdminRequest)),
 		newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_PrepareCluster{PrepareCluster: new(wire.PrepareClusterRequest)}}),
 	} {

@@ -21,13 +21,23 @@ type client struct {
 	monitoredJobCount int
 }
 
+// Node counts for coordinator.NewLoadShare that select the path of a client's commits.
+const (
+	alwaysDelegate    = 0
+	sometimesDelegate = 1
+	neverDelegate     = 1 << 30
+)
+
 func (s *simulation) startClient() *client {
+	return s.startClientWithShare(drawOne(s.scheduler.Rand(), []int{alwaysDelegate, sometimesDelegate, neverDelegate}))
+}
+
+func (s *simulation) startClientWithShare(nodeCount int) *client {
 	s.clientCount++
 	c := &client{endpoint: s.network.attach(fmt.Sprint("client-", s.clientCount)), sim: s, seeds: s.listNodeAddresses()}
 	c.receiver = c
 	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds, IsClient: true})
-	// A node count of 0 makes the client always delegate, and one of 1 makes it alternate.
-	loadShare := coordinator.NewLoadShare(drawOne(c.Rand(), []int{0, 1, 1000}))
+	loadShare := coordinator.NewLoadShare(nodeCount)
 	c.coordinator = coordinator.New(coordinator.Config{Loop: c.process, Router: c.router, ShardCount: s.settings.shardCount, LoadShare: loadShare})
 	return c
 }

@@ -29,6 +29,7 @@ const (
 type latencyRun struct {
 	*simulation
 	t         *testing.T
+	senders   [2]*client // A direct and a delegating client, which take turns.
 	startedAt time.Duration
 	latencies []time.Duration // In the order of the starts, which are txnInterval apart.
 }
@@ -40,6 +41,7 @@ func startLatencyRun(t *testing.T, seed uint64, nodeCount, shardCount int) *late
 	require.NoError(t, s.createCluster())
 	s.scheduler.Advance(3 * time.Second)
 	r := &latencyRun{simulation: s, t: t, startedAt: s.scheduler.Now()}
+	r.senders = [2]*client{s.startClientWithShare(neverDelegate), s.startClientWithShare(alwaysDelegate)}
 	r.startTxns()
 	s.scheduler.Advance(2 * time.Second)
 	return r
@@ -77,7 +79,7 @@ func (r *latencyRun) updateKeys(keys [][]byte, onCommit func()) {
 			txn.Commit(continueWith(onCommit))
 		}))
 	})
-	txn = r.operator.coordinator.Begin(coordinator.Options{}, runAttempt)
+	txn = r.senders[len(r.latencies)%2].coordinator.Begin(coordinator.Options{}, runAttempt)
 }
 
 // computePercentile covers the transactions that started in [start, end).
