@@ -25,6 +25,9 @@ func TestRoundTrips(t *testing.T) {
 	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
 	require.NoError(t, s.createCluster())
 	require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
+	s.operator.coordinator = coordinator.New(coordinator.Config{
+		Loop: s.operator.process, Router: s.operator.router, ShardCount: s.settings.shardCount, LoadShare: coordinator.NewLoadShare(s.settings.nodeCount),
+	})
 
 	for _, test := range []struct {
 		name     string
