@@ -55,3 +55,31 @@ Options that were considered:
 - **Partition counts.** A read in every claim would add a request and a validation. Each `Queue` scans the few stored counts every 10 s.
 
 Not repaired: a duplicate that the first release stored with an equal `ReadyAt` left one entry but counted two.
+
+## Batches
+
+These figures are from 12 CPUs of a machine whose other CPUs were busy.
+
+**Several claims in one transaction.** Each scan fetched the entries that the transaction had already deleted, one per round trip.
+Growing the page with the hidden entries leaves O(n log n) round trips and O(n²) bytes, and now serves plain and reverse scans. A forward `SkipLocked`
+scan also starts after the entries that earlier ones returned and the transaction deleted. One run of `go test ./jobqueue -bench ClaimsInOneTxn`:
+
+| claims | before | after |
+| ---: | ---: | ---: |
+| 50 | 130 ms | 21 ms |
+| 400 | 6,939 ms | 125 ms |
+| 3,200 | | 1,020 ms |
+
+**Every operation in batches.** `bench batch` on 3 nodes with 16 shards and 9 CPUs, three alternating runs:
+
+| batch size | workers | jobs per second | p50 of a transaction | server CPU per job |
+| ---: | ---: | --- | ---: | ---: |
+| 1 | 64 | 2,730; 2,551; 2,664 | 4.5 ms | 2,200 µs |
+| 1 | 2,048 | 14,106; 14,827; 15,463 | 24 ms | 450 µs |
+| 100 | 64 | 35,500; 38,643; 37,771 | 32 ms | 190 µs |
+
+Batches give the same workers 14 times the jobs, but a saturated cluster only 2.5 times, which misses the target of 5. Under load, single jobs already share
+frames, log entries and syncs. What remains is work per key: a job writes 15 keys on 3 replicas, checks 5 conditions and reads 2 keys. Applying entries is half of
+the servers' profile, and no function of the store has more than 4% by itself. `bench load` on the same CPUs wrote 1.2 million keys of 100 bytes per second, with no condition, read or
+deletion, and 5 times the single rate would need 1.1 million. Only fewer keys per job would reach it, such as one lease per batch. That was not built:
+it changes the layout that workers in all languages share, and ties the jobs of a batch to one expiry.

@@ -92,11 +92,12 @@ func (r Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "throughput\t%.0f txn/s (%d in %.1f s, %.2f attempts each)\n", r.TxnPerSecond, r.Acknowledged, r.DurationSeconds, r.AttemptsPerTxn)
 	fmt.Fprintf(table, "latency\tp50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms\n", r.P50Milliseconds, r.P99Milliseconds, r.P999Milliseconds, r.MaxMilliseconds)
-	if r.KeysWritten > 0 {
+	switch {
+	case r.KeysWritten > 0:
 		fmt.Fprintf(table, "keys\t%d at %.0f keys/s\n", r.KeysWritten, r.KeysPerSecond)
-	} else if r.JobsPerSecond > 0 {
+	case r.JobsPerSecond > 0:
 		fmt.Fprintf(table, "jobs\t%.0f jobs/s\n", r.JobsPerSecond)
-	} else {
+	default:
 		fmt.Fprintf(table, "p99 by tenant\tbusiest %.2f ms, others %.2f ms\n", r.BusiestTenantP99, r.OtherTenantsP99)
 	}
 	fmt.Fprintf(table, "client CPU\t%.0f µs/txn, %.2f cores\n", r.ClientCPUPerTxn, r.ClientCores)
