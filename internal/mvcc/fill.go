@@ -10,6 +10,7 @@ import (
 // Limits of one fill. The minimum reads ahead for the following head scans of a queue.
 const (
 	minFillKeys        = 16
+	minBulkKeys        = 256
 	maxFillKeys        = 1024
 	maxFillBytes       = 256 << 10
 	maxFillSkippedKeys = 16 << 10
@@ -48,6 +49,7 @@ type rangeFill struct {
 	entryLimit, skipLimit int
 	isCached              func(key []byte) bool // Lets readEngine omit keys. It is nil outside the loop.
 
+	endState   keyState  // Of the key at which the window ends.
 	emptySince Timestamp // The tombstones that readEngine has skipped are at or below it.
 }
 
@@ -57,10 +59,7 @@ func (t *traversal) planPreload() *Preload {
 	// The limit grows with the keys that a repeated scan passes, and so amortizes the repetition.
 	keyLimit := min(max(minFillKeys, t.expectedCount-t.visitedCount, t.visitedCount), maxFillKeys)
 	fill := &rangeFill{window: t.remaining, step: t.step, entryLimit: keyLimit, skipLimit: maxFillSkippedKeys}
-	position := c.ordered.seekFloor(t.remaining.start)
-	if t.step == backward {
-		position = c.seekBelow(t.remaining.end)
-	}
+	position := t.seekFirst()
 	var rollbacks []*storedRollback
 	hasUnknownGap := false
 	for count, ok := 0, true; ok; count, ok = count+1, position.advance(t.step) {
@@ -80,7 +79,7 @@ func (t *traversal) planPreload() *Preload {
 	}
 	p := t.store.newPreload(t.ts, rollbacks)
 	if p.keyCount = keyLimit; hasUnknownGap {
-		p.fill = fill
+		p.fill, p.bypassesCache = fill, t.needsHistory && t.expectedCount >= minBulkKeys
 	}
 	return p
 }
@@ -108,7 +107,7 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 	var size, skippedCount int
 	for ok := first(); ok; ok = next() {
 		key, record := iterator.Key()[1:], iterator.Value()
-		isLast := len(entries) >= f.entryLimit || size+len(record) >= maxFillBytes || skippedCount >= f.skipLimit
+		isLast := len(entries) >= f.entryLimit || size >= maxFillBytes || skippedCount >= f.skipLimit
 		if state := decodeKeyState(record); !isLast && !state.isLive && state.commitTS <= ts && !bytes.Equal(key, f.window.start) {
 			f.emptySince, skippedCount = max(f.emptySince, state.commitTS), skippedCount+1
 			continue
@@ -123,8 +122,11 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 			break
 		}
 	}
-	if end := f.window.end; len(end) > 0 && (len(entries) == 0 || !bytes.Equal(entries[len(entries)-1].key, end)) {
-		entries = append(entries, storedEntry{end, readKeyState(space, appendDataKey(nil, end))})
+	switch end, last := f.window.end, len(entries)-1; {
+	case last >= 0 && bytes.Equal(entries[last].key, end):
+		f.endState, entries = entries[last].state, entries[:last]
+	case len(end) > 0:
+		f.endState = readKeyState(space, appendDataKey(nil, end))
 	}
 	return entries
 }
@@ -135,6 +137,7 @@ func (f *rangeFill) markGapsEmpty(s *Store) {
 	if predecessor, ok := bytes.CutSuffix(f.window.start, []byte{0}); !ok || s.cache.find(predecessor) == nil {
 		s.cacheEntries(storedEntry{key: f.window.start})
 	}
+	s.cacheEntries(storedEntry{f.window.end, f.endState})
 	position := s.cache.ordered.seekFloor(f.window.start)
 	for ok := true; ok && !f.window.endsAtOrBefore(s.cache.getItemAt(&position).key()); ok = position.advance(forward) {
 		position.setGapSince(min(position.getGapSince(), f.emptySince))

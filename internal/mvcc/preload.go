@@ -13,9 +13,10 @@ type Preload struct {
 	endedCount uint64 // Of the store's checkpoints, when the preload was planned.
 	keyCount   int    // An estimate.
 
-	keys    [][]byte   // Uncached.
-	fill    *rangeFill // nil unless a range is read.
-	entries []storedEntry
+	keys          [][]byte   // Uncached.
+	fill          *rangeFill // nil unless a range is read.
+	entries       []storedEntry
+	bypassesCache bool
 
 	history        historyReader
 	rollbacks      []*storedRollback
@@ -69,7 +70,7 @@ func (s *Store) isHistoryResident(current *item, ts Timestamp) bool {
 }
 
 // IsBulk reports whether the preload may read hundreds of keys for its caller.
-func (p *Preload) IsBulk() bool { return p.keyCount >= maxFillKeys/4 }
+func (p *Preload) IsBulk() bool { return p.keyCount >= minBulkKeys }
 
 // MeasureReads returns the number of keys that ReadEngine has read, and their size with that of the undo chunks.
 func (p *Preload) MeasureReads() (keyCount, size int) {
@@ -114,12 +115,14 @@ func (p *Preload) readHistory(maxSize int) {
 	}
 }
 
-// Use caches the states that ReadEngine has read, and calls read, during which the older versions are
-// available too. It is called like a method of the Store.
+// isCurrent is false once a checkpoint has ended, since the newer states that it stored may have been evicted.
+func (p *Preload) isCurrent() bool { return p.store.endedCheckpointCount == p.endedCount }
+
+// Use calls read, during which the results of ReadEngine are available. It caches the latest states,
+// except for a long scan. It is called like a method of the Store.
 func (p *Preload) Use(read func()) {
 	s := p.store
-	// Once a checkpoint has ended, the newer states that it stored may have been evicted.
-	if s.endedCheckpointCount == p.endedCount {
+	if p.isCurrent() && !p.bypassesCache {
 		s.reclaimMemory()
 		s.cacheEntries(p.entries...)
 		if p.fill != nil {

@@ -227,7 +227,7 @@ func (m *machine) advancePreload() {
 }
 
 func (m *machine) drawScanOptions() ScanOptions {
-	options := ScanOptions{ExpectedCount: m.random.IntN(2) * m.random.IntN(100), TS: m.drawReadTS(), Reverse: m.random.IntN(2) == 0, SkipChanged: m.random.IntN(4) == 0}
+	options := ScanOptions{ExpectedCount: m.random.IntN(2) * m.random.IntN(3*minBulkKeys), TS: m.drawReadTS(), Reverse: m.random.IntN(2) == 0, SkipChanged: m.random.IntN(4) == 0}
 	options.Start, options.End = m.drawRange()
 	return options
 }

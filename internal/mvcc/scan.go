@@ -28,20 +28,26 @@ func (s *Store) Scan(options ScanOptions, visit func(key, value []byte) bool) Pa
 	if options.Reverse {
 		t.step = backward
 	}
-	return t.run(func(current *item) bool {
-		if !options.SkipChanged || current.commitTS <= t.ts {
-			r := rollback{state: current.state()}
-			if t.allowance -= s.rollBackInMemory(&r, current.key(), t.ts); !r.isComplete(t.ts) {
-				t.blockAt(current.key())
+	visitState := func(key []byte, state keyState) bool {
+		if !options.SkipChanged || state.commitTS <= t.ts {
+			r := rollback{state: state}
+			if t.allowance -= s.rollBackInMemory(&r, key, t.ts); !r.isComplete(t.ts) {
+				t.blockAt(key)
 				return false
 			}
 			if value, found := r.getValue(s.counterBuffer[:0]); found {
-				return visit(current.key(), value)
+				return visit(key, value)
 			}
 		}
 		t.allowance--
 		return true
-	})
+	}
+	isDone := t.visitCached(func(current *item) bool { return visitState(current.key(), current.state()) })
+	if !isDone && t.canBypass(s.preload) {
+		// The caller has a page now, and may not need the next one.
+		isDone, t.allowance = t.visitMerged(s.preload, visitState), 0
+	}
+	return t.getPause(isDone)
 }
 
 // FindChange returns a key in [start, end) that has a version or delta above ts, deletions included, or
@@ -52,13 +58,13 @@ func (s *Store) FindChange(start, end []byte, ts Timestamp) (key []byte, pause P
 	}
 	t := s.newTraversal(keyRange{start, end}, ts)
 	t.needsOnlyChanges = true
-	pause = t.run(func(current *item) bool {
+	isDone := t.visitCached(func(current *item) bool {
 		if t.allowance--; current.commitTS > ts {
 			key = bytes.Clone(current.key())
 		}
 		return key == nil
 	})
-	return key, pause
+	return key, t.getPause(isDone)
 }
 
 // Pause describes a scan that stopped because it needs the engine or has done much work. The zero
@@ -113,13 +119,15 @@ func (r keyRange) endsAtOrBefore(key []byte) bool {
 
 func (r keyRange) startsAfter(key []byte) bool { return bytes.Compare(r.start, key) > 0 }
 
+func (r keyRange) contains(key []byte) bool { return !r.startsAfter(key) && !r.endsAtOrBefore(key) }
+
 func (r keyRange) isEmpty() bool { return r.endsAtOrBefore(r.start) }
 
 // traversal visits the cached items of a range, except some that are empty since ts. It stops at a gap
 // that is not known to be empty.
 type traversal struct {
 	store                       *Store
-	remaining                   keyRange
+	whole, remaining            keyRange
 	ts                          Timestamp
 	step                        direction
 	needsOnlyChanges            bool // The items that have not changed above ts may be omitted.
@@ -130,24 +138,31 @@ type traversal struct {
 }
 
 func (s *Store) newTraversal(keys keyRange, ts Timestamp) traversal {
-	return traversal{store: s, remaining: keys, ts: min(ts, maxReadTS), step: forward, allowance: maxUnproductiveSteps}
+	return traversal{store: s, whole: keys, remaining: keys, ts: min(ts, maxReadTS), step: forward, allowance: maxUnproductiveSteps}
 }
 
-// run calls visit until it returns false, the range ends or the traversal pauses.
-func (t *traversal) run(visit func(*item) bool) (pause Pause) {
-	whole := t.remaining
-	if whole.isEmpty() || t.visitCached(visit) && !t.isBlocked || t.remaining.isEmpty() {
+// getPause takes the result of the last visit.
+func (t *traversal) getPause(isDone bool) (pause Pause) {
+	if isDone && !t.isBlocked || t.remaining.isEmpty() {
 		return Pause{}
 	}
-	if !bytes.Equal(t.remaining.start, whole.start) {
+	if !bytes.Equal(t.remaining.start, t.whole.start) {
 		pause.Resume = t.remaining.start
-	} else if !bytes.Equal(t.remaining.end, whole.end) {
+	} else if !bytes.Equal(t.remaining.end, t.whole.end) {
 		pause.Resume = t.remaining.end
 	}
 	if t.isBlocked || t.allowance > 0 {
 		pause.Preload = t.planPreload()
 	}
 	return pause
+}
+
+// seekFirst returns the position of the entry whose key or gap begins the remaining range.
+func (t *traversal) seekFirst() cursor {
+	if t.step == backward {
+		return t.store.cache.seekBelow(t.remaining.end)
+	}
+	return t.store.cache.ordered.seekFloor(t.remaining.start)
 }
 
 func (t *traversal) blockAt(key []byte) {
@@ -160,6 +175,9 @@ func (t *traversal) blockAt(key []byte) {
 
 // visitCached visits cached items. Unless it is done, it sets remaining to the unvisited keys.
 func (t *traversal) visitCached(visit func(*item) bool) (isDone bool) {
+	if t.remaining.isEmpty() {
+		return true
+	}
 	if t.step == backward {
 		return t.visitBackward(visit)
 	}

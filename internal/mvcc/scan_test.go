@@ -41,7 +41,7 @@ func TestScanSkipsDeletedEntries(t *testing.T) {
 				scanPairs(store, options, math.MaxInt)
 				require.Zero(t, space.countReads(func() {
 					traversal, visitCount := store.newTraversal(keyRange{queueStart, queueEnd}, ts), 0
-					traversal.run(func(*item) bool { visitCount++; return true })
+					traversal.visitCached(func(*item) bool { visitCount++; return true })
 					require.LessOrEqual(t, visitCount, 3)
 					pairs, pauseCount = scanPairs(store, options, math.MaxInt)
 				}))
@@ -108,4 +108,21 @@ func TestColdScanReadsItsExpectedCountAtOnce(t *testing.T) {
 		return space.countReads(func() { scanPairs(store, options, count) })
 	}
 	require.Less(t, countScanReads(count), countScanReads(0))
+}
+
+func TestLongScanBypassesTheCache(t *testing.T) {
+	const count = 3 * maxFillKeys
+	store, _ := openStore(ampleLimit)
+	for index := range count {
+		store.Put(formatKey(index), nil, 1)
+	}
+	store.SetSafePoint(1)
+	store = reopenStore(store)
+	store.Delete(formatKey(maxFillKeys), 2)
+	itemCount := store.cache.getItemCount()
+	for _, isReverse := range []bool{false, true} {
+		pairs, _ := scanPairs(store, ScanOptions{TS: 2, Reverse: isReverse, ExpectedCount: minBulkKeys}, math.MaxInt)
+		require.Len(t, pairs, count-1)
+		require.Equal(t, itemCount, store.cache.getItemCount())
+	}
 }
