@@ -41,6 +41,9 @@ func WithLockTTL(ttl time.Duration) TxnOption {
 }
 
 func applyOptions(options []TxnOption) coordinator.Options {
+	if len(options) == 0 {
+		return coordinator.Options{} // applied escapes to the heap.
+	}
 	var applied txnOptions
 	for _, apply := range options {
 		apply(&applied)

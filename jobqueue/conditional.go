@@ -14,10 +14,7 @@ import (
 // lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
 // lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
 func (q *Queue) HeartbeatIf(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Lease, error) {
-	if err := q.requireLease(txn, lease); err != nil {
-		return Lease{}, err
-	}
-	return q.renewLease(ctx, txn, lease, now)
+	return q.renewLease(ctx, txn, lease, encodeLease(lease), now)
 }
 
 // CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
@@ -47,21 +44,16 @@ func (q *Queue) DeleteIf(ctx context.Context, txn *primakv.Txn, entry Entry) err
 	return q.deleteJob(ctx, txn, stored)
 }
 
-// requireLease makes txn conditional on lease. It also deletes the lease, which a later write can replace.
-func (q *Queue) requireLease(txn *primakv.Txn, lease Lease) error {
-	return txn.DeleteIf(q.encodeRecordKey(kindLease, lease.JobID[:]), encodeLease(lease))
-}
-
 // endAttemptIf is endAttempt on the condition that claimed is stored.
 func (q *Queue) endAttemptIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, ended Job) error {
 	if claimed.Lease.JobID != claimed.Job.ID {
 		return fmt.Errorf("the lease is for job %v, expected %v: %w", claimed.Lease.JobID, claimed.Job.ID, primakv.ErrInvalidArgument)
 	}
-	if err := txn.DeleteIf(q.encodeRecordKey(kindJob, ended.ID[:]), encodeJob(claimed.Job)); err != nil {
+	if err := txn.PutIf(q.encodeRecordKey(kindJob, ended.ID[:]), encodeJob(ended), encodeJob(claimed.Job)); err != nil {
 		return err
 	}
-	if err := checkWrites(ctx, txn, q.requireLease(txn, claimed.Lease)); err != nil {
+	if err := q.moveEntry(ctx, txn, q.locateLease(claimed.Lease), ended.Entry()); err != nil {
 		return err
 	}
-	return q.endAttempt(ctx, txn, ended, q.locateLease(claimed.Lease))
+	return checkWrites(ctx, txn, txn.DeleteIf(q.encodeRecordKey(kindLease, ended.ID[:]), encodeLease(claimed.Lease)))
 }

@@ -33,14 +33,14 @@ func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, er
 	if err := q.checkTenant(job.Tenant); err != nil {
 		return job, err
 	}
-	if err := txn.DeleteIf(q.encodeRecordKey(kindJob, job.ID[:]), nil); err != nil { // putJob keeps the condition.
-		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
-	}
 	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
 	if job.ReadyAt.IsZero() {
 		job.ReadyAt = readIncreasingClock()
 	}
-	return job, q.putJob(ctx, txn, job, storedEntry{}, job.Entry())
+	if err := txn.PutIf(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job), nil); err != nil {
+		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
+	}
+	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry())
 }
 
 // Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. Concurrent claims
@@ -124,14 +124,17 @@ func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, no
 	if err != nil {
 		return Lease{}, err
 	}
-	return q.renewLease(ctx, txn, stored, now)
+	return q.renewLease(ctx, txn, stored, values[0], now)
 }
 
-func (q *Queue) renewLease(ctx context.Context, txn *primakv.Txn, stored Lease, now time.Time) (Lease, error) {
+// renewLease replaces stored, on the condition that its record is storedValue.
+func (q *Queue) renewLease(ctx context.Context, txn *primakv.Txn, stored Lease, storedValue []byte, now time.Time) (Lease, error) {
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
+	if err := txn.PutIf(q.encodeRecordKey(kindLease, stored.JobID[:]), encodeLease(renewed), storedValue); err != nil {
+		return Lease{}, err
+	}
 	return renewed, checkWrites(ctx, txn,
-		txn.Put(q.encodeRecordKey(kindLease, stored.JobID[:]), encodeLease(renewed)),
 		txn.Delete(q.encodeEntryKey(stored.Entry())),
 		txn.Put(q.encodeEntryKey(renewed.Entry()), encodeEntryValue(renewed.Entry())))
 }

@@ -40,6 +40,9 @@ func (s *Shard) Prefetch(requests []*wire.Request) {
 			}
 		case *wire.Request_Prewrite:
 			s.prefetchPrewrite(body.Prewrite)
+			if len(body.Prewrite.Conditions) > 0 {
+				p.storeKeys = appendKeys(p.storeKeys, body.Prewrite.Mutations)
+			}
 		case *wire.Request_Commit:
 			s.prefetchDecision(body.Commit.StartTs, body.Commit.Primary)
 		case *wire.Request_Finalize:
