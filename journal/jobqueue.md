@@ -12,6 +12,8 @@ make the busiest tenant (9% of the traffic) a serial point.
 | requeue a stalled job | 2 (head scan, record) | 6 |
 | delete an ended job | 1 (head scan) | 3 |
 
+Conditional writes later removed most of these reads; see [conditional-writes.md](conditional-writes.md).
+
 These choices are reasoned, not measured:
 
 - Enqueue reads nothing, so it cannot refuse a duplicate ID. IDs have 128 random bits for that reason.
