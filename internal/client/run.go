@@ -43,10 +43,12 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 }
 
 // beginFirstAttempt defers the snapshot to the first read, unless the transaction must wait in any case.
-// isDone is as in wait.
+// Unless isDone, there is no txn to retry.
 func (c *Client) beginFirstAttempt(ctx context.Context, options coordinator.Options) (txn *coordinator.Txn, isDone bool, err error) {
 	chosen := c.chooseCoordinator()
-	if !chosen.IsOverloaded() {
+	if mustWait, err := chosen.CheckLoad(options.Timeout); err != nil {
+		return nil, false, err
+	} else if !mustWait {
 		txn, err = chosen.BeginLazily(options)
 		return txn, true, err
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -9,61 +8,71 @@ import (
 	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
-// A read, a scan or a commit that needs a shard with a full loadcontrol.Window waits there before it
-// sends anything, so it holds no lock meanwhile. A transaction waits at most once: its snapshot would
-// otherwise age at each step, until it could only conflict.
+// A step of a transaction is a read, a scan, a commit or the taking of a snapshot. Before it sends anything,
+// and so without locks, a step may wait at a loadcontrol.Gate: the client's window if the transaction has no
+// snapshot yet, and then the fullest window of its shards. A transaction waits for at most one shard, because
+// its snapshot would otherwise age at each step until it could only conflict.
 
-// bottleneck is the fullest of the windows that one step of a transaction needs.
+// txnLoad is a transaction's part in the load control. It belongs to the loop.
+type txnLoad struct {
+	mayStart  bool // It has passed the client's window.
+	hasWaited bool // For a shard.
+
+	isInStep       bool // The client's window counts it.
+	stepStart      time.Duration
+	longestLatency time.Duration // Of its steps.
+
+	window         *loadcontrol.Window // One that the latest step needs, or nil.
+	hasReservation bool                // See reserveWindow.
+}
+
+// bottleneck is the gate at which a step must wait.
 type bottleneck struct {
-	shard  keyspace.GroupID
-	window *loadcontrol.Window // Nil if all of them are open.
+	shard keyspace.GroupID  // anyShard for the client's window.
+	gate  *loadcontrol.Gate // Nil if the step may proceed.
+}
+
+// beginStep may be repeated until endStep. The step has begun unless the result has a gate.
+func (t *Txn) beginStep() bottleneck {
+	load, window := &t.load, t.coordinator.clientWindow
+	if !load.mayStart && t.startTS.Load() == 0 && !window.IsOpen() {
+		return bottleneck{anyShard, &window.Gate}
+	}
+	if load.mayStart = true; !load.isInStep {
+		load.isInStep, load.stepStart = true, t.coordinator.loop.Now()
+		window.Enter()
+	}
+	return bottleneck{}
+}
+
+func (t *Txn) endStep() {
+	if load, c := &t.load, t.coordinator; load.isInStep {
+		if latency := c.loop.Now() - load.stepStart; latency > 0 {
+			load.longestLatency = max(load.longestLatency, latency)
+			c.clientWindow.RecordStep(load.stepStart, load.longestLatency)
+		}
+		load.isInStep = false
+		c.clientWindow.Leave()
+	}
 }
 
 // updateBottleneck includes the window of shard in b.
 func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
-	if t.hasWaited || t.hasReservation {
+	if t.load.hasWaited || t.load.hasReservation || b.shard == anyShard {
 		return
 	}
-	c := t.coordinator
-	t.considerWindow(b, shard, c.router.GetWindow(shard))
-	// The commits that await one leaderless shard must not stop the others, so only an overload counts.
-	if c.isDelegating && c.delegationWindow.IsReduced() {
-		t.considerWindow(b, shard, c.delegationWindow)
+	switch window := t.coordinator.router.GetWindow(shard); {
+	case !window.IsOpen() && (b.gate == nil || window.GetUsage() > b.gate.GetUsage()):
+		*b, t.load.window = bottleneck{shard, &window.Gate}, window
+	case b.gate == nil:
+		t.load.window = window
 	}
 }
 
-func (t *Txn) considerWindow(b *bottleneck, shard keyspace.GroupID, window *loadcontrol.Window) {
-	switch {
-	case !window.IsOpen() && (b.window == nil || window.GetUsage() > b.window.GetUsage()):
-		*b, t.window = bottleneck{shard, window}, window
-	case b.window == nil:
-		t.window = window
-	}
-}
-
-// reserveWindow counts the first request of t while t waits for its timestamp. Without that, a window
-// with room for one request would release all of its waiters, whose snapshots would then age at the leader.
-func (t *Txn) reserveWindow() *loadcontrol.Window {
-	if t.hasReservation = t.window != nil; t.hasReservation {
-		t.window.AddRequest()
-	}
-	return t.window
-}
-
-// endReservation undoes the call of reserveWindow that returned window.
-func (t *Txn) endReservation(window *loadcontrol.Window) {
-	if t.hasReservation = false; window != nil {
-		window.RemoveRequest()
-	}
-}
-
-// waitForCapacity calls send once b.window, which is not nil, has room. It calls fail instead if the
+// waitForCapacity calls resume once b.gate, which is not nil, has room. It calls fail instead if the
 // transaction is refused or has ended.
-func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
-	t.coordinator.updateOverload()
-	start := t.coordinator.loop.Now()
-	b.window.Wait(t.options.Timeout, func(failure *wire.Error) {
-		t.waitTime = t.coordinator.loop.Now() - start
+func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
+	b.gate.Wait(t.options.Timeout, func(failure *wire.Error) {
 		switch {
 		case t.isReleased || t.coordinator.isClosed:
 			fail(ErrClosed)
@@ -72,72 +81,65 @@ func (t *Txn) waitForCapacity(b bottleneck, send func(), fail func(error)) {
 		case failure != nil:
 			fail(convertError(b.shard, failure))
 		default:
-			t.hasWaited = true
-			send()
+			t.load.mayStart, t.load.hasWaited = true, b.shard != anyShard
+			resume()
 		}
 	})
 }
 
-// IsOverloaded reports whether transactions were last seen waiting for most shards. A new one should then
-// use Begin, which waits or fails before the caller has spent any time on it.
-func (c *Coordinator) IsOverloaded() bool { return c.overload.isGeneral.Load() }
-
-// overload lists the windows for which transactions wait although their shards respond.
-type overload struct {
-	bottlenecks []bottleneck
-	updatedAt   time.Duration
-	isGeneral   atomic.Bool // The bottlenecks affect nearly every transaction. Read on any goroutine.
-}
-
-// updateOverload does its work once per batch of the loop.
-func (c *Coordinator) updateOverload() {
-	o := &c.overload
-	if o.updatedAt == c.loop.Now() {
+// takeSnapshot is ensureStartTS as a step of its own.
+func (t *Txn) takeSnapshot(done func(error)) {
+	if b := t.beginStep(); b.gate != nil {
+		t.waitForCapacity(b, func() { t.takeSnapshot(done) }, done)
 		return
 	}
-	o.bottlenecks, o.updatedAt = o.bottlenecks[:0], c.loop.Now()
-	for shard := keyspace.GroupID(1); int(shard) <= c.shardCount; shard++ {
-		if window := c.router.GetWindow(shard); window.IsSaturated() {
-			o.bottlenecks = append(o.bottlenecks, bottleneck{shard, window})
-		} else if c.delegationWindow.IsSaturated() {
-			o.bottlenecks = append(o.bottlenecks, bottleneck{shard, c.delegationWindow})
-		}
-	}
-	if isGeneral := 2*len(o.bottlenecks) > c.shardCount; isGeneral != o.isGeneral.Load() {
-		o.isGeneral.Store(isGeneral)
-	}
-}
-
-// startWithCapacity is start for a new transaction, whose shards are unknown. In a general overload it
-// waits for any saturated one first, so that its snapshot is fresh.
-func (t *Txn) startWithCapacity(done func(error)) {
-	c := t.coordinator
-	var b bottleneck
-	if c.updateOverload(); c.IsOverloaded() {
-		chosen := c.overload.bottlenecks[c.loop.Rand().IntN(len(c.overload.bottlenecks))]
-		t.considerWindow(&b, chosen.shard, chosen.window)
-	}
-	if b.window == nil {
-		t.start(done)
-		return
-	}
-	t.waitForCapacity(b, func() { t.start(done) }, func(err error) {
-		t.state, t.failure = stateAborted, err
+	t.ensureStartTS(anyShard, func(err error) {
+		t.endStep()
 		done(err)
 	})
 }
 
+// reserveWindow counts the first request of t while t waits for its timestamp. Without that, a window
+// with room for one request would release all of its waiters, whose snapshots would then age at the leader.
+func (t *Txn) reserveWindow() *loadcontrol.Window {
+	if t.load.hasReservation = t.load.window != nil; t.load.hasReservation {
+		t.load.window.Enter()
+	}
+	return t.load.window
+}
+
+// endReservation undoes the call of reserveWindow that returned window.
+func (t *Txn) endReservation(window *loadcontrol.Window) {
+	if t.load.hasReservation = false; window != nil {
+		window.Leave()
+	}
+}
+
+// CheckLoad may be called before a new transaction with timeout. It fails if the transaction cannot start in
+// time. If the transaction must wait, Begin does so before its caller has spent any time on it.
+func (c *Coordinator) CheckLoad(timeout time.Duration) (mustWait bool, err error) {
+	if mustWait = c.clientWindow.HasWaiters(); mustWait && c.clientWindow.TryRefuse(timeout) {
+		err = refusalError(anyShard)
+	}
+	return mustWait, err
+}
+
 // failWaitingTxns ends the waits of a closed coordinator.
 func (c *Coordinator) failWaitingTxns() {
-	c.delegationWindow.FailWaiters(loadcontrol.Refusal)
+	c.clientWindow.FailWaiters(loadcontrol.Refusal)
 	for index := range keyspace.GroupID(c.shardCount) {
 		c.router.GetWindow(index + 1).FailWaiters(loadcontrol.Refusal)
 	}
 }
 
-// refusalError is the ErrOverloaded of a transaction that had no time left to wait for this shard.
+// refusalError is the ErrOverloaded of a transaction that had no time left to wait for this bottleneck.shard.
 type refusalError keyspace.GroupID
 
-func (e refusalError) Error() string { return e.Unwrap().Error() }
+func (e refusalError) Error() string {
+	if shard := keyspace.GroupID(e); shard != anyShard {
+		return convertError(shard, loadcontrol.Refusal).Error()
+	}
+	return ErrOverloaded.Error() + ": " + loadcontrol.Refusal.Message
+}
 
-func (e refusalError) Unwrap() error { return convertError(keyspace.GroupID(e), loadcontrol.Refusal) }
+func (refusalError) Unwrap() error { return ErrOverloaded }

@@ -13,7 +13,7 @@ import (
 
 func (h *harness) fillWindow(shard keyspace.GroupID) {
 	for h.windows[shard].IsOpen() {
-		h.windows[shard].AddRequest()
+		h.windows[shard].Enter()
 	}
 }
 
@@ -24,7 +24,7 @@ func TestCommitTakesNoLockWhileAWindowIsFull(t *testing.T) {
 	h.expectSent()
 	h.commit(h.put(h.begin(Options{}), key1))
 	h.expectSent("prewrite@1")
-	h.windows[2].RemoveRequest()
+	h.windows[2].Leave()
 	h.expectSent("prewrite@1", "prewrite@2")
 }
 
@@ -37,7 +37,7 @@ func TestTxnWaitsForOneWindowOnly(t *testing.T) {
 	require.NoError(t, err)
 	read.Fetch(fetched.set)
 	h.expectSent()
-	h.windows[1].RemoveRequest()
+	h.windows[1].Leave()
 	h.answer(newValues(new(wire.Value)), "read@1")
 	fetched.expect()
 	h.commit(h.put(txn, key2))
@@ -50,7 +50,7 @@ func TestTxnThatHasWaitedTooLongIsRefusedAndNotRetried(t *testing.T) {
 	txn := h.put(h.begin(Options{UsesRetry: true, Timeout: time.Second}), key1)
 	committed, _ := h.commit(txn)
 	h.advance(600 * time.Millisecond)
-	h.windows[1].RemoveRequest()
+	h.windows[1].Leave()
 	h.expectSent()
 	committed.expect(ErrOverloaded)
 	require.ErrorContains(t, committed.err, "shard 1")
@@ -84,49 +84,31 @@ func TestTxnOccupiesTheWindowWhileItWaitsForItsSnapshot(t *testing.T) {
 	require.Zero(t, h.windows[1].GetUsage())
 }
 
-func TestWaitAtTheDelegateLimitsTheClient(t *testing.T) {
-	d := startDelegation(t)
-	d.node.fillWindow(2)
-	d.deliverRequest()
-	d.node.advance(100 * time.Millisecond)
-	d.client.advance(100 * time.Millisecond)
-	d.node.windows[2].RemoveRequest()
-	d.node.answer(preparedResponse, "prewrite@1", "prewrite@2")
-	d.node.answer(emptyResponse, "validate@3")
-	d.node.answer(committedResponse, "commit@1")
-	d.deliverLastResponse()
-	d.committed.expect()
-
-	for window := d.client.coordinator.delegationWindow; window.IsOpen(); {
-		window.AddRequest()
-	}
-	d.client.skipSent()
-	txn, err := d.client.coordinator.BeginLazily(Options{})
-	require.NoError(t, err)
-	d.client.commit(d.client.put(txn, key1, key2))
-	d.client.expectSent()
-	d.client.coordinator.delegationWindow.RemoveRequest()
-	d.client.loop.Advance(0)
-	require.Greater(t, len(d.client.exchanges), d.client.checked)
-}
-
-func TestBeginWaitsOnlyIfMostShardsAreSaturated(t *testing.T) {
+func TestNewTxnsWaitWhileMostStepsAreSlow(t *testing.T) {
 	h := newHarness(t)
-	for shard := keyspace.GroupID(1); shard <= testShardCount/2+1; shard++ {
-		h.advance(time.Millisecond)
-		h.begin(Options{})
-		h.fillWindow(shard)
-		h.windows[shard].Wait(0, func(*wire.Error) {})
+	_, slow, _ := h.reachCommit()
+	begun := h.put(h.begin(Options{}), key3)
+	h.coordinator.clientWindow.RecordStep(0, time.Millisecond)
+	for range 2 {
+		h.coordinator.clientWindow.RecordStep(0, time.Second)
 	}
-	h.advance(time.Millisecond)
-	begun := h.newResult()
-	h.coordinator.Begin(Options{}, begun.set)
-	h.advance(time.Millisecond)
-	require.False(t, begun.isDone)
-	require.True(t, h.coordinator.IsOverloaded())
-	for _, window := range h.windows[1 : testShardCount/2+2] {
-		window.RemoveRequest()
+	h.advance(200 * time.Millisecond)
+	h.answer(committedResponse, "commit@1")
+	slow.expect()
+	h.skipSent()
+
+	window := h.coordinator.clientWindow
+	for count := 0; window.IsOpen(); count++ {
+		require.Less(t, count, 1000, "the window has no limit")
+		window.Enter()
 	}
-	h.advance(time.Millisecond)
-	begun.expect()
+	waiting := h.newResult()
+	h.coordinator.Begin(Options{}, waiting.set)
+	committed, _ := h.commit(begun)
+	h.answer(committedResponse, "prewrite@3")
+	committed.expect()
+	require.False(t, waiting.isDone)
+	window.Leave()
+	h.loop.Advance(0)
+	waiting.expect()
 }

@@ -44,11 +44,11 @@ func (m *commit) start() {
 		m.cancel(ErrClosed)
 		return
 	}
-	var b bottleneck
+	b := m.txn.beginStep()
 	for _, shard := range m.prepared.Participants {
 		m.txn.updateBottleneck(&b, shard)
 	}
-	if b.window != nil {
+	if b.gate != nil {
 		m.txn.waitForCapacity(b, m.start, func(err error) {
 			if !m.isStopped {
 				m.fail(err)
@@ -281,6 +281,7 @@ func (m *commit) stopInDoubt(cause error) {
 // report hands the transaction back to its caller, unless that has happened.
 func (m *commit) report(state txnState, err error) {
 	m.isStopped = true
+	m.txn.endStep()
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
 		done(err)

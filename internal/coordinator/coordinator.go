@@ -73,10 +73,7 @@ type Coordinator struct {
 
 	unusedTimestamps []unusedTimestamp // In order of arrival.
 
-	overload overload
-	// delegationWindow counts the delegated commits, and follows their waits for the delegates' windows.
-	delegationWindow *loadcontrol.Window
-	isDelegating     bool // The latest result of loadShare.isSmall for a commit.
+	clientWindow *loadcontrol.ClientWindow
 
 	commits              list[commit] // The commits that may hold locks.
 	isHeartbeatScheduled bool
@@ -94,7 +91,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	return &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare,
-		delegationWindow: loadcontrol.NewWindow(config.Loop),
+		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()),
 	}
 }
 
@@ -147,6 +144,7 @@ func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 }
 
 func (c *Coordinator) recordTimestamp(ts keyspace.Timestamp) {
+	c.clientWindow.RecordTimestamp((max(ts, c.latestTS) - c.latestTS) / keyspace.TimestampStep)
 	c.latestTS = max(c.latestTS, ts)
 	c.loadShare.recordTimestamp(ts)
 }
@@ -168,6 +166,7 @@ func (c *Coordinator) checkTimestamp(ts keyspace.Timestamp, done func(error)) {
 
 // join combines concurrent requests: it calls done at the first error or after the last success.
 type join struct {
+	txn          *Txn // Its step ends with the join.
 	pendingCount int
 	done         func(error) // Nil once called.
 }
@@ -176,6 +175,7 @@ func (j *join) complete(err error) {
 	j.pendingCount--
 	if done := j.done; done != nil && (err != nil || j.pendingCount == 0) {
 		j.done = nil
+		j.txn.endStep()
 		done(err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -157,6 +158,8 @@ func (r *delegatedCall) describeResult(err error) *wire.DelegateCommitResponse {
 		result.State = wire.TxnState_ABORTED
 		if cause, ok := errors.AsType[*groupError](err); ok {
 			result.CauseGroup, result.Cause = cause.group, cause.failure
+		} else if shard, ok := errors.AsType[refusalError](err); ok {
+			result.CauseGroup, result.Cause = keyspace.GroupID(shard), loadcontrol.Refusal
 		}
 	}
 	return result
@@ -166,9 +169,7 @@ func (d *Delegate) answer(running *delegatedCall, result *wire.DelegateCommitRes
 	if !running.isAnswered {
 		running.isAnswered = true
 		d.calls.remove(&running.node)
-		running.Reply(&wire.Response{
-			QueueDelayUs: uint32(running.txn.waitTime.Microseconds()), Body: &wire.Response_DelegateCommit{DelegateCommit: result},
-		})
+		running.Reply(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: result}})
 	}
 }
 

@@ -48,9 +48,8 @@ func (c *Coordinator) getTimestampVia(shard keyspace.GroupID, done func(keyspace
 // tryDelegate reports whether it has sent the commit to a delegate. A one-phase commit is one request
 // already, and the holder of a turn must release it at the moment when Commit is sent.
 func (m *commit) tryDelegate() bool {
-	m.isDelegating = m.loadShare.isSmall()
 	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.turn.isAdmitted ||
-		!m.isDelegating || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
+		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
 		return false
 	}
 	body := m.newDelegateRequest()
@@ -59,12 +58,7 @@ func (m *commit) tryDelegate() bool {
 	}
 	m.isShared, m.ownsRecord, m.isDelegated = true, true, true
 	request, sentAt := &wire.Request{Group: m.primaryShard, Body: &wire.Request_DelegateCommit{DelegateCommit: body}}, m.loop.Now()
-	m.delegationWindow.AddRequest()
-	m.call(request, func(response *wire.Response) {
-		m.delegationWindow.RecordResponse(sentAt, response)
-		m.delegationWindow.RemoveRequest()
-		m.completeDelegation(response, sentAt)
-	})
+	m.call(request, func(response *wire.Response) { m.completeDelegation(response, sentAt) })
 	return true
 }
 

@@ -27,6 +27,13 @@ func NewLoadShare(nodeCount int) *LoadShare {
 	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount / 2 * thresholdGap}
 }
 
+func (s *LoadShare) getNodeCount() int {
+	if s == nil {
+		return 1
+	}
+	return max(int(s.thresholdGap/2), 1)
+}
+
 // recordTimestamp counts a timestamp that was issued to the client.
 func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	if s == nil {

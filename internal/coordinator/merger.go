@@ -120,16 +120,16 @@ func (m *shardMerger) fetch(limit int, done func(error)) {
 		}
 		return isLow
 	})
-	pages := &join{pendingCount: len(cursors), done: done}
+	pages := &join{txn: m.txn, pendingCount: len(cursors), done: done}
 	m.txn.coordinator.loop.Post(func() { m.fetchPages(cursors, limit, pages) })
 }
 
 func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, pages *join) {
-	var b bottleneck
+	b := m.txn.beginStep()
 	for _, cursor := range cursors {
 		m.txn.updateBottleneck(&b, cursor.shard)
 	}
-	if b.window != nil {
+	if b.gate != nil {
 		m.txn.waitForCapacity(b, func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
 		return
 	}

@@ -91,16 +91,16 @@ func (r *Read) Fetch(done func(error)) {
 		done(nil)
 		return
 	}
-	r.join = join{pendingCount: len(r.shards), done: done}
+	r.join = join{txn: r.txn, pendingCount: len(r.shards), done: done}
 	r.txn.coordinator.loop.Post(r.fetchShards)
 }
 
 func (r *Read) fetchShards() {
-	var b bottleneck
+	b := r.txn.beginStep()
 	for index := range r.shards {
 		r.txn.updateBottleneck(&b, r.shards[index].request.Group)
 	}
-	if b.window != nil {
+	if b.gate != nil {
 		r.txn.waitForCapacity(b, r.fetchShards, r.join.complete)
 		return
 	}

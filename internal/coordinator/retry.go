@@ -57,10 +57,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	}
 	next := &Txn{coordinator: t.coordinator, options: t.options, primary: t.options.Primary, isLazy: t.isLazy, previousSize: t.keys.writeSize}
 	next.options.Retry = t.GetNextRetryState()
-	t.coordinator.loop.Post(func() {
-		next.hasWaited = next.options.Retry.QueueKey != nil // The holder of a turn delays its whole queue.
-		next.startWhenDue(done)
-	})
+	t.coordinator.loop.Post(func() { next.startWhenDue(done) })
 	return next
 }
 
@@ -76,11 +73,12 @@ func (t *Txn) GetNextRetryState() RetryState {
 func (t *Txn) startWhenDue(done func(error)) {
 	switch retry := t.options.Retry; {
 	case retry.QueueKey != nil:
+		t.load = txnLoad{mayStart: true, hasWaited: true} // The holder of a turn delays its whole queue.
 		t.startInTurn(&wire.AcquireTurnRequest{Key: retry.QueueKey, Ticket: retry.Ticket, Shared: retry.IsShared}, done)
 	case retry.Attempt > 0:
 		t.startAfterBackoff(done)
 	default:
-		t.startWithCapacity(done)
+		t.start(done)
 	}
 }
 

@@ -47,7 +47,7 @@ func (t *Txn) start(done func(error)) {
 		done(nil)
 		return
 	}
-	t.ensureStartTS(anyShard, func(err error) {
+	t.takeSnapshot(func(err error) {
 		if err != nil {
 			t.state, t.failure = stateAborted, err
 			t.releaseAll()
@@ -61,7 +61,7 @@ func (t *Txn) NeedsSnapshot() bool { return t.state == stateOpen && t.startTS.Lo
 
 // TakeSnapshot does what the first read would. A caller may stop waiting for done.
 func (t *Txn) TakeSnapshot(done func(error)) {
-	t.coordinator.loop.Post(func() { t.ensureStartTS(anyShard, done) })
+	t.coordinator.loop.Post(func() { t.takeSnapshot(done) })
 }
 
 // ensureStartTS obtains a fresh StartTS and pins it, unless the transaction has one. nextShard is as in

@@ -9,7 +9,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
 // Options configure a transaction. The zero value is a serializable read-write transaction.
@@ -71,17 +70,14 @@ type Txn struct {
 
 	// These fields belong to the loop.
 
-	pinNode        listNode[Txn]
-	pinnedAt       time.Duration
-	turn           turn
-	reservedKeys   [][]byte
-	pendingReads   list[wire.Request]
-	window         *loadcontrol.Window // One that the latest step needs, or nil.
-	hasReservation bool                // See reserveWindow.
-	hasWaited      bool                // See waitForCapacity.
-	waitTime       time.Duration       // In waitForCapacity.
-	isReleased     bool
-	unusedTS       keyspace.Timestamp // The commit bound of a resumed transaction, or 0.
+	pinNode      listNode[Txn]
+	pinnedAt     time.Duration
+	turn         turn
+	reservedKeys [][]byte
+	pendingReads list[wire.Request]
+	load         txnLoad
+	isReleased   bool
+	unusedTS     keyspace.Timestamp // The commit bound of a resumed transaction, or 0.
 }
 
 // CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.

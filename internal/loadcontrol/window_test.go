@@ -69,7 +69,7 @@ func (s *modelSender) startTxn(failure *wire.Error) {
 		s.refused++
 		return
 	}
-	s.window.AddRequest()
+	s.window.Enter()
 	s.sendTimes = append(s.sendTimes, s.Now())
 	s.send(newRead(1), s)
 }
@@ -80,7 +80,7 @@ func (s *modelSender) Respond(response *wire.Response) {
 	s.After(s.roundTrip, func() {
 		s.completed++
 		s.window.RecordResponse(sentAt, response)
-		s.window.RemoveRequest()
+		s.window.Leave()
 	})
 }
 

@@ -89,7 +89,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 	rt.peakLatency = max(rt.peakLatency, now-sentAt)
 	if rt.isSearching {
 		rt.isSearching, rt.redirect, rt.lastCause = false, "", ""
-		rt.window.Resume()
+		rt.window.SetSuspended(false)
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *Router) startSearch(route *route) {
 	}
 	route.isSearching, route.pingCount = true, 0
 	route.expectAnswer(r.loop.Now())
-	route.window.Suspend()
+	route.window.SetSuspended(true)
 	r.startTicking()
 	r.runSearchRound(route)
 }

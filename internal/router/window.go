@@ -15,14 +15,14 @@ func (r *Router) GetWindow(group keyspace.GroupID) *loadcontrol.Window {
 func (c *call) enterWindow() {
 	if !c.isInWindow && loadcontrol.IsNewWork(c.request) {
 		c.isInWindow = true
-		c.route.window.AddRequest()
+		c.route.window.Enter()
 	}
 }
 
 func (c *call) leaveWindow() {
 	if c.isInWindow {
 		c.isInWindow = false
-		c.route.window.RemoveRequest()
+		c.route.window.Leave()
 	}
 }
 

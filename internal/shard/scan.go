@@ -22,6 +22,9 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 		l.resumeAfterPause(r, pause, l.dispatch)
 		return
 	}
+	if l.throttleRequest(&r, getScanCost(entries)) {
+		return
+	}
 	examined, remainder := splitRange(scan.Range, pause.Resume, scan.Reverse)
 	if scan.SkipLocked {
 		if remainder == nil {

@@ -9,13 +9,13 @@ func (s *simulation) overloadClient(*machine) func() {
 	c := drawOne(random, s.clients)
 	window, requestCount := c.router.GetWindow(keyspace.GroupID(1+random.IntN(s.settings.shardCount))), 0
 	for ; window.IsOpen(); requestCount++ {
-		window.AddRequest()
+		window.Enter()
 	}
 	c.overloadCount++
 	return func() {
 		c.overloadCount--
 		for range requestCount {
-			window.RemoveRequest()
+			window.Leave()
 		}
 	}
 }
