@@ -6,9 +6,13 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// evidenceCount is the number of consecutive timestamps that change the result of LoadShare.isSmall. One
-// is not enough, because the oracle skips a range at a leader change.
-const evidenceCount = 8
+const (
+	// evidenceCount is the number of consecutive timestamps that make LoadShare.isSmall false.
+	evidenceCount = 16
+	// maxGapWeight lets one gap outweigh a small batch of those. A few gaps must not suffice, because the
+	// oracle skips a range at a leader change.
+	maxGapWeight = 5
+)
 
 // LoadShare tells whether a client runs less than half of a node's share of the cluster's transactions.
 // A node then batches its requests better than the client itself. The measure is the client's share of
@@ -24,7 +28,7 @@ type LoadShare struct {
 // NewLoadShare returns the share of a new client of a cluster in which nodeCount nodes lead shards.
 func NewLoadShare(nodeCount int) *LoadShare {
 	thresholdGap := 2 * int64(nodeCount)
-	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount / 2 * thresholdGap}
+	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount * thresholdGap}
 }
 
 func (s *LoadShare) getNodeCount() int {
@@ -42,7 +46,7 @@ func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gap := int64((max(ts, s.highestTS) - s.highestTS) / keyspace.TimestampStep)
-	excess, limit := min(gap-s.thresholdGap, s.thresholdGap), evidenceCount*s.thresholdGap
+	excess, limit := min(gap-s.thresholdGap, maxGapWeight*s.thresholdGap), evidenceCount*s.thresholdGap
 	s.highestTS, s.balance = max(ts, s.highestTS), max(-limit, min(s.balance+excess, limit))
 }
 

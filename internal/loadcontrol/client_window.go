@@ -11,10 +11,11 @@ const (
 	// stepsPerNode, in flight from all clients together, fill the batches of a node.
 	stepsPerNode = 512
 	// minSlowLatency exceeds a step's latency below saturation on a fast network.
-	minSlowLatency = 50 * time.Millisecond
-	// stallTimeout is the time without the end of any step after which a limit is lifted. The steps may be
-	// waiting for locks that only a new transaction of this client can release.
-	stallTimeout = time.Second
+	minSlowLatency  = 50 * time.Millisecond
+	maxGrowthFactor = 1.125
+	checkInterval   = time.Second
+	// maxTimestampGap is below the range that a new leader of the oracle skips.
+	maxTimestampGap = 1 << 20
 )
 
 // ClientWindow is the Gate for the new transactions of one coordinator. It counts the reads, scans and
@@ -29,11 +30,11 @@ type ClientWindow struct {
 	// The coordinator's share of the cluster's load is the ratio of these recent counts of timestamps.
 	ownCount, issuedCount float64
 
-	lowestLatency         time.Duration
-	round                 round
-	stepCount, slowCount  int // In round.
-	lastStepAt            time.Duration
-	isStallCheckScheduled bool
+	lowestLatency        time.Duration
+	round                round
+	stepCount, slowCount int // In round.
+	lastStepAt           time.Duration
+	isCheckScheduled     bool
 }
 
 // NewClientWindow returns an open window for a cluster in which nodeCount nodes lead shards.
@@ -43,10 +44,12 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 
 // RecordTimestamp counts a timestamp of this coordinator, which is issuedCount timestamps above its previous one.
 func (w *ClientWindow) RecordTimestamp(issuedCount uint64) {
-	// The oracle skips a range at a leader change.
-	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+min(float64(issuedCount), w.clusterLimit)
-	if w.issuedCount > 16*w.clusterLimit {
-		w.ownCount, w.issuedCount = w.ownCount/2, w.issuedCount/2
+	if issuedCount > maxTimestampGap {
+		return
+	}
+	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+float64(issuedCount)
+	if w.issuedCount > 4*w.clusterLimit {
+		w.ownCount, w.issuedCount = w.ownCount*2*w.clusterLimit/w.issuedCount, 2*w.clusterLimit
 	}
 }
 
@@ -62,36 +65,35 @@ func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
 	if w.round.recordEnd(startedAt, now, w.inFlightCount) {
 		w.setLimit(w.computeLimit())
 		w.round, w.stepCount, w.slowCount = round{start: now}, 0, 0
-		w.scheduleStallCheck()
+		w.scheduleCheck()
 	}
 }
 
 func (w *ClientWindow) computeLimit() float64 {
-	inUse, factor := min(w.limit, float64(w.round.peakCount)), 1.5-float64(w.slowCount)/float64(w.stepCount)
-	if factor >= 1 && inUse <= w.limit/2 {
-		return math.Inf(1)
+	factor := min(1.5-float64(w.slowCount)/float64(w.stepCount), maxGrowthFactor)
+	limit := max(scaleLimit(min(w.limit, float64(w.round.peakCount)), factor), w.clusterLimit*w.ownCount/max(w.issuedCount, 1))
+	if factor >= 1 {
+		return max(limit, w.limit)
 	}
-	return max(scaleLimit(inUse, factor), w.clusterLimit*w.ownCount/max(w.issuedCount, 1))
+	return limit
 }
 
-func (w *ClientWindow) scheduleStallCheck() {
-	if w.isStallCheckScheduled || math.IsInf(w.limit, 1) {
-		return
+func (w *ClientWindow) scheduleCheck() {
+	if !w.isCheckScheduled && !math.IsInf(w.limit, 1) {
+		w.isCheckScheduled = true
+		w.loop.After(checkInterval, w.checkLimit)
 	}
-	w.isStallCheckScheduled = true
-	w.loop.After(w.lastStepAt+stallTimeout-w.loop.Now(), func() {
-		if w.isStallCheckScheduled = false; w.loop.Now()-w.lastStepAt >= stallTimeout {
-			w.liftLimit()
-		}
-		w.scheduleStallCheck()
-	})
 }
 
-// liftLimit only doubles the steps in flight if transactions are waiting, because the cluster may be overloaded.
-func (w *ClientWindow) liftLimit() {
-	if w.lastStepAt = w.loop.Now(); w.HasWaiters() {
-		w.setLimit(max(w.limit, 2*float64(w.inFlightCount)))
-	} else {
+// checkLimit removes a limit that holds nothing back. It raises one under which no step ends, because the
+// steps may be waiting for locks that only a new transaction of this client can release.
+func (w *ClientWindow) checkLimit() {
+	switch now := w.loop.Now(); {
+	case !w.HasWaiters() && now-w.trend.intervalStart >= checkInterval:
 		w.setLimit(math.Inf(1))
+	case now-w.lastStepAt >= checkInterval:
+		w.setLimit(max(w.limit, 2*float64(w.inFlightCount)))
 	}
+	w.isCheckScheduled = false
+	w.scheduleCheck()
 }

@@ -68,7 +68,9 @@ func (t *trend) recordArrival(now time.Duration) {
 func (g *Gate) GetUsage() float64 { return float64(g.inFlightCount) / g.limit }
 
 // IsOpen reports whether a transaction may proceed without calling Wait.
-func (g *Gate) IsOpen() bool { return len(g.waiters) == 0 && float64(g.inFlightCount) < g.limit }
+func (g *Gate) IsOpen() bool { return len(g.waiters) == 0 && g.hasRoom() }
+
+func (g *Gate) hasRoom() bool { return float64(g.inFlightCount+1) <= g.limit }
 
 // HasWaiters may be called from any goroutine.
 func (g *Gate) HasWaiters() bool { return g.waiterCount.Load() > 0 }
@@ -128,7 +130,7 @@ func (g *Gate) deferStart() {
 
 func (g *Gate) startWaiters() {
 	g.isStartDeferred = false
-	for len(g.waiters) > 0 && float64(g.inFlightCount) < g.limit {
+	for len(g.waiters) > 0 && g.hasRoom() {
 		next := g.waiters[0]
 		g.waiters[0] = waiter{}
 		g.setWaiters(g.waiters[1:])

@@ -102,6 +102,7 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 	default:
 		if isCurrentCopy {
 			call.recordDequeue(response)
+			r.averageLatency += (min(now-call.sentAt, rpc.MaxWait) - r.averageLatency) / 8
 		}
 		sentAt := call.sentAt
 		done := r.removeCall(call)

@@ -1,29 +1,64 @@
 package router
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// maxTickInterval keeps the search of an almost idle client within about a second.
-const maxTickInterval = 250 * time.Millisecond
+// A client's timer and pings are budgeted by its rate of calls. An outage or an overload thus adds work in
+// proportion to the load, and not to the number of clients that share it. See journal/load-control.md.
+const (
+	// callRateTimeConstant outlasts an election, during which a client may make no call.
+	callRateTimeConstant = 2 * time.Second
+	// initialCallRate and minCallRate are per second. The latter keeps a search within about a second.
+	initialCallRate = 20
+	minCallRate     = 4
+	// callsPerSearchRound is the number of calls for which a client may send one more round of pings.
+	callsPerSearchRound = 8
+	// maxRoundDelay leaves each search a few rounds before its calls time out.
+	maxRoundDelay = 1500 * time.Millisecond
+)
 
-// callPace measures the average time between the calls of a router. A client's timer, which drives its
-// pings and resends, ticks no more often than that. An outage or an overload thus adds work in proportion
-// to the load, and not to the number of clients that share it. See journal/load-control.md.
-type callPace struct {
-	hasCalled  bool
-	lastCallAt time.Duration
-	averageGap time.Duration
+// callRate is a moving average of a router's calls per second.
+type callRate struct {
+	value     float64
+	updatedAt time.Duration
 }
 
-func (p *callPace) recordCall(now time.Duration) {
-	if p.hasCalled {
-		p.averageGap += (min(now-p.lastCallAt, 4*maxTickInterval) - p.averageGap) / 4
+// update adds count calls and returns the rate.
+func (c *callRate) update(count int, now time.Duration) float64 {
+	if c.value == 0 {
+		c.value = initialCallRate
+	} else if now > c.updatedAt {
+		c.value *= math.Exp(float64(c.updatedAt-now) / float64(callRateTimeConstant))
 	}
-	p.hasCalled, p.lastCallAt = true, now
+	c.value, c.updatedAt = max(c.value+float64(count)/callRateTimeConstant.Seconds(), minCallRate), now
+	return c.value
 }
 
 func (r *Router) getTickInterval() time.Duration {
 	if !r.isClient {
 		return tickInterval
 	}
-	return min(max(r.pace.averageGap, tickInterval), maxTickInterval)
+	return max(time.Duration(float64(time.Second)/r.callRate.update(0, r.loop.Now())), tickInterval)
+}
+
+// getMinRoundDelay divides the budget of pings among the searches in progress.
+func (r *Router) getMinRoundDelay() time.Duration {
+	searchCount := 0
+	for _, route := range r.routes {
+		if r.isClient && route.isSearching {
+			searchCount++
+		}
+	}
+	roundRate := max(r.callRate.update(0, r.loop.Now())/callsPerSearchRound, minCallRate)
+	return min(time.Duration(float64(searchCount)/roundRate*float64(time.Second)), maxRoundDelay)
+}
+
+// getSuspicionDelay keeps the clients of a cluster that is slow as a whole from pinging all of its leaders.
+func (r *Router) getSuspicionDelay() time.Duration {
+	if !r.isClient {
+		return suspectAfter
+	}
+	return max(suspectAfter, min(4*r.averageLatency, unreachableAfter-2*suspectAfter))
 }

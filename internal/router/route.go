@@ -35,6 +35,7 @@ type route struct {
 	redirect    string // The presumed leader, which is pinged next.
 	pingCount   int    // The rounds of the current search.
 	nextAddress int    // An index in addresses, modulo its length.
+	lastRoundAt time.Duration
 	nextPingAt  time.Duration
 
 	relay            string // While it equals leader, that node only passes requests on.

@@ -45,12 +45,13 @@ type Router struct {
 	usesRelays bool
 	isClient   bool
 
-	calls      callTable
-	routes     []*route // Indexed by group; grown on demand.
-	maps       mapCache
-	timestamps timestampBatcher
-	pace       callPace
-	nextTickAt time.Duration // 0 while the timer is stopped.
+	calls          callTable
+	routes         []*route // Indexed by group; grown on demand.
+	maps           mapCache
+	timestamps     timestampBatcher
+	averageLatency time.Duration // Of the recent calls.
+	callRate       callRate
+	nextTickAt     time.Duration // 0 while the timer is stopped.
 }
 
 var _ rpc.Caller = (*Router)(nil)
@@ -79,7 +80,7 @@ func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*w
 		r.failLater(done, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "group %d does not exist", request.Group))
 		return
 	}
-	r.pace.recordCall(r.loop.Now())
+	r.callRate.update(1, r.loop.Now())
 	if call := r.addCall(request, timeout, done); call != nil {
 		call.route = route
 		route.callCount++

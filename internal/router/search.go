@@ -34,7 +34,7 @@ func (r *Router) checkRoutes(now time.Duration) (isAwaited bool) {
 		switch {
 		case route.isSearching:
 			r.runSearchRound(route)
-		case route.isAwaited && now-route.silentSince >= suspectAfter:
+		case route.isAwaited && now-route.silentSince >= r.getSuspicionDelay():
 			r.startSearch(route)
 		}
 		isAwaited = isAwaited || route.isAwaited
@@ -57,7 +57,8 @@ func (r *Router) startSearch(route *route) {
 // that answers pings but refuses requests does not cause a busy loop.
 func (r *Router) runSearchRound(route *route) {
 	now := r.loop.Now()
-	if now < route.nextPingAt {
+	// The first round after a redirect or a disconnect is exempt from the budget.
+	if now < route.nextPingAt || (route.pingCount > 0 || route.leader != "") && now < route.lastRoundAt+r.getMinRoundDelay() {
 		return
 	}
 	limit := maxPingDelay
@@ -65,7 +66,7 @@ func (r *Router) runSearchRound(route *route) {
 		limit = idlePingDelay
 	}
 	route.nextPingAt = now + r.addJitter(min(minPingDelay*time.Duration(route.pingCount+1), limit))
-	route.pingCount++
+	route.pingCount, route.lastRoundAt = route.pingCount+1, now
 	if r.maps.current == nil || route.pingCount > len(route.addresses) {
 		r.refreshMap()
 	}

@@ -78,7 +78,7 @@ func TestIdleClientSearchesSlowlyUntilItGetsBusy(t *testing.T) {
 	c.Advance(2 * time.Second)
 	require.Less(t, c.countSent(isPing), 20)
 
-	reads = append(reads, c.startReads(100)...)
+	reads = append(reads, c.startReads(1000)...)
 	c.nodes["b"].leader, c.nodes["c"].leader = "b", "b"
 	c.Advance(100 * time.Millisecond)
 	requireSuccess(t, reads...)
