@@ -14,8 +14,11 @@ const (
 	// sheddingDivisor is the ratio of a caller's timeout to its longest wait in a lasting overload. A long
 	// queue completes no more than a short one, and its blocked callers slow their process.
 	sheddingDivisor = 32
-	// trendInterval is the period over which a Gate compares arrivals with starts.
-	trendInterval = 250 * time.Millisecond
+	// A Gate compares arrivals with starts over a period in this range.
+	minTrendInterval = 250 * time.Millisecond
+	maxTrendInterval = time.Second
+	// minOutageArrivals without a start indicate an outage. Fewer are normal for a client with a small share.
+	minOutageArrivals = 16
 )
 
 // Refusal is the failure of a transaction that a Gate cannot start in time. It is immutable.
@@ -50,10 +53,11 @@ type trend struct {
 }
 
 func (t *trend) recordArrival(now time.Duration) {
-	if elapsed := now - t.intervalStart; elapsed >= trendInterval {
+	elapsed := now - t.intervalStart
+	if elapsed >= maxTrendInterval || elapsed >= minTrendInterval && (t.startCount > 0 || t.arrivalCount >= minOutageArrivals) {
 		// The margin covers the noise of a closed loop, whose arrivals equal its starts.
 		isGrowing := t.hasRefused.Swap(false) || t.arrivalCount > t.startCount+t.startCount/16
-		if isGrowing && t.startCount > 0 && elapsed < 4*trendInterval {
+		if isGrowing && t.startCount > 0 && elapsed < maxTrendInterval {
 			t.overloadDuration.Add(int64(elapsed))
 			t.timePerStart.Store(int64(elapsed) / int64(t.startCount))
 		} else {
