@@ -32,7 +32,7 @@ A plain semaphore would let 40 stalled frames block every large Raft message, an
 `bufferbudget` serves the transport and the gateway with two rules: a reservation takes at most half of the free memory, and a
 stalled transfer is aborted only while another waits. A frame reserves its whole size at once, because frames that grow can deadlock.
 
-| fault, with `--memory-limit 512MiB` | e702103 | now: another node; the oracle's leader |
+| fault | e702103, measured earlier under 512 MiB | now, under 1 GiB: another node; the oracle's leader |
 | --- | --- | --- |
 | 40 incomplete frames of 32 MiB | 1,320 MiB | 336; 340 MiB. p99 30 to 43; 20 to 21 ms |
 | 4,096 stalled uploads | gateway blocked for 59 s | slowest call 43; 61 ms. p99 36 to 26; 19 to 19 ms |

@@ -94,3 +94,9 @@ round on a new cluster is often much slower, whatever the setting.
   grows by 4 MB. That matches the first touch of a 2 MiB huge page, which was not confirmed. The runs
   before the heap used huge pages had a p99 of 4.5-6.4 ms.
 - TLS connections still use ordinary system calls on the accepting side, and their writer goroutines.
+
+## The timerfd is read with an ordinary system call again
+
+With a raw read, `sysmon` stayed asleep after a timer's expiry, so nothing preempted the background work that the tick had started.
+At `GOMAXPROCS=1`, a timer of 10 ms did not fire during 20 s of such work (`TestPreciseTimerPreemptsBackgroundWorkOnOneProcessor`).
+Sockets keep their raw calls: the transport's Go timer of 100 ms bounds the sleep of `sysmon`. `connections.md` gives the idle cost.

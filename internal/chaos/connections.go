@@ -26,7 +26,9 @@ var connectionInterferences = []interference{
 	{name: "reconnection-storm", apply: applyToVictim(restartUnderDials)},
 }
 
-var smallMemoryArguments = []string{fmt.Sprintf("--memory-limit=%dMiB", overloadMemoryLimitMiB)}
+const smallMemoryLimitMiB = 512
+
+var smallMemoryArguments = []string{fmt.Sprintf("--memory-limit=%dMiB", smallMemoryLimitMiB)}
 
 // scaleCount returns fullCount, or a small part of it in a quick run.
 func (r *run) scaleCount(fullCount int) int {
@@ -63,7 +65,7 @@ func sendIncompleteFrames(ctx context.Context, r *run, victim int) error {
 		go func() { _, _ = socket.Write(incomplete) }() // The node may close the connection.
 	}
 	<-ctx.Done()
-	return r.checkPeakMemory()
+	return r.checkPeakMemory(smallMemoryLimitMiB)
 }
 
 func openTransportSocket(ctx context.Context, address string) (io.WriteCloser, error) {
@@ -108,7 +110,7 @@ func stallUploads(ctx context.Context, r *run, victim int) error {
 		}
 		r.raiseFigure("gateway_max_ms", convertToMilliseconds(readClock()-start))
 	}
-	return r.checkPeakMemory()
+	return r.checkPeakMemory(smallMemoryLimitMiB)
 }
 
 // redialer is a client that pings one node again after every disconnect.

@@ -47,7 +47,7 @@ func runOverload(r *run) error {
 	r.addFigure("goodput_percent_of_peak", 100*goodput/peak)
 	r.addFigure("baseline_p99_ms", baselineP99)
 	r.addFigure("p99_recovery_ms", convertToMilliseconds(measureRecovery(after, max(2*baselineP99, targetP99))))
-	return r.checkPeakMemory()
+	return r.checkPeakMemory(overloadMemoryLimitMiB)
 }
 
 // openSessions returns ClientCount sessions, each with its own client.
@@ -113,7 +113,7 @@ func measureRecovery(w *workload, limit float64) time.Duration {
 }
 
 // checkPeakMemory requires that no node has exceeded its memory limit.
-func (r *run) checkPeakMemory() error {
+func (r *run) checkPeakMemory(limitMiB int) error {
 	for node := range r.NodeCount {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.cluster.PID(node)))
 		if err != nil {
@@ -125,8 +125,8 @@ func (r *run) checkPeakMemory() error {
 			return fmt.Errorf("parse the peak resident set size of node %d: %w", node+1, err)
 		}
 		r.raiseFigure("node_peak_rss_mib", float64(peakKiB>>10))
-		if peakKiB>>10 > overloadMemoryLimitMiB {
-			return fmt.Errorf("node %d used %d MiB, above its limit of %d MiB", node+1, peakKiB>>10, overloadMemoryLimitMiB)
+		if peakKiB>>10 > limitMiB {
+			return fmt.Errorf("node %d used %d MiB, above its limit of %d MiB", node+1, peakKiB>>10, limitMiB)
 		}
 	}
 	return nil

@@ -141,6 +141,6 @@ func (s *snapshotWriter) writeChunks(space engine.Space, chunks []*wire.Snapshot
 		batch.Set(entry.key, entry.value)
 	}
 	batch.Commit()
-	s.remainder = append(data[:0], remainder...)
+	s.remainder = data[:copy(data, remainder)]
 	return nil
 }
