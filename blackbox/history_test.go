@@ -46,7 +46,11 @@ func runScenario(t *testing.T, s scenario) {
 		initialNodeCount = 2
 	}
 	c := startClusterOn(t, s.network, initialNodeCount, *historyShardCount)
-	clients := []*primakv.Client{c.openClient(), c.openClient(), c.openClient()}
+	// The first client also serves the updaters. The others have so small a share of the load that they delegate.
+	clients := make([]*primakv.Client, 12)
+	for index := range clients {
+		clients[index] = c.openClient()
+	}
 	loadHistory := loadColdKeys(t, clients[0])
 	history, backups := recordLoad(c, clients, s)
 	history = append(history, loadHistory...)
@@ -89,6 +93,9 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 		w := &worker{cluster: c, clients: clients, random: rand.New(rand.NewPCG(*seed, index+1))}
 		workers = append(workers, w)
 		if index < *workerCount {
+			if index%2 == 0 {
+				w.clients = clients[:1]
+			}
 			group.Go(func() { w.runUntilDone(done) })
 		} else {
 			w.clients = clients[:1]
