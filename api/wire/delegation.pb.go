@@ -21,8 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// DelegateCommitRequest asks the node that leads the primary's shard to run a whole commit. Several
-// copies of it, and the sender itself, may run that commit at once.
+// DelegateCommitRequest asks a node to run a whole commit. Several copies of it may run at once.
 type DelegateCommitRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`

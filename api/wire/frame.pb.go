@@ -267,6 +267,7 @@ type Request struct {
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
 	//	*Request_Watch
+	//	*Request_Forward
 	//	*Request_DelegateCommit
 	//	*Request_GetTimestamps
 	//	*Request_Pin
@@ -473,6 +474,15 @@ func (x *Request) GetWatch() *WatchRequest {
 	return nil
 }
 
+func (x *Request) GetForward() *ForwardRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Forward); ok {
+			return x.Forward
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDelegateCommit() *DelegateCommitRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_DelegateCommit); ok {
@@ -610,13 +620,17 @@ type Request_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
 }
 
+type Request_Forward struct {
+	Forward *ForwardRequest `protobuf:"bytes,41,opt,name=forward,proto3,oneof"`
+}
+
 type Request_DelegateCommit struct {
+	// Only within a ForwardRequest.
 	DelegateCommit *DelegateCommitRequest `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
 
 type Request_GetTimestamps struct {
-	// Served by the metadata group's leader. A shard's leader relays a get_timestamps with count 1, or
-	// sends an empty response if it cannot reach the oracle.
+	// Served by the metadata group's leader.
 	GetTimestamps *GetTimestampsRequest `protobuf:"bytes,15,opt,name=get_timestamps,json=getTimestamps,proto3,oneof"`
 }
 
@@ -677,6 +691,8 @@ func (*Request_ReleaseReservations) isRequest_Body() {}
 func (*Request_ListLocks) isRequest_Body() {}
 
 func (*Request_Watch) isRequest_Body() {}
+
+func (*Request_Forward) isRequest_Body() {}
 
 func (*Request_DelegateCommit) isRequest_Body() {}
 
@@ -753,6 +769,7 @@ type Response struct {
 	//	*Response_Term
 	//	*Response_Watch
 	//	*Response_DelegateCommit
+	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -906,6 +923,15 @@ func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	return nil
 }
 
+func (x *Response) GetForwarded() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Forwarded); ok {
+			return x.Forwarded
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -950,6 +976,11 @@ type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
 
+type Response_Forwarded struct {
+	// The encoded Response to ForwardRequest.request.
+	Forwarded []byte `protobuf:"bytes,41,opt,name=forwarded,proto3,oneof"`
+}
+
 func (*Response_Read) isResponse_Body() {}
 
 func (*Response_Scan) isResponse_Body() {}
@@ -970,9 +1001,67 @@ func (*Response_Watch) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
+func (*Response_Forwarded) isResponse_Body() {}
+
+// ForwardRequest asks the node that leads a shard to obtain the response to a request for any group.
+type ForwardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Request of a transaction. A get_timestamps must have count 1. A nested message would let a
+	// sender choose the depth of the decoder's recursion.
+	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// How long that group may leave the request unanswered.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
+	mi := &file_wire_frame_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRequest) ProtoMessage() {}
+
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_frame_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
+	return file_wire_frame_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForwardRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 type DelegateCommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// COMMITTED, ABORTED, or NONE if the sender must continue the commit, which the node may still run.
+	// COMMITTED, ABORTED, or NONE if the node has not learned the outcome.
 	State    TxnState `protobuf:"varint,1,opt,name=state,proto3,enum=primakv.wire.TxnState" json:"state,omitempty"`
 	CommitTs uint64   `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// With ABORTED: the failure that caused the abort, if the node knows it, and the group that sent it.
@@ -986,7 +1075,7 @@ type DelegateCommitResponse struct {
 
 func (x *DelegateCommitResponse) Reset() {
 	*x = DelegateCommitResponse{}
-	mi := &file_wire_frame_proto_msgTypes[5]
+	mi := &file_wire_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1087,7 @@ func (x *DelegateCommitResponse) String() string {
 func (*DelegateCommitResponse) ProtoMessage() {}
 
 func (x *DelegateCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[5]
+	mi := &file_wire_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1100,7 @@ func (x *DelegateCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateCommitResponse.ProtoReflect.Descriptor instead.
 func (*DelegateCommitResponse) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{5}
+	return file_wire_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DelegateCommitResponse) GetState() TxnState {
@@ -1063,7 +1152,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_wire_frame_proto_msgTypes[6]
+	mi := &file_wire_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1164,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_frame_proto_msgTypes[6]
+	mi := &file_wire_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1177,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_wire_frame_proto_rawDescGZIP(), []int{6}
+	return file_wire_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1131,7 +1220,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xfe\v\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb8\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1153,7 +1242,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
-	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x12N\n" +
+	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x128\n" +
+	"\aforward\x18) \x01(\v2\x1c.primakv.wire.ForwardRequestH\x00R\aforward\x12N\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2#.primakv.wire.DelegateCommitRequestH\x00R\x0edelegateCommit\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
 	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12H\n" +
@@ -1163,7 +1253,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xb3\x05\n" +
+	"\vPingRequest\"\xd3\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1181,8 +1271,13 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
 	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12O\n" +
-	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommitB\x06\n" +
-	"\x04body\"\xcc\x01\n" +
+	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
+	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
+	"\x04body\"I\n" +
+	"\x0eForwardRequest\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xcc\x01\n" +
 	"\x16DelegateCommitResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
@@ -1234,7 +1329,7 @@ func file_wire_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_frame_proto_goTypes = []any{
 	(ErrorCode)(0),                     // 0: primakv.wire.ErrorCode
 	(*Frame)(nil),                      // 1: primakv.wire.Frame
@@ -1242,89 +1337,91 @@ var file_wire_frame_proto_goTypes = []any{
 	(*Request)(nil),                    // 3: primakv.wire.Request
 	(*PingRequest)(nil),                // 4: primakv.wire.PingRequest
 	(*Response)(nil),                   // 5: primakv.wire.Response
-	(*DelegateCommitResponse)(nil),     // 6: primakv.wire.DelegateCommitResponse
-	(*Error)(nil),                      // 7: primakv.wire.Error
-	(*RaftMessage)(nil),                // 8: primakv.wire.RaftMessage
-	(*ReadRequest)(nil),                // 9: primakv.wire.ReadRequest
-	(*ScanRequest)(nil),                // 10: primakv.wire.ScanRequest
-	(*PrewriteRequest)(nil),            // 11: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 12: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 13: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil),            // 14: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),               // 15: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 16: primakv.wire.GetStatusRequest
-	(*InspectLockRequest)(nil),         // 17: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 18: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 19: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 20: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 21: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 22: primakv.wire.ListLocksRequest
-	(*WatchRequest)(nil),               // 23: primakv.wire.WatchRequest
-	(*DelegateCommitRequest)(nil),      // 24: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 25: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 26: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 27: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 28: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 29: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 30: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 31: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 32: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 33: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 34: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 35: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 36: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 37: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 38: primakv.wire.ReplicaTerm
-	(*WatchResponse)(nil),              // 39: primakv.wire.WatchResponse
-	(TxnState)(0),                      // 40: primakv.wire.TxnState
+	(*ForwardRequest)(nil),             // 6: primakv.wire.ForwardRequest
+	(*DelegateCommitResponse)(nil),     // 7: primakv.wire.DelegateCommitResponse
+	(*Error)(nil),                      // 8: primakv.wire.Error
+	(*RaftMessage)(nil),                // 9: primakv.wire.RaftMessage
+	(*ReadRequest)(nil),                // 10: primakv.wire.ReadRequest
+	(*ScanRequest)(nil),                // 11: primakv.wire.ScanRequest
+	(*PrewriteRequest)(nil),            // 12: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 13: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 14: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil),            // 15: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),               // 16: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 17: primakv.wire.GetStatusRequest
+	(*InspectLockRequest)(nil),         // 18: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 20: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 21: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 22: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 23: primakv.wire.ListLocksRequest
+	(*WatchRequest)(nil),               // 24: primakv.wire.WatchRequest
+	(*DelegateCommitRequest)(nil),      // 25: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 26: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 27: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 28: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 29: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 30: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 31: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 32: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 33: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 34: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 35: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 36: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 37: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 38: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 39: primakv.wire.ReplicaTerm
+	(*WatchResponse)(nil),              // 40: primakv.wire.WatchResponse
+	(TxnState)(0),                      // 41: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
 	5,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
-	8,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
+	9,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
 	2,  // 3: primakv.wire.Frame.sender:type_name -> primakv.wire.SenderIdentity
-	9,  // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
-	10, // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
-	11, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
-	12, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
-	13, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
-	14, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
-	15, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
-	16, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
-	17, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
-	18, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	19, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
-	20, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	21, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	22, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	23, // 18: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
-	24, // 19: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	25, // 20: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	26, // 21: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	27, // 22: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 23: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	28, // 24: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	29, // 25: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	30, // 26: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	7,  // 27: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	31, // 28: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	32, // 29: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	33, // 30: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	34, // 31: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	35, // 32: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	36, // 33: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	37, // 34: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	38, // 35: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	39, // 36: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	6,  // 37: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	40, // 38: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	7,  // 39: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 40: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
+	11, // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
+	12, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
+	13, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
+	14, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
+	15, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
+	16, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
+	17, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
+	18, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
+	19, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
+	20, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
+	21, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
+	22, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	23, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	24, // 18: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
+	6,  // 19: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
+	25, // 20: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	26, // 21: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	27, // 22: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	28, // 23: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 24: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	29, // 25: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	30, // 26: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	31, // 27: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 28: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	32, // 29: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	33, // 30: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	34, // 31: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	35, // 32: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	36, // 33: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	37, // 34: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	38, // 35: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	39, // 36: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	40, // 37: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	7,  // 38: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	41, // 39: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 40: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 41: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1353,6 +1450,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),
+		(*Request_Forward)(nil),
 		(*Request_DelegateCommit)(nil),
 		(*Request_GetTimestamps)(nil),
 		(*Request_Pin)(nil),
@@ -1373,6 +1471,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Term)(nil),
 		(*Response_Watch)(nil),
 		(*Response_DelegateCommit)(nil),
+		(*Response_Forwarded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1380,7 +1479,7 @@ func file_wire_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_frame_proto_rawDesc), len(file_wire_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

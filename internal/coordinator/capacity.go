@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -25,6 +26,9 @@ type txnLoad struct {
 	window         *loadcontrol.Window // One that the latest step needs, or nil.
 	hasReservation bool                // See reserveWindow.
 }
+
+// anyShard is the shard of a bottleneck that affects all of them.
+const anyShard keyspace.GroupID = math.MaxUint32
 
 // bottleneck is the gate at which a step must wait.
 type bottleneck struct {
@@ -93,7 +97,7 @@ func (t *Txn) takeSnapshot(done func(error)) {
 		t.waitForCapacity(b, func() { t.takeSnapshot(done) }, done)
 		return
 	}
-	t.ensureStartTS(anyShard, func(err error) {
+	t.ensureStartTS(func(err error) {
 		t.endStep()
 		done(err)
 	})

@@ -43,7 +43,7 @@ type Config struct {
 	Loop       eventloop.Loop
 	Router     Router // Runs on Loop.
 	ShardCount int
-	// LoadShare is common to the coordinators of one client. Without it, nothing is delegated.
+	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
 }
 
@@ -89,6 +89,9 @@ type Coordinator struct {
 
 // New returns a coordinator. It sends nothing until it is used.
 func New(config Config) *Coordinator {
+	if config.LoadShare != nil {
+		config.Router = &forwardingRouter{Router: config.Router, loop: config.Loop, shardCount: config.ShardCount, loadShare: config.LoadShare}
+	}
 	return &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()),

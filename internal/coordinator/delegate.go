@@ -12,17 +12,19 @@ import (
 )
 
 const (
-	// maxDelegateMemory bounds the commits in progress, in bytes. Each counts as its request's size plus
-	// participantOverhead per participant.
-	maxDelegateMemory   = 64 << 20
-	participantOverhead = 1 << 10
-	// progressInterval separates the checks of the commits in progress. Two of them are below the time
+	// maxDelegateMemory bounds the calls in progress, in bytes. Each counts as its size plus requestOverhead,
+	// which a commit adds again for each participant.
+	maxDelegateMemory = 64 << 20
+	requestOverhead   = 1 << 10
+	// progressInterval separates the checks of the calls in progress. Two of them are below the time
 	// after which a router repeats a request.
 	progressInterval = rpc.MaxWait / 2
+	// maxForwardDuration ends a forwarded request that waits for a lock, since its client may be gone.
+	maxForwardDuration = RequestTimeout + time.Second
 )
 
-// Delegate runs on a node. It obtains timestamps and runs commits for lightly loaded clients, so that
-// their requests share frames. It is confined to the loop of its Config.
+// Delegate runs on a node. It forwards the requests and runs the commits of lightly loaded clients, so
+// that they share frames and requests to the oracle. It is confined to the loop of its Config.
 type Delegate struct {
 	coordinator      *Coordinator
 	calls            list[delegatedCall]
@@ -30,73 +32,124 @@ type Delegate struct {
 	isCheckScheduled bool
 }
 
-// delegatedCall is a commit whose client awaits a response.
+// delegatedCall is a wire.ForwardRequest whose client awaits a response.
 type delegatedCall struct {
 	rpc.Call
-	commit      commit
-	txn         Txn
-	node        listNode[delegatedCall]
-	isAnswered  bool
-	needsReport bool // A check has found it in progress.
+	forwarded *wire.Request
+	node      listNode[delegatedCall]
+	startedAt time.Duration
+	isExpired bool // It was cancelled after maxForwardDuration.
+}
+
+// delegatedCommit embeds the parts of a commit to save allocations.
+type delegatedCommit struct {
+	commit commit
+	txn    Txn
 }
 
 // NewDelegate returns a delegate. config.LoadShare must be nil.
 func NewDelegate(config Config) *Delegate { return &Delegate{coordinator: New(config)} }
 
-// IsDelegated reports whether request, if it is addressed to a shard, is for a Delegate.
-func IsDelegated(request *wire.Request) bool {
-	switch request.Body.(type) {
-	case *wire.Request_DelegateCommit, *wire.Request_GetTimestamps:
+// isForwardable reports whether a Delegate serves request. It acts with the rights of a node, so this
+// must hold only for requests that any client may send.
+func isForwardable(request *wire.Request) bool {
+	switch body := request.Body.(type) {
+	case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Prewrite, *wire.Request_Validate, *wire.Request_Commit,
+		*wire.Request_Finalize, *wire.Request_Abort, *wire.Request_GetStatus, *wire.Request_InspectLock, *wire.Request_Heartbeat,
+		*wire.Request_AcquireTurn, *wire.Request_ReleaseTurn, *wire.Request_ReleaseReservations, *wire.Request_Pin, *wire.Request_DelegateCommit:
 		return true
+	case *wire.Request_GetTimestamps:
+		return body.GetTimestamps.GetCount() == 1 && body.GetTimestamps.Above == 0
 	}
 	return false
 }
 
-// HandleCall serves a call for which IsDelegated is true.
+func decodeForwardedRequest(encoded []byte) (*wire.Request, *wire.Error) {
+	if len(encoded) > maxForwardedSize {
+		return nil, rpc.Errorf(wire.ErrorCode_TOO_LARGE, "a forwarded request has %d bytes, the limit is %d", len(encoded), maxForwardedSize)
+	}
+	request := new(wire.Request)
+	if request.UnmarshalVTUnsafe(encoded) != nil || !isForwardable(request) {
+		return nil, rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the forwarded request (%T) is malformed, or not one that a node forwards", request.Body)
+	}
+	return request, nil
+}
+
+// HandleCall serves a call whose body is a wire.ForwardRequest.
 func (d *Delegate) HandleCall(call rpc.Call) {
-	if request := call.Request.GetDelegateCommit(); request != nil {
-		d.startCommit(call, request)
-	} else {
-		d.relayTimestamp(call, call.Request.GetGetTimestamps())
-	}
-}
-
-func (d *Delegate) relayTimestamp(call rpc.Call, request *wire.GetTimestampsRequest) {
-	switch router := d.coordinator.router; {
-	case request.GetCount() != 1 || request.Above != 0:
-		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "a shard relays only count 1 and above 0, not %d and %d", request.GetCount(), request.GetAbove()))
-	case router.IsUnreachable(keyspace.MetadataGroup):
-		call.Reply(new(wire.Response))
-	default:
-		// After a failure, ts is 0. The client then asks the oracle, and gets any refusal from there.
-		router.GetTimestamp(0, relayTimeout, func(ts keyspace.Timestamp, _ *wire.Error) {
-			call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: ts}}})
-		})
-	}
-}
-
-func (d *Delegate) startCommit(call rpc.Call, request *wire.DelegateCommitRequest) {
-	if failure := d.checkRequest(call.Request.Group, request); failure != nil {
+	router, forward := d.coordinator.router, call.Request.GetForward()
+	request, failure := decodeForwardedRequest(forward.Request)
+	timeout := min(time.Duration(forward.TimeoutMs)*time.Millisecond, RequestTimeout)
+	size := len(forward.Request) + requestOverhead*(1+len(request.GetDelegateCommit().GetParticipants()))
+	switch {
+	case failure != nil:
 		call.Fail(failure)
+	case call.Request.Id == 0:
+		router.Send(request)
+	case d.memorySize+size > maxDelegateMemory:
+		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the node is forwarding %d MiB of requests", d.memorySize>>20))
+	case request.GetDelegateCommit() != nil:
+		d.startCommit(request, d.trackCall(call, request, size))
+	case request.GetGetTimestamps() != nil:
+		respond := d.trackCall(call, request, size)
+		router.GetTimestamp(0, timeout, func(ts keyspace.Timestamp, failure *wire.Error) {
+			respond(&wire.Response{Error: failure, Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: ts}}})
+		})
+	default:
+		router.Call(request, timeout, d.trackCall(call, request, size))
+	}
+}
+
+// trackCall returns the function that ends call.
+func (d *Delegate) trackCall(call rpc.Call, forwarded *wire.Request, size int) (respond func(*wire.Response)) {
+	running := &delegatedCall{Call: call, forwarded: forwarded, startedAt: d.coordinator.loop.Now()}
+	d.memorySize += size
+	d.calls.pushBack(&running.node, running)
+	d.scheduleCheck()
+	return func(response *wire.Response) {
+		d.memorySize -= size
+		d.calls.remove(&running.node)
+		if running.isExpired {
+			running.Fail(&wire.Error{Code: wire.ErrorCode_BLOCKED})
+			return
+		}
+		encoded, _ := response.MarshalVT() // The generated encoder never fails.
+		running.Reply(&wire.Response{Body: &wire.Response_Forwarded{Forwarded: encoded}})
+	}
+}
+
+func (d *Delegate) scheduleCheck() {
+	if !d.isCheckScheduled && !d.calls.isEmpty() {
+		d.isCheckScheduled = true
+		d.coordinator.loop.After(progressInterval, d.checkProgress)
+	}
+}
+
+// checkProgress keeps the clients of slow calls from repeating them.
+func (d *Delegate) checkProgress() {
+	for running := range d.calls.iterate {
+		switch age := d.coordinator.loop.Now() - running.startedAt; {
+		case age >= maxForwardDuration && running.forwarded.GetDelegateCommit() == nil:
+			running.isExpired = true
+			d.coordinator.router.Cancel(running.forwarded)
+		case age >= progressInterval:
+			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED})
+		}
+	}
+	d.isCheckScheduled = false
+	d.scheduleCheck()
+}
+
+func (d *Delegate) startCommit(request *wire.Request, respond func(*wire.Response)) {
+	if failure := d.checkRequest(request.Group, request.GetDelegateCommit()); failure != nil {
+		respond(&wire.Response{Error: failure})
 		return
 	}
-	size := request.SizeVT() + participantOverhead*len(request.Participants)
-	switch {
-	case d.needsUnreachableGroup(request):
-		call.Reply(new(wire.Response))
-	case d.memorySize+size > maxDelegateMemory:
-		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the node is running %d MiB of delegated commits", d.memorySize>>20))
-	default:
-		running := &delegatedCall{Call: call}
-		running.planCommit(d.coordinator, request, func(err error) {
-			d.memorySize -= size
-			d.answer(running, running.describeResult(err))
-		})
-		d.memorySize += size
-		d.calls.pushBack(&running.node, running)
-		d.scheduleCheck()
-		running.commit.start()
-	}
+	running := new(delegatedCommit)
+	running.planCommit(d.coordinator, request.GetDelegateCommit(), func(err error) {
+		respond(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: running.describeResult(err)}})
+	})
+	running.commit.start()
 }
 
 // checkRequest checks what the commit path assumes. The shards check the prewrites and validations.
@@ -109,31 +162,22 @@ func (d *Delegate) checkRequest(shard keyspace.GroupID, request *wire.DelegateCo
 	for _, v := range request.Validations {
 		isValid = isValid && !c.isUnknownShard(v.Shard) && v.Request != nil
 	}
-	switch {
-	case request.SizeVT() > maxDelegatedSize:
-		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "a delegated commit has %d bytes, the limit is %d", request.SizeVT(), maxDelegatedSize)
-	case !isValid || request.StartTs == 0:
+	if !isValid || request.StartTs == 0 {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "a delegated commit needs a start_ts, a primary on shard %d, complete validations, "+
 			"and one prewrite for each of its participants, which are ascending and include that shard", shard)
 	}
 	return nil
 }
 
-func (d *Delegate) needsUnreachableGroup(request *wire.DelegateCommitRequest) bool {
-	isUnreachable := d.coordinator.router.IsUnreachable
-	return isUnreachable(keyspace.MetadataGroup) || slices.ContainsFunc(request.Participants, isUnreachable) ||
-		slices.ContainsFunc(request.Validations, func(v *wire.ShardValidation) bool { return isUnreachable(v.Shard) })
-}
-
 // planCommit is the inverse of commit.newDelegateRequest. It takes ownership of request.
-func (r *delegatedCall) planCommit(c *Coordinator, request *wire.DelegateCommitRequest, done func(error)) {
+func (r *delegatedCommit) planCommit(c *Coordinator, request *wire.DelegateCommitRequest, done func(error)) {
 	t, m := &r.txn, &r.commit
 	t.coordinator, t.isResumed, t.primary = c, true, request.Primary
 	t.options = Options{LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
 	t.options.Retry.Attempt = int(request.Attempt)
 	t.startTS.Store(request.StartTs)
 	*m = commit{
-		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: r.Request.Group, done: done,
+		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: c.locateKey(request.Primary), done: done,
 		prepared:     PreparedTxn{ID: TxnID{StartTS: request.StartTs, Primary: request.Primary}, Participants: request.Participants},
 		participants: make([]participant, len(request.Participants)),
 		isShared:     true, ownsRecord: true, hasOldStartTS: request.HasOldStartTs,
@@ -149,7 +193,7 @@ func (r *delegatedCall) planCommit(c *Coordinator, request *wire.DelegateCommitR
 }
 
 // describeResult requires that the commit has ended with err.
-func (r *delegatedCall) describeResult(err error) *wire.DelegateCommitResponse {
+func (r *delegatedCommit) describeResult(err error) *wire.DelegateCommitResponse {
 	result := &wire.DelegateCommitResponse{UnusedTs: r.txn.unusedTS}
 	switch r.txn.state {
 	case stateCommitted:
@@ -163,36 +207,4 @@ func (r *delegatedCall) describeResult(err error) *wire.DelegateCommitResponse {
 		}
 	}
 	return result
-}
-
-func (d *Delegate) answer(running *delegatedCall, result *wire.DelegateCommitResponse) {
-	if !running.isAnswered {
-		running.isAnswered = true
-		d.calls.remove(&running.node)
-		running.Reply(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: result}})
-	}
-}
-
-func (d *Delegate) scheduleCheck() {
-	if !d.isCheckScheduled && !d.calls.isEmpty() {
-		d.isCheckScheduled = true
-		d.coordinator.loop.After(progressInterval, d.checkProgress)
-	}
-}
-
-// checkProgress keeps the clients of slow commits waiting. It tells one to continue by itself if this
-// node cannot reach a group, since the client may reach it.
-func (d *Delegate) checkProgress() {
-	for running := range d.calls.iterate {
-		switch {
-		case !running.needsReport:
-			running.needsReport = true
-		case d.needsUnreachableGroup(running.Request.GetDelegateCommit()):
-			d.answer(running, new(wire.DelegateCommitResponse))
-		default:
-			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED})
-		}
-	}
-	d.isCheckScheduled = false
-	d.scheduleCheck()
 }

@@ -7,43 +7,10 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
-// A client with a small LoadShare leaves its timestamp requests and commits to a Delegate. It addresses
-// one through a shard that the transaction needs in any case, so the router's leader search also
-// replaces a failed delegate. See journal/many-clients.md.
-
-const (
-	// maxDelegatedSize is the request size, in bytes, above which a commit fills its own packets.
-	maxDelegatedSize = 64 << 10
-	// relayTimeout is how long a client waits for a delegate's timestamp before it asks the oracle.
-	relayTimeout = time.Second
-	// anyShard stands for the next shard of a transaction that has not named a key.
-	anyShard keyspace.GroupID = math.MaxUint32
-)
-
-// getTimestampVia is getTimestamp for a transaction whose next request goes to shard.
-func (c *Coordinator) getTimestampVia(shard keyspace.GroupID, done func(keyspace.Timestamp, error)) {
-	isSmall := c.loadShare.isSmall()
-	if isSmall && shard == anyShard {
-		shard = keyspace.GroupID(1 + c.loop.Rand().IntN(c.shardCount))
-	}
-	if !isSmall || c.router.IsUnreachable(shard) {
-		c.getTimestamp(done)
-		return
-	}
-	request := &wire.Request{Group: shard, Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1}}}
-	c.router.Call(request, relayTimeout, func(response *wire.Response) {
-		if ts := response.GetTimestamps().GetFirst(); ts != 0 {
-			c.recordTimestamp(ts)
-			done(ts, nil)
-		} else {
-			c.getTimestamp(done)
-		}
-	})
-}
+// A client with a small LoadShare sends a whole commit to its Delegate in one request.
 
 // tryDelegate reports whether it has sent the commit to a delegate. A one-phase commit is one request
 // already, and the holder of a turn must release it at the moment when Commit is sent.
@@ -52,12 +19,12 @@ func (m *commit) tryDelegate() bool {
 		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
 		return false
 	}
-	body := m.newDelegateRequest()
-	if body.SizeVT() > maxDelegatedSize {
+	request := &wire.Request{Group: m.primaryShard, Body: &wire.Request_DelegateCommit{DelegateCommit: m.newDelegateRequest()}}
+	if request.SizeVT() > maxForwardedSize {
 		return false
 	}
 	m.isShared, m.ownsRecord, m.isDelegated = true, true, true
-	request, sentAt := &wire.Request{Group: m.primaryShard, Body: &wire.Request_DelegateCommit{DelegateCommit: body}}, m.loop.Now()
+	sentAt := m.loop.Now()
 	m.call(request, func(response *wire.Response) { m.completeDelegation(response, sentAt) })
 	return true
 }
@@ -82,8 +49,8 @@ func countMilliseconds(duration time.Duration) uint32 {
 	return uint32((min(max(duration, 0), math.MaxUint32*time.Millisecond) + time.Millisecond - 1) / time.Millisecond)
 }
 
-// completeDelegation reports the delegate's outcome, which it has finalized. Without one, this
-// coordinator runs the same commit, possibly beside the delegate.
+// completeDelegation reports the delegate's outcome, which it has finalized. Without one, it asks
+// the primary to abort.
 func (m *commit) completeDelegation(response *wire.Response, sentAt time.Duration) {
 	m.isDelegated = false
 	result := response.GetDelegateCommit()
@@ -99,10 +66,10 @@ func (m *commit) completeDelegation(response *wire.Response, sentAt time.Duratio
 		m.stop(stateCommitted, nil)
 	case result.GetState() == wire.TxnState_ABORTED:
 		m.stop(stateAborted, m.decodeAbortCause(result))
-	case response.Error.GetCode() == wire.ErrorCode_OVERLOADED:
+	case response.Error != nil:
 		m.fail(convertError(m.primaryShard, response.Error))
 	default:
-		m.probeParticipants()
+		m.fail(fmt.Errorf("shard %d: %w: the delegate has not learned the outcome", m.primaryShard, ErrUnavailable))
 	}
 }
 

@@ -22,11 +22,30 @@ func recordGaps(share *LoadShare, count int, gap keyspace.Timestamp) *LoadShare 
 func TestLoadShareFollowsTheNumberOfEqualClients(t *testing.T) {
 	share := NewLoadShare(48)
 	require.False(t, share.isSmall())
+	require.True(t, recordGaps(share, 2, 1000).isSmall())
 	require.False(t, recordGaps(share, 1000, 16).isSmall())
 	require.False(t, recordGaps(share, 3, 1<<24).isSmall(), "leader changes skip timestamps")
-	require.True(t, recordGaps(share, evidenceCount, 1000).isSmall())
 	require.True(t, recordGaps(share, 1000, 1000).isSmall())
-	require.False(t, recordGaps(share, 2*evidenceCount, 1).isSmall())
+	require.True(t, recordGaps(share, 2000, 1).isSmall(), "a burst follows a stall")
+	require.False(t, recordGaps(share, historyLength, 1).isSmall())
+}
+
+func (h *harness) forwardToShard4() {
+	c := h.coordinator
+	c.loadShare = recordGaps(NewLoadShare(3), 100, 1000)
+	c.router = &forwardingRouter{Router: h, loop: h.loop, shardCount: testShardCount, loadShare: c.loadShare, delegateShard: 4}
+}
+
+func encodeMessage(t *testing.T, message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	require.NoError(t, err)
+	return encoded
+}
+
+func unwrapRequest(t *testing.T, envelope *wire.Request) *wire.Request {
+	request, failure := decodeForwardedRequest(envelope.GetForward().Request)
+	require.Nil(t, failure)
+	return request
 }
 
 // delegation is a client and a Delegate, each with a scripted router.
@@ -49,9 +68,9 @@ func startDelegation(t *testing.T) *delegation {
 	d.delegate = NewDelegate(Config{Loop: d.node.loop, Router: d.node, ShardCount: testShardCount})
 	d.txn = d.client.put(d.client.begin(Options{}), key1, key2)
 	d.client.read(d.txn, key3, &wire.Value{})
-	d.client.coordinator.loadShare = recordGaps(NewLoadShare(3), 100, 1000)
+	d.client.forwardToShard4()
 	d.committed, d.task = d.client.commit(d.txn)
-	d.request = d.client.expectSent("delegatecommit@1")[0].CloneVT()
+	d.request = d.client.expectSent("forward@4")[0].CloneVT()
 	d.request.Id = 1
 	return d
 }
@@ -61,7 +80,7 @@ func (d *delegation) deliverRequest() {
 }
 
 func (d *delegation) deliverLastResponse() {
-	d.client.answer(d.responses[len(d.responses)-1], "delegatecommit@1")
+	d.client.answer(d.responses[len(d.responses)-1], "forward@4")
 }
 
 func TestDelegateRunsTheWholeCommit(t *testing.T) {
@@ -88,47 +107,61 @@ func TestDelegateReportsTheCauseOfAnAbort(t *testing.T) {
 	d.deliverLastResponse()
 	d.committed.expect(ErrConflict)
 	d.txn.Retry(func(error) {})
-	d.client.expectSent("acquireturn@2")
+	require.Equal(t, key2, unwrapRequest(t, d.client.expectSent("forward@4")[0]).GetAcquireTurn().GetKey())
 }
 
-func TestClientContinuesWhenTheDelegateCannotReachAShard(t *testing.T) {
+func TestUnansweredDelegationIsNeverPresumedAborted(t *testing.T) {
 	d := startDelegation(t)
-	d.deliverRequest()
-	d.node.advance(2 * progressInterval)
-	require.Equal(t, wire.ErrorCode_QUEUED, d.responses[0].Error.GetCode())
-	d.node.unreachable[2] = true
-	d.node.advance(progressInterval)
-	d.deliverLastResponse()
-	d.client.expectSent("prewrite@1", "prewrite@2")
-
-	// The conflict is with the delegate's own commit, so the client must not presume an abort.
-	d.client.answer(preparedResponse, "prewrite@1", "prewrite@2")
-	d.client.answer(newConflict(key3), "validate@3")
-	d.client.expectSent("validate@3", "abort@1")
-	d.client.answer(newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse), "abort@1")
+	d.client.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "forward@4")
+	require.NotNil(t, unwrapRequest(t, d.client.expectSent("forward@4")[0]).GetAbort())
+	refusal := encodeMessage(t, newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse))
+	d.client.answer(&wire.Response{Body: &wire.Response_Forwarded{Forwarded: refusal}}, "forward@4")
 	d.committed.expect()
 }
 
 func TestCancelledDelegationIsUnknownUntilThePrimaryAnswers(t *testing.T) {
 	d := startDelegation(t)
 	d.task.Cancel(context.Canceled)
-	d.client.expectSent("abort@1")
+	d.client.expectSent("forward@4")
 	d.committed.expect(ErrOutcomeUnknown)
+	d.client.coordinator.router = d.client
 	repeated, _ := d.client.commit(d.txn)
-	d.client.answer(abortedResponse, "abort@1", "abort@1", "finalize(ABORTED)@2")
+	d.client.answer(abortedResponse, "abort@1", "finalize(ABORTED)@2")
 	repeated.expect(ErrTxnAborted)
 }
 
-func TestClientAsksTheOracleIfTheRelayFails(t *testing.T) {
-	h := newHarness(t)
-	h.coordinator.loadShare = recordGaps(NewLoadShare(3), 100, 1000)
-	relayed := &wire.Response{Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: scriptedCommitTS}}}
-	var results []keyspace.Timestamp
-	for _, response := range []*wire.Response{relayed, emptyResponse, newFailure(wire.ErrorCode_UNAVAILABLE)} {
-		h.coordinator.getTimestampVia(2, func(ts keyspace.Timestamp, _ error) { results = append(results, ts) })
-		h.answer(response, "gettimestamps@2")
+func TestClientLeavesADelegateShardWithoutLeader(t *testing.T) {
+	d := startDelegation(t)
+	d.client.unreachable[4], d.client.unreachable[1] = true, true
+	d.client.advance(progressInterval)
+	require.NotNil(t, unwrapRequest(t, d.client.expectSent("forward@2")[0]).GetDelegateCommit())
+	require.False(t, d.committed.isDone)
+}
+
+func TestDelegateReportsProgressAndThenDropsABlockedRequest(t *testing.T) {
+	d := startDelegation(t)
+	d.request.GetForward().Request = encodeMessage(t, &wire.Request{Group: 2, Body: &wire.Request_Read{Read: new(wire.ReadRequest)}})
+	d.deliverRequest()
+	d.node.expectSent("read@2")
+	d.node.advance(maxForwardDuration)
+	require.Equal(t, wire.ErrorCode_QUEUED, d.responses[0].Error.GetCode())
+	require.Equal(t, wire.ErrorCode_BLOCKED, d.responses[len(d.responses)-1].Error.GetCode())
+	require.Zero(t, d.delegate.memorySize)
+}
+
+func TestDelegateForwardsOnlyWhatAClientMaySend(t *testing.T) {
+	for _, request := range []*wire.Request{
+		{},
+		{Body: &wire.Request_Admin{Admin: new(wire.AdminRequest)}},
+		{Body: &wire.Request_Forward{Forward: new(wire.ForwardRequest)}},
+		{Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, Above: 1 << 30}}},
+	} {
+		d := startDelegation(t)
+		d.request.GetForward().Request = encodeMessage(t, request)
+		d.deliverRequest()
+		d.node.expectSent()
+		require.Equal(t, wire.ErrorCode_INVALID_REQUEST, d.responses[0].Error.GetCode(), request)
 	}
-	require.Equal(t, []keyspace.Timestamp{scriptedCommitTS, keyspace.TimestampStep, 2 * keyspace.TimestampStep}, results)
 }
 
 func TestDelegateRefusesMalformedCommits(t *testing.T) {
@@ -142,9 +175,11 @@ func TestDelegateRefusesMalformedCommits(t *testing.T) {
 		"incomplete validation": func(r *wire.DelegateCommitRequest) { r.Validations[0].Request = nil },
 	} {
 		d := startDelegation(t)
-		damage(d.request.GetDelegateCommit())
+		request := unwrapRequest(t, d.request)
+		damage(request.GetDelegateCommit())
+		d.request.GetForward().Request = encodeMessage(t, request)
 		d.deliverRequest()
 		d.node.expectSent()
-		require.Equal(t, wire.ErrorCode_INVALID_REQUEST, d.responses[0].Error.GetCode(), name)
+		require.Equal(t, wire.ErrorCode_INVALID_REQUEST, unwrapResponse(d.responses[0]).Error.GetCode(), name)
 	}
 }

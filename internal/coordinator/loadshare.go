@@ -7,11 +7,14 @@ import (
 )
 
 const (
-	// evidenceCount is the number of consecutive timestamps that make LoadShare.isSmall false.
-	evidenceCount = 16
-	// maxGapWeight lets one gap outweigh a small batch of those. A few gaps must not suffice, because the
-	// oracle skips a range at a leader change.
-	maxGapWeight = 5
+	// historyLength is the number of consecutive timestamps that outweigh any earlier ones. It exceeds the
+	// burst of a lightly loaded client after a stall, when a change to direct requests would deepen the stall.
+	historyLength = 4096
+	// maxGapWeight is the most consecutive timestamps that one gap outweighs.
+	maxGapWeight = historyLength / 16
+	// minSkippedGap is the gap, in timestamps, from which the oracle has presumably skipped a range, as at a
+	// leader change.
+	minSkippedGap = 1 << 20
 )
 
 // LoadShare tells whether a client runs less than half of a node's share of the cluster's transactions.
@@ -28,7 +31,7 @@ type LoadShare struct {
 // NewLoadShare returns the share of a new client of a cluster in which nodeCount nodes lead shards.
 func NewLoadShare(nodeCount int) *LoadShare {
 	thresholdGap := 2 * int64(nodeCount)
-	return &LoadShare{thresholdGap: thresholdGap, balance: -evidenceCount * thresholdGap}
+	return &LoadShare{thresholdGap: thresholdGap, balance: -2 * thresholdGap}
 }
 
 func (s *LoadShare) getNodeCount() int {
@@ -46,7 +49,10 @@ func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gap := int64((max(ts, s.highestTS) - s.highestTS) / keyspace.TimestampStep)
-	excess, limit := min(gap-s.thresholdGap, maxGapWeight*s.thresholdGap), evidenceCount*s.thresholdGap
+	if gap >= minSkippedGap || s.highestTS == 0 {
+		gap = 2 * s.thresholdGap // Only a series of such gaps shows a client that is nearly idle.
+	}
+	excess, limit := min(gap-s.thresholdGap, maxGapWeight*s.thresholdGap), historyLength*s.thresholdGap
 	s.highestTS, s.balance = max(ts, s.highestTS), max(-limit, min(s.balance+excess, limit))
 }
 

@@ -134,7 +134,7 @@ func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, pages *join)
 		return
 	}
 	if m.txn.startTS.Load() == 0 {
-		m.txn.waitForStartTS(cursors[0].shard, func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
+		m.txn.waitForStartTS(func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
 		return
 	}
 	for _, cursor := range cursors {

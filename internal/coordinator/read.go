@@ -105,7 +105,7 @@ func (r *Read) fetchShards() {
 		return
 	}
 	if r.txn.startTS.Load() == 0 {
-		r.txn.waitForStartTS(r.shards[0].request.Group, r.fetchShards, r.join.complete)
+		r.txn.waitForStartTS(r.fetchShards, r.join.complete)
 		return
 	}
 	for index := range r.shards {

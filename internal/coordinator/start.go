@@ -64,15 +64,14 @@ func (t *Txn) TakeSnapshot(done func(error)) {
 	t.coordinator.loop.Post(func() { t.takeSnapshot(done) })
 }
 
-// ensureStartTS obtains a fresh StartTS and pins it, unless the transaction has one. nextShard is as in
-// getTimestampVia.
-func (t *Txn) ensureStartTS(nextShard keyspace.GroupID, done func(error)) {
+// ensureStartTS obtains a fresh StartTS and pins it, unless the transaction has one.
+func (t *Txn) ensureStartTS(done func(error)) {
 	if t.startTS.Load() != 0 {
 		done(nil)
 		return
 	}
 	window := t.reserveWindow()
-	t.coordinator.getTimestampVia(nextShard, func(startTS keyspace.Timestamp, err error) {
+	t.coordinator.getTimestamp(func(startTS keyspace.Timestamp, err error) {
 		defer t.endReservation(window)
 		if t.coordinator.isClosed || t.isReleased {
 			err = ErrClosed
@@ -85,8 +84,8 @@ func (t *Txn) ensureStartTS(nextShard keyspace.GroupID, done func(error)) {
 }
 
 // waitForStartTS is ensureStartTS for a read, which then starts over with resume.
-func (t *Txn) waitForStartTS(nextShard keyspace.GroupID, resume func(), fail func(error)) {
-	t.ensureStartTS(nextShard, func(err error) {
+func (t *Txn) waitForStartTS(resume func(), fail func(error)) {
+	t.ensureStartTS(func(err error) {
 		if err != nil {
 			fail(err)
 		} else {
@@ -114,7 +113,7 @@ func (m *commit) chooseStartTS(done func(error)) {
 			m.getUnusedTimestamp(func(keyspace.Timestamp, error) {})
 		}
 	}
-	m.txn.ensureStartTS(m.primaryShard, done)
+	m.txn.ensureStartTS(done)
 }
 
 // requestCommitBound obtains a fresh timestamp in parallel with the prewrites. Committing above it
@@ -139,7 +138,7 @@ func (m *commit) requestCommitBound() {
 // a resumed one, that belongs to the remote caller.
 func (m *commit) getUnusedTimestamp(done func(keyspace.Timestamp, error)) {
 	requestedAt := m.loop.Now()
-	m.getTimestampVia(m.primaryShard, func(ts keyspace.Timestamp, err error) {
+	m.getTimestamp(func(ts keyspace.Timestamp, err error) {
 		if m.txn.isResumed {
 			m.txn.unusedTS = ts
 		} else if err == nil {

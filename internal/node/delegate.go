@@ -24,7 +24,7 @@ func (n *Node) addDelegateWorker() {
 
 // HandleCall implements multiraft.StateMachine.
 func (s *hostedShard) HandleCall(call rpc.Call) {
-	if !coordinator.IsDelegated(call.Request) {
+	if call.Request.GetForward() == nil {
 		s.Shard.HandleCall(call)
 		return
 	}
