@@ -30,6 +30,27 @@ The package's 10 tests without those loops, twice per run under `-race`, stopped
 | adaptive | 3, 4, 4 |
 | 2 s | 0, 0, 0 |
 
+That fixed TTL was later replaced: see the next section.
+
+## The Go client's paths
+
+**Problem.** A Python or Node.js worker needed 8 calls per job. Beside two Go workers on one key, it had 0 commits in 767 attempts,
+because a prewrite without a turn fails while the key has a retry queue.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| ID of a one-call commit | none; chosen by the caller; from the previous response | `next_txn`. Without an ID a repetition applies twice, and records are indexed and collected by start timestamp. |
+| reads under that ID | allow; refuse | Refuse. Its timestamp may precede commits that the caller knows of. It commits above a fresh timestamp, as a Go transaction without reads does, and so never in one phase. |
+| its primary | the first mutation; fixed when it is issued | Fixed, with `next_primary`. Two different requests under one ID would otherwise have two primary records. |
+| state of an attempt | in the node; in more request fields; in `txn` | In `txn`, which every caller already passes on. It precedes the ID, so that a truncation cannot leave a valid one. |
+| retry token | in an error detail; in the error's metadata | Metadata. A detail is base64 protobuf in JSON, and needs another package in Python. |
+| lock TTL | 2 s; adaptive | Adaptive, since the retry token now counts the attempts. The first test run under `-race` failed as described above, so `lock_ttl_ms` exists for callers without a retry loop. |
+| prewrites | the primary first; all in parallel | Still the primary first, which costs a replication round. In parallel, a second request with other mutations could lock a shard that the first does not use, and that lock would be resolved as committed. |
+| memory of `Wait` | the request budget; its own | Its own. 4,096 idle workers would fill the request budget, and block the commits that wake them. |
+
+Beside four Go workers on one key, 20 gateway commits took 45 attempts (`TestRetryTokenGivesATurnAmongGoWorkers`, one run under
+`-race`). A caller that ignores the token still starves there.
+
 ## Measurements
 
 Three nodes and eight shards on 16 CPUs that other work kept saturated (load average above 50), one
