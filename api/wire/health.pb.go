@@ -210,7 +210,9 @@ type HealthProbe struct {
 	PeakDelayNs         int64 `protobuf:"varint,5,opt,name=peak_delay_ns,json=peakDelayNs,proto3" json:"peak_delay_ns,omitempty"`
 	LongTermPeakDelayNs int64 `protobuf:"varint,7,opt,name=long_term_peak_delay_ns,json=longTermPeakDelayNs,proto3" json:"long_term_peak_delay_ns,omitempty"`
 	// It has synced its log recently.
-	IsWriting     bool `protobuf:"varint,6,opt,name=is_writing,json=isWriting,proto3" json:"is_writing,omitempty"`
+	IsWriting bool `protobuf:"varint,6,opt,name=is_writing,json=isWriting,proto3" json:"is_writing,omitempty"`
+	// Its median round trip to its median peer, or 0 if it is no reference.
+	DistanceNs    int64 `protobuf:"varint,8,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *HealthProbe) GetIsWriting() bool {
 	return false
 }
 
+func (x *HealthProbe) GetDistanceNs() int64 {
+	if x != nil {
+		return x.DistanceNs
+	}
+	return 0
+}
+
 var File_wire_health_proto protoreflect.FileDescriptor
 
 const file_wire_health_proto_rawDesc = "" +
@@ -304,7 +313,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\tcondition\x18\x01 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
-	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\x99\x02\n" +
+	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\xba\x02\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -315,7 +324,9 @@ const file_wire_health_proto_rawDesc = "" +
 	"\rpeak_delay_ns\x18\x05 \x01(\x03R\vpeakDelayNs\x124\n" +
 	"\x17long_term_peak_delay_ns\x18\a \x01(\x03R\x13longTermPeakDelayNs\x12\x1d\n" +
 	"\n" +
-	"is_writing\x18\x06 \x01(\bR\tisWriting*J\n" +
+	"is_writing\x18\x06 \x01(\bR\tisWriting\x12\x1f\n" +
+	"\vdistance_ns\x18\b \x01(\x03R\n" +
+	"distanceNs*J\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +

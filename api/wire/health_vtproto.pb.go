@@ -52,6 +52,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.PeakDelayNs = m.PeakDelayNs
 	r.LongTermPeakDelayNs = m.LongTermPeakDelayNs
 	r.IsWriting = m.IsWriting
+	r.DistanceNs = m.DistanceNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -145,6 +146,11 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DistanceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceNs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LongTermPeakDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongTermPeakDelayNs))
@@ -243,6 +249,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.LongTermPeakDelayNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongTermPeakDelayNs))
+	}
+	if m.DistanceNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DistanceNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -526,6 +535,25 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DistanceNs", wireType)
+			}
+			m.DistanceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DistanceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -830,6 +858,25 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DistanceNs", wireType)
+			}
+			m.DistanceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DistanceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,7 +4,7 @@ import "github.com/primakv/primakv/api/wire"
 
 const (
 	// confirmationTicks gives the peers time to report a stall that they shared with the node.
-	confirmationTicks = 2
+	confirmationTicks = 3
 	// A cooldown lasts twice as long as the previous one, within these bounds, unless the node has
 	// been normal for maxCooldownTicks.
 	minCooldownTicks = 100

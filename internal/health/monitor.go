@@ -44,12 +44,13 @@ type Config struct {
 
 // Monitor assesses one node and its peers. Its methods run on Config.Loop, unless they state otherwise.
 type Monitor struct {
-	config  Config
-	runID   uint64 // Random, and 0 before the first probe.
-	meters  []*LoopMeter
-	peers   []*peer
-	delays  [timescaleCount]nodeDelays // As of the last tick.
-	tracker conditionTracker
+	config   Config
+	runID    uint64 // Random, and 0 before the first probe.
+	meters   []*LoopMeter
+	peers    []*peer
+	delays   [timescaleCount]nodeDelays // As of the last tick.
+	distance time.Duration              // As of the last tick.
+	tracker  conditionTracker
 
 	assessment atomic.Pointer[assessment]
 }
@@ -117,17 +118,26 @@ func (m *Monitor) Tick() {
 	for scale := range timescaleCount {
 		m.delays[scale] = m.collectDelays(scale, now)
 	}
+	m.distance = m.computeDistance()
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	// The local node's own delays are part of each round trip.
-	reference, probe := m.delays[shortTerm].getPeak(), m.makeProbe(now)
+	reference := m.delays[shortTerm].getPeak()
 	for _, p := range m.peers {
-		p.unansweredTicks++
 		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
-		m.config.SendProbe(p.nodeID, probe)
 	}
 	m.assessment.Store(next)
+	// At a fixed phase, the probes would meet a periodic stall either always or never.
+	m.config.Loop.After(time.Duration(m.config.Loop.Rand().Int64N(int64(m.config.Interval))), m.sendProbes)
+}
+
+func (m *Monitor) sendProbes() {
+	probe := m.makeProbe(m.config.Loop.Now())
+	for _, p := range m.peers {
+		p.unansweredTicks++
+		m.config.SendProbe(p.nodeID, probe)
+	}
 }
 
 func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays nodeDelays) {
@@ -179,7 +189,7 @@ func (m *Monitor) findExcessDelay(scale timescale) *wire.NodeHealth {
 }
 
 func (m *Monitor) assessLocalNode() *wire.NodeHealth {
-	current, intermittent, previous := m.findExcessDelay(shortTerm), m.findExcessDelay(longTerm), m.GetHealth()
+	current, intermittent, previous := m.findExcessDelay(shortTerm), cmp.Or(m.findExcessDelay(longTerm), m.findExcessDistance()), m.GetHealth()
 	m.tracker.recordTick(current != nil)
 	if intermittent != nil {
 		m.tracker.restartCooldown()

@@ -16,6 +16,7 @@ type peer struct {
 	report *wire.HealthProbe // The latest probe from the peer, or nil.
 
 	roundTrips      history
+	distances       []time.Duration // The latest round trips.
 	unansweredTicks int
 	// connectedAt is the end of the last outage. Probes from before it measure the outage, not the link.
 	connectedAt time.Duration
@@ -35,6 +36,7 @@ func (p *peer) recordResponse(sentAt, now time.Duration) {
 	p.unansweredTicks = 0
 	if sentAt >= p.connectedAt {
 		p.roundTrips.recordDelay(sentAt, now)
+		p.recordDistance(now - sentAt)
 	}
 }
 
@@ -74,6 +76,7 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	return &wire.HealthProbe{
 		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.delays[shortTerm].disk.peak > 0,
 		PeakDelayNs: int64(m.delays[shortTerm].getPeak()), LongTermPeakDelayNs: int64(m.delays[longTerm].getPeak()),
+		DistanceNs: int64(m.getReportedDistance()),
 	}
 }
 

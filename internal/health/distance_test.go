@@ -1,0 +1,27 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+func TestDistantNodeDeclinesLeadershipsWithHysteresis(t *testing.T) {
+	scheduler, nodes := startNodes() // The other nodes have a round trip of 2 ms.
+	for _, step := range []struct {
+		sendDelay time.Duration
+		expected  wire.HealthCondition
+	}{
+		{2500 * time.Microsecond, normal},
+		{6 * time.Millisecond, cooldown},
+		{2500 * time.Microsecond, cooldown},
+		{time.Millisecond, normal},
+	} {
+		nodes[1].sendDelay = step.sendDelay
+		scheduler.Advance(time.Minute)
+		require.Equal(t, []wire.HealthCondition{normal, step.expected, normal}, listConditions(nodes[0]), "send delay %v", step.sendDelay)
+	}
+}
