@@ -97,12 +97,14 @@ func (l *layout) countConflicts(g *group, candidate, excluded *node) (result con
 }
 
 // chooseNode returns the best node to add to g in place of excluded, which may be nil, or nil if
-// there is none. Among equal nodes it takes the next after the last member, which varies the peers.
-func (l *layout) chooseNode(g *group, excluded *node) (best *node) {
-	start := 0
+// there is none. Among equal nodes it takes the next after the last member, skipping one more for each
+// further shard of one leader. The leaderships of a failed node then pass to different peers.
+func (l *layout) chooseNode(g *group, excluded *node) *node {
+	start, skipCount := 0, 0
 	if len(g.members) > 0 {
-		start = int(g.members[len(g.members)-1].id)
+		start, skipCount = int(g.members[len(g.members)-1].id), max(int(g.id)-1, 0)/len(l.nodes)
 	}
+	var best []*node
 	var bestCost [6]int
 	for offset := range l.nodes {
 		candidate := l.nodes[(start+offset)%len(l.nodes)]
@@ -111,11 +113,17 @@ func (l *layout) chooseNode(g *group, excluded *node) (best *node) {
 		}
 		shared := l.countConflicts(g, candidate, excluded)
 		cost := [...]int{shared[0], shared[1], candidate.replicaCount, candidate.host.replicaCount, candidate.zone.replicaCount, candidate.leaderCount}
-		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
-			best, bestCost = candidate, cost
+		switch order := slices.Compare(cost[:], bestCost[:]); {
+		case len(best) == 0 || order < 0:
+			best, bestCost = append(best[:0], candidate), cost
+		case order == 0 && len(best) <= skipCount:
+			best = append(best, candidate)
 		}
 	}
-	return best
+	if len(best) == 0 {
+		return nil
+	}
+	return best[skipCount%len(best)]
 }
 
 // setMembers replaces the members of g and updates the counts.
