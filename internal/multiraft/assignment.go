@@ -11,8 +11,8 @@ import (
 const minLoopsToIsolateMetadata = 3
 
 // loopsPerFollowerLoop sets the share of loops that hold only followers. An append then waits for
-// no leader's batch, and the appends of one frame wake fewer loops.
-const loopsPerFollowerLoop = 4
+// no leader's batch, and the leaderships of a slow or failed peer do not all arrive on one loop.
+const loopsPerFollowerLoop = 2
 
 // assignLoops returns the loop index of each group of t on the node nodeID. The metadata group has
 // loop 0. The shards that the node should lead are spread evenly, and so are those that it should
@@ -33,7 +33,7 @@ func assignLoops(t *topology, nodeID uint32, loopCount int) []int {
 	if loopCount >= minLoopsToIsolateMetadata {
 		firstLoop = 1
 	}
-	followerLoopCount := min((loopCount-firstLoop+1)/loopsPerFollowerLoop, len(shardsByRole[desiredFollower]))
+	followerLoopCount := min((loopCount-1)/loopsPerFollowerLoop, len(shardsByRole[desiredFollower]))
 	if followerLoopCount == 0 {
 		spread(slices.Concat(shardsByRole[:]...), firstLoop, loopCount)
 		return loopIndexes

@@ -65,8 +65,7 @@ func checkLoopAssignment(t *testing.T, topology *topology, nodeID uint32, loopCo
 	requireEvenSpread(t, followers, 0, "followers: "+description)
 	requireEvenSpread(t, nonMembers, shardLoopCount, "shards that may move here: "+description)
 
-	// The share of the followers counts the metadata group's loop too.
-	followerLoopCount := min(loopCount/loopsPerFollowerLoop, sumCounts(followers))
+	followerLoopCount := min((loopCount-1)/loopsPerFollowerLoop, sumCounts(followers))
 	if followerLoopCount == 0 {
 		requireEvenSpread(t, replicas, shardLoopCount, "replicas: "+description)
 		return

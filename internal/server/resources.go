@@ -33,7 +33,7 @@ func computeDefaultMemoryLimit(getContainerLimit func() (uint64, error)) int64 {
 }
 
 const (
-	maxShardLoopCount = 8
+	maxShardLoopCount = 16
 
 	targetGCInterval = time.Second
 	minGCPercent     = 100
@@ -47,15 +47,13 @@ const (
 	largeHeapGCPercent = 50
 )
 
-// countEventLoops leaves half of the processors to sockets, compactions and garbage collection.
-// More loops than needed only make the batches smaller. With several loops for shards, the metadata
-// group gets an additional one, which is mostly idle.
+// countEventLoops gives shards one loop per processor, and the metadata group an additional one. Half of
+// the shards' loops are mostly idle, because they hold followers. Two processors are best used by one loop.
 func countEventLoops(processorCount int) int {
-	shardLoopCount := min((processorCount+1)/2, maxShardLoopCount)
-	if shardLoopCount <= 1 {
+	if processorCount <= 2 {
 		return 1
 	}
-	return shardLoopCount + 1
+	return min(processorCount, maxShardLoopCount) + 1
 }
 
 // memorySplit divides a memory limit, in bytes.
