@@ -20,12 +20,20 @@ func NewScheduler(seed uint64) *Scheduler {
 
 // Advance runs the callbacks that are due within duration. Advance(0) runs those that are due now.
 func (s *Scheduler) Advance(duration time.Duration) {
+	s.AdvanceUntil(duration, func() bool { return false })
+}
+
+// AdvanceUntil is Advance, but stops and returns true after the first callback that leaves condition true.
+func (s *Scheduler) AdvanceUntil(duration time.Duration, condition func() bool) bool {
 	end := s.now + duration
 	for due, ok := s.timers.popDue(end); ok; due, ok = s.timers.popDue(end) {
-		s.now = max(s.now, due.deadline)
-		due.callback()
+		s.now = due.deadline
+		if due.callback(); condition() {
+			return true
+		}
 	}
 	s.now = end
+	return false
 }
 
 // Now implements Loop.

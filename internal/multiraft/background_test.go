@@ -27,10 +27,10 @@ func TestDestructionWaitsForBackgroundApply(t *testing.T) {
 	c, follower := startWithBusyFollower(t)
 	machine, storage := follower.machine.wrapped.(*listMachine), c.getNode(2).engine
 	follower.worker.destroyReplica(follower)
-	c.waitUntil(time.Second, func() bool {
+	require.True(t, c.AdvanceUntil(time.Second, func() bool {
 		require.Contains(t, storage.ListSpaces(), follower.store.space)
 		return machine.isClosed
-	})
+	}))
 	require.False(t, follower.background.isRunning)
 	c.Advance(time.Second)
 	require.NotContains(t, storage.ListSpaces(), follower.store.space)

@@ -39,10 +39,10 @@ func TestCrashDuringSnapshotLeavesOneSpace(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startLaggingCluster(t, seed)
 		c.start(3)
-		c.waitUntil(5*time.Second, func() bool {
+		require.True(t, c.AdvanceUntil(5*time.Second, func() bool {
 			r := c.getReplica(3, 0)
 			return r != nil && r.incoming != nil && (r.incoming.isInstalling || seed%2 == 0 && r.incoming.nextSequence > 5)
-		})
+		}))
 		c.Advance(c.drawDelay(15 * time.Millisecond))
 		c.crash(3)
 		c.start(3)
