@@ -27,7 +27,7 @@ func (s *Scheduler) Advance(duration time.Duration) {
 func (s *Scheduler) AdvanceUntil(duration time.Duration, condition func() bool) bool {
 	end := s.now + duration
 	for due, ok := s.timers.popDue(end); ok; due, ok = s.timers.popDue(end) {
-		s.now = due.deadline
+		s.now = max(s.now, due.deadline)
 		if due.callback(); condition() {
 			return true
 		}
