@@ -42,7 +42,7 @@ const (
 	RaftMessageType_RAFT_SNAPSHOT_ACK    RaftMessageType = 13
 	// Asks a node to describe its replica of the group, whatever its incarnation.
 	RaftMessageType_RAFT_PROBE RaftMessageType = 14
-	// commit is 0 if the node has no data of the group.
+	// commit is 0 if the node has no data of the group, and term is 0 unless the replica may follow its leader.
 	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
 )
 

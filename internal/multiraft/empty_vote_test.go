@@ -102,7 +102,7 @@ func TestProbedNodesThatLoseTheirDisksInSequenceConfirmNoEmptyVote(t *testing.T)
 	s.write(0, 10)
 	s.waitUntilConverged()
 	s.filter = func(message *wire.RaftMessage) bool {
-		return s.recordMessage(message) && message.Type != wire.RaftMessageType_RAFT_PROBE
+		return s.recordMessage(message) && (message.Type != wire.RaftMessageType_RAFT_PROBE || message.From != 2)
 	}
 	s.start(2, 3)
 	s.Advance(5 * time.Millisecond)

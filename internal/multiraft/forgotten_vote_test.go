@@ -59,6 +59,7 @@ func (f *forgottenVote) requireLateVoteElectsNobody() {
 	f.filter = func(message *wire.RaftMessage) bool { return !involvesNode(message, 1) }
 	f.Advance(time.Millisecond)
 	f.getReplica(f.lateID, 0).forgetLeader()
+	clear(f.sentCounts)
 	f.delayedRequest.Index = f.getReplica(f.lateID, 0).store.lastIndex() // See requestVoteDespiteRejoin.
 	f.getReplica(f.lateID, 0).receive(f.delayedRequest)
 	f.Advance(10 * time.Millisecond)

@@ -267,11 +267,6 @@ func (r *replica) propose() bool {
 
 // ConfirmLeadership implements Replica. The calls of one loop batch share a round of heartbeats.
 func (r *replica) ConfirmLeadership(done func()) {
-	r.awaitReadRound(func() { r.getMachineLoop().Run(done) })
-}
-
-// awaitReadRound is ConfirmLeadership for a callback that must also run if the state machine is closed.
-func (r *replica) awaitReadRound(done func()) {
 	if r.leadership != nil {
 		r.leadership.nextReadCallbacks = append(r.leadership.nextReadCallbacks, done)
 		r.worker.markDirty(r)
@@ -299,7 +294,7 @@ func (r *replica) completeReadRounds(states []raft.ReadState) {
 			callbacks := l.readRounds[0].callbacks
 			l.readRounds = slices.Delete(l.readRounds, 0, 1)
 			for _, callback := range callbacks {
-				callback()
+				r.getMachineLoop().Run(callback)
 			}
 		}
 	}

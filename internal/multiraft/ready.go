@@ -48,9 +48,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	if r.leadership != nil {
 		r.leadership.isProbeDue = false
-		for _, p := range r.leadership.peers {
-			r.recovery.AdvanceRejoin(&p.recovery, r.store.commit)
-		}
+		r.raisePendingFences()
 		r.completeReadRounds(ready.ReadStates)
 	}
 }

@@ -59,13 +59,27 @@ func (r *replica) checkLeaderMessage(message *wire.RaftMessage) bool {
 	return r.recovery.MayFollow(message.Term)
 }
 
+func (r *replica) describeLeader(p *peer) recovery.Leader {
+	return recovery.Leader{
+		ID: r.id, Term: r.store.term, VoterSets: r.listVoterSets(), Log: r.store, Send: r.send, PeerID: p.id, PeerMatchIndex: r.getProgress(p.id).Match,
+	}
+}
+
 func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 	if p := r.findPeer(request); p != nil {
 		p.isTrusted = false
-		r.recovery.HandleRejoinRequest(request, &p.recovery, recovery.Leader{
-			Log: r.store, Send: r.send, ConfirmLeadership: r.awaitReadRound,
-			PeerMatchIndex: r.getProgress(p.id).Match, IsPeerVoter: r.isVoter(p.id),
-		})
+		r.recovery.HandleRejoinRequest(request, &p.recovery, r.describeLeader(p))
+		r.worker.markDirty(r)
+	}
+}
+
+// raisePendingFences continues the rejoins whose entries are committed. A damaged leader does not wait for that:
+// it can send no snapshot, so it may commit nothing without the rejoining peer.
+func (r *replica) raisePendingFences() {
+	for _, p := range r.leadership.peers {
+		if index := p.recovery.GetPendingFenceIndex(); index != 0 && (index <= r.store.commit || r.needsRepair()) {
+			r.recovery.RaisePendingFence(&p.recovery, r.describeLeader(p))
+		}
 	}
 }
 
@@ -95,6 +109,9 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 		w.send(response)
 		return
 	}
+	if r.recovery.MergeFence(probe); r.recovery.MayFollow(r.store.term) {
+		response.Term = r.store.term
+	}
 	response.Commit, response.CommitTerm = r.store.commit, r.store.termAt(r.store.commit)
 	response.IsRecipientRemoved = r.hasRemoved(probe.From)
 	r.runWhenDurable(func() { r.send(response) })
@@ -103,6 +120,11 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	if campaign, ok := r.getCampaign(); ok {
 		r.advanceCampaign(r.recovery.HandleProbeResponse(response, campaign))
+	}
+	if r.leadership != nil {
+		for _, p := range r.leadership.peers {
+			r.recovery.ConfirmLeader(response, &p.recovery, r.describeLeader(p))
+		}
 	}
 	if response.IsRecipientRemoved {
 		r.recordRemovalApplied(keyspace.GetNodeID(response.From))

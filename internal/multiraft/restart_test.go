@@ -175,3 +175,19 @@ func TestDelayedAppendDoesNotLetAStaleMarkerReachTheFence(t *testing.T) {
 		c.killProcess(3)
 	})
 }
+
+// Node 2 needs a snapshot, which the damaged leader cannot send, so nothing commits without node 3.
+func TestRebootedReplicaRejoinsADamagedLeaderThatCannotCommit(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes)
+	c.getNode(2).isIsolated = true
+	c.write(0, 1000)
+	c.crash(3)
+	leader := c.damage(1)
+	c.waitUntil(time.Minute, func() bool { return leader.leadership == nil })
+	c.getNode(2).isIsolated = false
+	c.waitUntil(time.Minute, func() bool { return leader.leadership != nil })
+	c.Advance(time.Second)
+	require.Less(t, leader.store.termAt(leader.store.commit), leader.store.term)
+	c.start(3)
+	c.write(0, 1)
+}

@@ -11,7 +11,7 @@
 //
 // The invariants, which the model in this package's tests checks:
 //
-//  1. Rejoin (rejoin.go). A recovering or empty replica follows a leader, and any replica becomes trusted, only
+//  1. Rejoin (rejoin.go, peer.go). A recovering or empty replica follows a leader, and any replica becomes trusted, only
 //     after a quorum has confirmed that leader since the replica started. It has the leader's log of that
 //     time before it is trusted.
 //  2. Quorum (quorum.go). A leader has the votes of a majority of trusted or resumed replicas, or of a recovery
@@ -23,7 +23,7 @@
 //  5. Fence (state.go). Before a replica without a valid marker affects the group, a quorum raises the fence to
 //     a log position that did not exist when that replica started. A marker is valid only if its log has reached
 //     the fence, so one that a node has left on another host is void.
-//  6. Replacement (rejoin.go). A replica that provably lacks acknowledged entries, or has other committed
+//  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //
 // [State.Force] lets an operator override invariants 1, 2 and 4.

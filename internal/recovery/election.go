@@ -90,18 +90,18 @@ func (s *State) isWon(votes []*wire.RaftMessage, c Campaign) bool {
 	if findSender(votes, c.CandidateID) == nil {
 		return false // Only its own vote shows that the candidate's term is durable.
 	}
-	return s.hasIntactMajority(votes, c) || (c.IsPreVote || s.election.isFenced) && s.hasQuorum(votes, c, func(t tally) bool {
+	return s.hasIntactMajority(votes, c) || (c.IsPreVote || s.election.isFenced) && s.hasQuorum(votes, c.VoterSets, func(t tally) bool {
 		return t.isWon() || s.isForced && t.trustedCount+t.emptyCount >= t.getMajority()
 	})
 }
 
 // hasIntactMajority reports whether votes, which include the candidate's, win without any replica that may have lost state.
 func (s *State) hasIntactMajority(votes []*wire.RaftMessage, c Campaign) bool {
-	return s.isSenderIntact(findSender(votes, c.CandidateID)) && s.hasQuorum(votes, c, tally.hasTrustedMajority)
+	return s.isSenderIntact(findSender(votes, c.CandidateID)) && s.hasQuorum(votes, c.VoterSets, tally.hasTrustedMajority)
 }
 
-func (s *State) hasQuorum(votes []*wire.RaftMessage, c Campaign, isQuorum func(tally) bool) bool {
-	return !slices.ContainsFunc(c.VoterSets, func(voters []uint64) bool { return !isQuorum(s.countVotes(votes, voters)) })
+func (s *State) hasQuorum(votes []*wire.RaftMessage, voterSets [][]uint64, isQuorum func(tally) bool) bool {
+	return !slices.ContainsFunc(voterSets, func(voters []uint64) bool { return !isQuorum(s.countVotes(votes, voters)) })
 }
 
 func (s *State) countVotes(votes []*wire.RaftMessage, voters []uint64) tally {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -70,13 +71,14 @@ func (r *modelReplica) needsRejoin(term uint8, t *modelTerm) bool {
 	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0
 }
 
-// confirmsLeader reports whether a round of heartbeats to the replicas with a bit in recipients confirms the leader of term.
+// confirmsLeader reports whether a probe to the replicas with a bit in recipients confirms the leader of term.
 func (s *modelState) confirmsLeader(term, recipients uint8) bool {
 	t := &s.terms[term]
-	return t.entries[t.commit].term == term && s.hasMajority(t.configuration, func(id int) bool { return recipients>>id&1 != 0 && s.replicas[id].mayFollow(term) })
+	return s.hasMajority(t.configuration, func(id int) bool { return recipients>>id&1 != 0 && s.replicas[id].mayFollow(term) })
 }
 
-// acceptWithFence lets the leader leaderID accept each rejoin request. The fence reaches only a minimal quorum.
+// acceptWithFence lets the leader leaderID accept each rejoin request. The fence reaches only a minimal quorum,
+// and need not wait for the commit of its entry.
 func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 	term := s.replicas[leaderID].term
 	t := &s.terms[term]
@@ -93,7 +95,7 @@ func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 			next.replicas[id].pendingFence = next.replicas[leaderID].last
 			m.visit(&next, modelStep{"replica %d requests a rejoin in term %d", id, term})
 			continue
-		case r.pendingFence.term > term, t.commit < r.pendingFence.index:
+		case r.pendingFence.term > term:
 			continue
 		case fence.isBehind(r.pendingFence):
 			fence = r.pendingFence
@@ -113,7 +115,7 @@ func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 				quorums = append(quorums, recipients)
 				next.replicas[id].targetIndexes[term] = t.lastIndex
 				if r.pendingFence.term == term && m.mutant != appendPrecedesTheFence {
-					next.replicas[id].raisedFence = r.pendingFence
+					next.replicas[id].raisedFences[term] |= 1 << (r.pendingFence.index - 2)
 				}
 				m.visit(&next, modelStep{"replica %d rejoins in term %d", id, term})
 			}
@@ -131,8 +133,8 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
 			next := *s
 			follower, position := &next.replicas[id], t.getPosition(index)
-			if term == r.raisedFence.term && index >= r.raisedFence.index {
-				follower.raiseFence(r.raisedFence)
+			if raised := r.raisedFences[term] & (1<<(index-1) - 1); raised != 0 {
+				follower.raiseFence(logPosition{term, uint8(bits.Len8(raised)) + 1})
 			}
 			if follower.raiseFence(t.entries[index].fence); !follower.mayFollow(term) {
 				break

@@ -89,8 +89,10 @@ type modelReplica struct {
 	isResumed                  bool // Implies isRecovering.
 	fence                      logPosition
 	pendingFence               logPosition // The entry that a leader has appended for its rejoin request.
-	raisedFence                logPosition // The last pendingFence that took effect. Each append of that entry to this replica has the fence.
-	otherHost                  modelHost
+	// raisedFences has, by term, the bit index-2 of each pendingFence that took effect. Each append of that entry
+	// to this replica has the fence.
+	raisedFences [maxModelTerm + 1]uint8
+	otherHost    modelHost
 
 	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
 	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.

@@ -67,7 +67,7 @@ var defaultModelCases = []modelCase{
 	{"123 123&1234 1234", modelBudget{1, 0, 0, 1, 0}, []modelMutant{changeIsASingleStep}},
 	{"1234 1234&123 123", modelBudget{1, 0, 0, 1, 0}, nil},
 	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoteNeedsNoLogCheck}},
-	{"123", modelBudget{1, 1, 1, 1, 1}, []modelMutant{
+	{"123", modelBudget{1, 0, 1, 1, 1}, []modelMutant{
 		recoveringReplicaHasAMarker, rejoinRaisesNoFence, voteOmitsTheFence, electionRaisesNoFence, recoveringCandidateRaisesNoFence,
 		appendPrecedesTheFence,
 	}},

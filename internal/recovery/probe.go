@@ -7,7 +7,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// probe is one round of RAFT_PROBE messages, which a candidate sends once it has enough votes.
+// probe is one round of RAFT_PROBE messages, which a candidate sends once it has enough votes, and a leader for a rejoin.
 type probe struct {
 	challenge uint64
 	responses []*wire.RaftMessage

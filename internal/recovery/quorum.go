@@ -23,6 +23,10 @@ type tally struct {
 
 func (t tally) getMajority() int { return t.voterCount/2 + 1 }
 
+func (t tally) hasMajority() bool {
+	return t.trustedCount+t.recoveringCount+t.emptyCount >= t.getMajority()
+}
+
 func (t tally) hasTrustedMajority() bool { return t.trustedCount >= t.getMajority() }
 
 // hasRecoveryQuorum reports whether the votes share two voters with every majority, so that one of the two

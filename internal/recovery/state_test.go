@@ -18,9 +18,8 @@ const (
 // testReplica is replica 1 of 5, with a log that ends at index 10 of term 1. It campaigns in term 2, or leads it.
 type testReplica struct {
 	*State
-	peer           Peer
-	sent           []*wire.RaftMessage
-	roundCallbacks []func()
+	peer Peer
+	sent []*wire.RaftMessage
 }
 
 func startTestReplica() *testReplica {
@@ -58,12 +57,17 @@ func (r *testReplica) deliverVote(vote *wire.RaftMessage) (isWon bool) {
 	return isWon
 }
 
-func (r *testReplica) deliverRejoinRequest(from uint64, trust wire.ReplicaTrust) {
-	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, from, trust), &r.peer, Leader{
-		Log: r, IsPeerVoter: true,
-		Send:              func(message *wire.RaftMessage) { r.sent = append(r.sent, message) },
-		ConfirmLeadership: func(done func()) { r.roundCallbacks = append(r.roundCallbacks, done) },
-	})
+// describeLeader omits the probes from r.sent.
+func (r *testReplica) describeLeader() Leader {
+	return Leader{ID: 1, Term: 2, VoterSets: [][]uint64{{1, 2, 3, 4, 5}}, Log: r, PeerID: 2, Send: func(message *wire.RaftMessage) {
+		if message.Type != wire.RaftMessageType_RAFT_PROBE {
+			r.sent = append(r.sent, message)
+		}
+	}}
+}
+
+func (r *testReplica) deliverRejoinRequest(trust wire.ReplicaTrust) {
+	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, trust), &r.peer, r.describeLeader())
 }
 
 func TestResumedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
@@ -90,15 +94,21 @@ func TestRecoveringVoterGainsNothingFromAnElectionWithoutAFence(t *testing.T) {
 	require.Zero(t, r.record.fence)
 	require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, recovering, recovering, confirmed))
 	require.True(t, r.deliverVote(r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 5, confirmed)))
-	r.deliverRejoinRequest(2, recovering)
+	r.deliverRejoinRequest(recovering)
 	require.Empty(t, r.sent)
 }
 
 func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
 	r := startTestReplica()
-	r.deliverRejoinRequest(2, resumed)
-	require.Empty(t, r.sent)
-	r.roundCallbacks[0]()
+	r.deliverRejoinRequest(resumed)
+	challenge := r.peer.probe.challenge
+	for _, response := range []*wire.RaftMessage{
+		{From: 2, Term: 2, Challenge: challenge}, {From: 2, Term: 2, Challenge: challenge}, {From: 6, Term: 2, Challenge: challenge},
+		{From: 3, Term: 3, Challenge: challenge}, {From: 4, Term: 2, Challenge: challenge + 2}, {From: 5, Term: 2, Challenge: challenge},
+	} {
+		require.Empty(t, r.sent)
+		r.ConfirmLeader(response, &r.peer, r.describeLeader())
+	}
 	require.Equal(t, wire.RaftMessageType_RAFT_REJOIN_RESPONSE, r.sent[0].Type)
 	require.Zero(t, r.record.fence)
 }
@@ -107,7 +117,7 @@ func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
 func TestResponseCancelsAPendingFence(t *testing.T) {
 	r := startTestReplica()
 	for range 2 {
-		r.deliverRejoinRequest(2, recovering)
+		r.deliverRejoinRequest(recovering)
 		require.EqualValues(t, 11, r.peer.GetPendingFenceIndex())
 		r.peer.RecordResponse()
 		require.Zero(t, r.peer.GetPendingFenceIndex())
