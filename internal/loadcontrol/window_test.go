@@ -123,6 +123,8 @@ func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
 			require.Less(t, inFlightCount, modelCapacity/20, "the leader's queue exceeds 50 ms")
 			require.Positive(t, senders[0].refused)
 			require.Zero(t, m.refusalCount)
+			require.False(t, senders[0].window.TryRefuse(0))
+			require.True(t, senders[len(senders)-1].window.TryRefuse(modelTimeout))
 		})
 	}
 }
