@@ -75,6 +75,7 @@ func (r *run) runLoadPhase(sessions []session, rate float64, workerCount int, du
 		phase = append(phase, startWorkload(r.ctx, config, s, r.addViolation))
 		config.Seed++
 	}
+	r.workloads = append(r.workloads, phase...)
 	_ = sleep(r.ctx, duration) // Run reports an interruption.
 	for _, w := range phase {
 		w.stopStarting()

@@ -14,6 +14,8 @@ const (
 	minSlowLatency  = 50 * time.Millisecond
 	maxGrowthFactor = 1.125
 	checkInterval   = time.Second
+	// peakRateLifetime is the time constant of its decay, which outlasts a slow node.
+	peakRateLifetime = 20 * time.Second
 	// maxTimestampGap is below the range that a new leader of the oracle skips.
 	maxTimestampGap = 1 << 20
 )
@@ -30,6 +32,9 @@ type ClientWindow struct {
 	// The coordinator's share of the cluster's load is the ratio of these recent counts of timestamps.
 	ownCount, issuedCount float64
 
+	txnCount              int     // In round.
+	averageRate, peakRate float64 // Transactions per second.
+
 	lowestLatency        time.Duration
 	round                round
 	stepCount, slowCount int // In round.
@@ -44,7 +49,7 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 
 // RecordTimestamp counts a timestamp of this coordinator, which is issuedCount timestamps above its previous one.
 func (w *ClientWindow) RecordTimestamp(issuedCount uint64) {
-	if issuedCount > maxTimestampGap {
+	if w.txnCount++; issuedCount > maxTimestampGap {
 		return
 	}
 	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+float64(issuedCount)
@@ -62,8 +67,10 @@ func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
 	if w.stepCount++; longestLatency > minSlowLatency+min(16*w.lowestLatency, minSlowLatency+4*w.lowestLatency) {
 		w.slowCount++
 	}
-	if w.round.recordEnd(startedAt, now, w.inFlightCount) {
+	// Without a limit, there is no earlier change whose effect must be awaited.
+	if w.round.recordEnd(startedAt, now, w.inFlightCount) || math.IsInf(w.limit, 1) && now-w.round.start >= minRoundDuration {
 		w.setLimit(w.computeLimit())
+		w.predictOverload(now - w.round.start)
 		w.round, w.stepCount, w.slowCount = round{start: now}, 0, 0
 		w.scheduleCheck()
 	}
@@ -76,6 +83,16 @@ func (w *ClientWindow) computeLimit() float64 {
 		return max(limit, w.limit)
 	}
 	return limit
+}
+
+// predictOverload counts a growing backlog as an overload that has lasted as long as it would take at the
+// recent peak rate. That refuses a sudden excess before its blocked callers have slowed the process.
+func (w *ClientWindow) predictOverload(roundDuration time.Duration) {
+	w.averageRate = (w.averageRate*minTrendInterval.Seconds() + float64(w.txnCount)) / (minTrendInterval + roundDuration).Seconds()
+	w.peakRate, w.txnCount = max(w.peakRate*math.Exp(-roundDuration.Seconds()/peakRateLifetime.Seconds()), w.averageRate, 1), 0
+	if measured := w.trend.overloadDuration.Load(); measured > 0 {
+		w.trend.overloadDuration.Store(max(measured, int64(float64(len(w.waiters))/w.peakRate*float64(time.Second))))
+	}
 }
 
 func (w *ClientWindow) scheduleCheck() {
