@@ -37,8 +37,12 @@ stalled transfer is aborted only while another waits. A frame reserves its whole
 | 40 incomplete frames of 32 MiB | 1,320 MiB | 336; 340 MiB. p99 30 to 43; 20 to 21 ms |
 | 4,096 stalled uploads | gateway blocked for 59 s | slowest call 43; 61 ms. p99 36 to 26; 19 to 19 ms |
 
+Those runs had 1 GiB by mistake. Under 512 MiB, the incomplete frames left a peak of 322 and 335 MiB (p99 25 to 23, and 24 to 16 ms),
+and the slowest gateway call took 28 and 16 ms (p99 13 to 17, and 17 to 15 ms).
+
 A connection with a backlog of responses reports `IsFull`, so that its reads wait in the loop's queue. Reads that have already begun are
 answered with `BLOCKED` at four times that backlog. That reply queues behind the data, so the repetition is paced by the link.
+In `large-reads`, the reader got 503 MiB/s, and the job queue's p99 went from 13 to 24 ms.
 
 Not counted: frames up to 128 KiB (one per connection), requests that are already decoded, a node's queues to its peers,
 which Raft's flow control bounds, and kernel buffers. Below 1 GiB, the two budgets of 64 MiB do not shrink with the limit.
