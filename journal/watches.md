@@ -86,7 +86,16 @@ On an idle machine with 12 server CPUs and 4 for the generator, alternately, wit
 | `wakeup --workers 1000 --tenants 1 --rate 5000` | 230 and 367; 194 and 422; 844 and 963 | 6.7 and 13.6; 7.2 and 13.8; 7.4 and 14.6 |
 | `jobqueue --workers 1024`, txn/s over 8 s | 51,708; 48,975; 44,818 | 64,988; 65,311; 60,054 |
 
-A scan still steps over every entry in flight, so one partition has a limit of some thousand jobs per second.
+That commit, d6bbfc5, also removed the throttle of large scans by mistake, which 7c86b71 restored. A second series had the throttle on neither side:
+
+| | before | after |
+| --- | --- | --- |
+| `wakeup --workers 5000 --rate 50` | 3.5 and 5.6; 3.8 and 5.6; 3.3 and 5.2 | 3.8 and 5.1; 3.4 and 4.7; 3.2 and 4.2 |
+| `wakeup --workers 1000 --tenants 1 --rate 5000` | 782 and 889; 164 and 303; 293 and 684 | **230 and 289**; 6.9 and 11.3; 6.3 and 10.5 |
+| `jobqueue --workers 1024` | 40,493; 34,563; 57,478 | 49,865; 65,841; 70,235 |
+
+So one run of six still built a backlog at 5,000 jobs per second on one partition. It was not profiled. A scan still steps over every entry in flight, so
+its cost rises once all workers are busy.
 
 ## Checks
 
