@@ -66,9 +66,10 @@ type Throttle struct {
 }
 
 type heldRequest struct {
-	cost  Cost
-	size  int
-	start func()
+	cost     Cost
+	size     int
+	start    func()
+	deadline time.Duration // 0 until the next tick.
 }
 
 // NewThrottle returns a throttle whose timer runs on loop.
@@ -109,7 +110,7 @@ func (t *Throttle) Hold(cost Cost, size int, start func()) bool {
 		return false
 	}
 	size += requestOverhead
-	t.held, t.heldCost, t.heldSize = append(t.held, heldRequest{cost, size, start}), t.heldCost+cost, t.heldSize+size
+	t.held, t.heldCost, t.heldSize = append(t.held, heldRequest{cost: cost, size: size, start: start}), t.heldCost+cost, t.heldSize+size
 	t.drainRate = max(t.drainRate, (float64(t.heldCost-cost)-t.credit)/rpc.MaxQueueTime.Seconds())
 	t.startTicking()
 	return true
@@ -126,10 +127,14 @@ func (t *Throttle) tick() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addCredit(t.loop.Now() - t.tickedAt)
-	for len(t.held) > 0 && t.credit >= 0 {
+	for index := len(t.held) - 1; index >= 0 && t.held[index].deadline == 0; index-- {
+		t.held[index].deadline = t.loop.Now() + rpc.MaxQueueTime
+	}
+	// drainRate cannot foresee Charge, so an overdue request cancels the debt.
+	for len(t.held) > 0 && (t.credit >= 0 || t.held[0].deadline <= t.loop.Now()) {
 		next := t.held[0]
 		t.held[0], t.held, t.heldCost, t.heldSize = heldRequest{}, t.held[1:], t.heldCost-next.cost, t.heldSize-next.size
-		t.credit, t.isUsed = t.credit-float64(next.cost), true
+		t.credit, t.isUsed = max(t.credit, 0)-float64(next.cost), true
 		next.start()
 	}
 	if len(t.held) == 0 {

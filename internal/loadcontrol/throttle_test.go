@@ -64,3 +64,20 @@ func TestThrottleBoundsItsMemory(t *testing.T) {
 	require.True(t, throttle.Hold(maxHeldSize, maxHeldSize, func() {}))
 	require.False(t, throttle.Hold(MinLargeCost, 1, func() {}))
 }
+
+func TestChargesDelayNoRequestBeyondMaxQueueTime(t *testing.T) {
+	const requestCount = 4
+	loop := eventloop.NewScheduler(1)
+	throttle, startedCount := NewThrottle(loop), 0
+	for range requestCount {
+		throttle.Hold(MinLargeCost, 1, func() {
+			startedCount++
+			loop.Post(func() { throttle.Charge(1 << 40) })
+		})
+	}
+	throttle.Charge(1 << 40)
+	loop.Advance(rpc.MaxQueueTime / 2)
+	require.Zero(t, startedCount)
+	loop.Advance(rpc.MaxQueueTime/2 + throttleInterval)
+	require.Equal(t, requestCount, startedCount)
+}
