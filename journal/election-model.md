@@ -1,5 +1,7 @@
 # A model of elections, changes and lost disks
 
+The model now lives in `internal/recovery`. The [last section](#markers-and-joint-consensus) has its present bounds; the others describe it with single-step changes.
+
 ## Problem
 
 Four reviews in [lost-state.md](lost-state.md) each found bugs by reasoning, and a random search reached none of the
@@ -213,3 +215,49 @@ Mean seconds until a leader serves, before and after all fixes, in the test clus
 A vote with an abstention and proofs takes 3 round trips, and an election timeout is 0.7 to 1.2 s. At 350 ms, 20 of the 500 seeds with 4
 voters had no leader after 30 s (none before), as had 47 with 5 voters (59 before). The means omit those. It was not changed: such
 a network needs a longer election timeout, for which the server has no flag.
+
+## Markers and joint consensus
+
+The model gained [restart markers](restart-marker.md), the fence, one former host per replica, and [joint configurations](joint-consensus.md), written `123&1234`. A resume is a restart with a marker.
+A return to the former host costs a resume and a loss. A search without resumes tracks no fence, and lets every campaign use a recovery quorum.
+
+`go test ./internal/recovery -run TestModel` has 13 cases and 21 mutants. `-large-model` adds these 400 million states, in about 40 CPU minutes. None has a violation.
+
+| voters | campaigns | commands | restarts | losses | resumes | states |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 3 | 2 | 2 | 3 | 0 | 5,801,021 |
+| 123 | 2 | 2 | 3 | 3 | 0 | 27,912,642 |
+| 123 | 3 | 1 | 1 | 3 | 0 | 27,048,946 |
+| 1234 | 3 | 1 | 0 | 2 | 0 | 15,991,005 |
+| 12345 | 2 | 1 | 1 | 2 | 0 | 25,760,810 |
+| 12, 12&123, 123 | 1 | 1 | 1 | 2 | 0 | 1,992,402 |
+| 12, 12&123, 123 | 2 | 0 | 1 | 2 | 0 | 7,440,710 |
+| 123, 123&12, 12 | 1 | 1 | 1 | 2 | 0 | 3,137,006 |
+| 123, 123&12, 12 | 2 | 0 | 1 | 2 | 0 | 13,392,612 |
+| 123&1234, 1234 | 2 | 0 | 1 | 2 | 0 | 33,507,774 |
+| 123, 123&1234, 1234 | 1 | 1 | 0 | 2 | 0 | 2,946,393 |
+| 123, 123&1234, 1234 | 2 | 0 | 0 | 2 | 0 | 17,857,253 |
+| 1234, 1234&123, 123 | 1 | 1 | 0 | 2 | 0 | 2,903,927 |
+| 1234, 1234&123, 123 | 2 | 0 | 0 | 2 | 0 | 19,114,418 |
+| 1234, 1234&12345, 12345 | 1 | 1 | 0 | 2 | 0 | 12,184,512 |
+| 12345, 12345&1234, 1234 | 1 | 1 | 0 | 2 | 0 | 16,726,142 |
+| 123, 123&12, 12, 12&124, 124 | 1 | 0 | 1 | 2 | 0 | 7,532,807 |
+| 123, 123&1234, 1234, 1234&124, 124 | 1 | 0 | 1 | 2 | 0 | 23,133,055 |
+| 12 | 2 | 1 | 1 | 2 | 2 | 8,811,259 |
+| 123 | 1 | 1 | 1 | 1 | 1 | 12,449,046 |
+| 1234 | 1 | 0 | 1 | 1 | 1 | 8,319,602 |
+| 1234 | 2 | 0 | 0 | 1 | 1 | 18,820,288 |
+| 12345 | 1 | 0 | 0 | 1 | 1 | 3,919,287 |
+| 123, 123&1234 | 1 | 0 | 0 | 1 | 1 | 63,278,127 |
+| 12, 12&123, 123 | 1 | 0 | 0 | 1 | 1 | 2,516,119 |
+| 123, 123&12, 12 | 1 | 0 | 0 | 1 | 1 | 5,795,991 |
+| 123&1234, 1234 | 1 | 0 | 0 | 1 | 1 | 12,704,661 |
+
+The rows with resumes were searched while the model still forgot all but the last fence that a replica was sent, which allows more than the product does.
+
+Breadth-first searches ran out of 5 to 6 GiB at about 20 million states, because the queue holds whole states. The large cases are now searched depth first, and one reached 108 million within less.
+
+The model lets any leader raise a fence before its entry commits, as only a damaged one does. That multiplies the states. Without it, 3 voters with 2 campaigns, a restart, a loss and a resume pass in 18,039,784.
+Five voters with markers were searched only with one campaign and no plain restart; the next larger case did not finish in 15 minutes.
+
+The mutant of bug 6, an empty vote without a probe, found no violation in 33 million states under joint consensus, and was dropped. The product probes every voter alike.

@@ -1,5 +1,8 @@
 # Replicas that lost state
 
+This entry keeps the terms and test names of its time. [single-node-cluster.md](single-node-cluster.md), [restart-marker.md](restart-marker.md) and
+[joint-consensus.md](joint-consensus.md) describe what has changed since.
+
 ## Problem
 
 Raft assumes that a replica remembers its votes and the entries that it acknowledged. A node that

@@ -24,7 +24,7 @@ type tracedState struct {
 	trace *modelTrace
 }
 
-// modelSearch visits every reachable state in breadth-first order, so a violation has a shortest trace.
+// modelSearch visits every reachable state, by default in breadth-first order, so a violation has a shortest trace.
 type modelSearch struct {
 	configurations []string // The voters before and after each change, one digit per replica. "12&123" is a joint configuration.
 	limits         modelBudget

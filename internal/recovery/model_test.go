@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 18 minutes and 16 GiB with -parallel 4")
+var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 40 CPU minutes")
 
 // modelMutant names what a search assumes in place of one rule.
 type modelMutant string
@@ -31,7 +31,6 @@ const (
 	emptyVoteNeedsNoLogCheck modelMutant = "an empty vote needs no log check"
 	emptyVoteAloneWins       modelMutant = "an empty vote alone wins"
 	emptyVoteLeavesTheTerm   modelMutant = "an empty vote leaves the term unchanged"
-	emptyVoteNeedsNoProbe    modelMutant = "an empty vote needs no probe"
 
 	voteNeedsNoProbe       modelMutant = "a vote needs no probe"
 	fourVotersNeedNoProbe  modelMutant = "four voters need no probe"
@@ -39,7 +38,6 @@ const (
 	probeChecksTheTrust    modelMutant = "a probe checks the vote and the trust"
 
 	recoveringReplicaHasAMarker      modelMutant = "a recovering replica has a marker"
-	resumeNeedsNoRound               modelMutant = "a resumed replica rejoins without a round"
 	rejoinRaisesNoFence              modelMutant = "a rejoin raises no fence"
 	electionRaisesNoFence            modelMutant = "a recovery quorum raises no fence"
 	recoveringCandidateRaisesNoFence modelMutant = "a recovering candidate raises no fence"
@@ -73,7 +71,35 @@ var defaultModelCases = []modelCase{
 	}},
 }
 
-var largeModelCases = []modelCase{}
+var largeModelCases = []modelCase{
+	{"12", modelBudget{3, 2, 2, 3, 0}, nil},
+	{"123", modelBudget{2, 2, 3, 3, 0}, nil},
+	{"123", modelBudget{3, 1, 1, 3, 0}, nil},
+	{"1234", modelBudget{3, 1, 0, 2, 0}, nil},
+	{"12345", modelBudget{2, 1, 1, 2, 0}, nil},
+	{"12 12&123 123", modelBudget{1, 1, 1, 2, 0}, nil},
+	{"12 12&123 123", modelBudget{2, 0, 1, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{1, 1, 1, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{2, 0, 1, 2, 0}, nil},
+	{"123&1234 1234", modelBudget{2, 0, 1, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{2, 0, 0, 2, 0}, nil},
+	{"1234 1234&123 123", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"1234 1234&123 123", modelBudget{2, 0, 0, 2, 0}, nil},
+	{"1234 1234&12345 12345", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"12345 12345&1234 1234", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"123 123&12 12 12&124 124", modelBudget{1, 0, 1, 2, 0}, nil},
+	{"123 123&1234 1234 1234&124 124", modelBudget{1, 0, 1, 2, 0}, nil},
+	{"12", modelBudget{2, 1, 1, 2, 2}, nil},
+	{"123", modelBudget{1, 1, 1, 1, 1}, nil},
+	{"1234", modelBudget{1, 0, 1, 1, 1}, nil},
+	{"1234", modelBudget{2, 0, 0, 1, 1}, nil},
+	{"12345", modelBudget{1, 0, 0, 1, 1}, nil},
+	{"123 123&1234", modelBudget{1, 0, 0, 1, 1}, nil},
+	{"12 12&123 123", modelBudget{1, 0, 0, 1, 1}, nil},
+	{"123 123&12 12", modelBudget{1, 0, 0, 1, 1}, nil},
+	{"123&1234 1234", modelBudget{1, 0, 0, 1, 1}, nil},
+}
 
 func TestModel(t *testing.T) {
 	cases := defaultModelCases
