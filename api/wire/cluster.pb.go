@@ -2441,8 +2441,10 @@ type ClusterStatus struct {
 	Problems   []*Problem  `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The metadata leader or a node is too new for that node's first report, so it may be live after all.
 	AwaitsReports bool `protobuf:"varint,12,opt,name=awaits_reports,json=awaitsReports,proto3" json:"awaits_reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See RestoreState.
+	IsRestoreIncomplete bool `protobuf:"varint,13,opt,name=is_restore_incomplete,json=isRestoreIncomplete,proto3" json:"is_restore_incomplete,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2534,6 +2536,13 @@ func (x *ClusterStatus) GetProblems() []*Problem {
 func (x *ClusterStatus) GetAwaitsReports() bool {
 	if x != nil {
 		return x.AwaitsReports
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetIsRestoreIncomplete() bool {
+	if x != nil {
+		return x.IsRestoreIncomplete
 	}
 	return false
 }
@@ -3182,7 +3191,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fChecksumPage\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x93\x03\n" +
+	"\x17GetClusterStatusRequest\"\xc7\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3196,7 +3205,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"watermarks\x18\a \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x121\n" +
 	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\x12%\n" +
-	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\"\xae\x02\n" +
+	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\x122\n" +
+	"\x15is_restore_incomplete\x18\r \x01(\bR\x13isRestoreIncomplete\"\xae\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +

@@ -893,6 +893,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Metadata = m.Metadata.CloneVT()
 	r.Watermarks = m.Watermarks.CloneVT()
 	r.AwaitsReports = m.AwaitsReports
+	r.IsRestoreIncomplete = m.IsRestoreIncomplete
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -3239,6 +3240,16 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestoreIncomplete {
+		i--
+		if m.IsRestoreIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.AwaitsReports {
 		i--
 		if m.AwaitsReports {
@@ -4695,6 +4706,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 		}
 	}
 	if m.AwaitsReports {
+		n += 2
+	}
+	if m.IsRestoreIncomplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9990,6 +10004,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReports = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoreIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoreIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16326,6 +16360,26 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReports = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoreIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoreIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

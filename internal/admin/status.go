@@ -65,6 +65,7 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 		return nil, err
 	}
 	current.Watermarks, current.Ready = status.Watermarks, current.Ready && current.MapVersion >= status.MapVersion
+	clusterstatus.SetRestoreState(current, status.IsRestoreIncomplete)
 	return current, nil
 }
 

@@ -9,6 +9,7 @@ import (
 // IgnoreRestore lets the later transactions of c run while a restore is unfinished.
 func (c *Client) IgnoreRestore() {
 	for _, w := range c.workers {
+		w.coordinator.DisableForwarding()
 		w.loop.Post(w.router.IgnoreRestore)
 	}
 }

@@ -23,9 +23,10 @@ const (
 type LoadShare struct {
 	thresholdGap int64 // The issued timestamps per timestamp of a client with exactly that share.
 
-	mutex     sync.Mutex
-	highestTS keyspace.Timestamp
-	balance   int64 // The saturating sum of the gaps' excess over thresholdGap.
+	mutex      sync.Mutex
+	isDisabled bool // isSmall stays false.
+	highestTS  keyspace.Timestamp
+	balance    int64 // The saturating sum of the gaps' excess over thresholdGap.
 }
 
 // NewLoadShare returns the share of a new client of a cluster in which nodeCount nodes lead shards.
@@ -62,5 +63,11 @@ func (s *LoadShare) isSmall() bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.balance >= 0
+	return s.balance >= 0 && !s.isDisabled
+}
+
+func (s *LoadShare) disable() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDisabled = true
 }

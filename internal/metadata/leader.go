@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/oracle"
 	"github.com/primakv/primakv/internal/placement"
@@ -125,7 +126,9 @@ func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
 	case *wire.AdminRequest_SetNodeState:
 		l.changeMembership(call, func() *wire.Error { return l.setNodeState(body.SetNodeState) })
 	case *wire.AdminRequest_GetClusterStatus:
-		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: l.addRestoreProblem(l.getStatus())}})
+		status := l.getStatus()
+		clusterstatus.SetRestoreState(status, l.state.Restore.GetIsIncomplete())
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: status}})
 	default:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the metadata group does not serve %T", body))
 	}

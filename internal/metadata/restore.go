@@ -33,14 +33,3 @@ func (l *leader) applyRestoreState() {
 		return isCommitted
 	})
 }
-
-// addRestoreProblem modifies and returns status.
-func (l *leader) addRestoreProblem(status *wire.ClusterStatus) *wire.ClusterStatus {
-	if l.state.Restore.GetIsIncomplete() {
-		status.Problems = append(status.Problems, &wire.Problem{
-			Description: "a restore is unfinished, so the cluster refuses transactions",
-			Action:      "wait for `primakv restore` to finish, or run it again",
-		})
-	}
-	return status
-}
