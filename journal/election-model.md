@@ -255,9 +255,10 @@ A return to the former host costs a resume and a loss. A search without resumes 
 
 The rows with resumes were searched while the model still forgot all but the last fence that a replica was sent, which allows more than the product does.
 
-Breadth-first searches ran out of 5 to 6 GiB at about 20 million states, because the queue holds whole states. The large cases are now searched depth first, and one reached 108 million within less.
+Breadth-first searches ran out of 5 to 6 GiB at about 20 million states, because the queue holds whole states. The large cases are now searched depth first.
 
 The model lets any leader raise a fence before its entry commits, as only a damaged one does. That multiplies the states. Without it, 3 voters with 2 campaigns, a restart, a loss and a resume pass in 18,039,784.
+With it, that search ended unfinished under a limit of 7 GiB, with no violation. One campaign, one restart, 2 losses and 2 resumes pass in 154,455,507 states.
 Five voters with markers were searched only with one campaign and no plain restart; the next larger case did not finish in 15 minutes.
 
 The mutant of bug 6, an empty vote without a probe, found no violation in 33 million states under joint consensus, and was dropped. The product probes every voter alike.
