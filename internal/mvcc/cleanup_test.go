@@ -7,17 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// openStoreWithStoredKeys returns a store whose keyCount keys are only in its engine.
+func openStoreWithStoredKeys(limit int64, keyCount int) (*Store, *countingSpace) {
+	store, space := openStore(limit)
+	for index := range keyCount {
+		store.Put(formatKey(index), nil, 1)
+	}
+	store.SetSafePoint(1)
+	return reopenStore(store), space
+}
+
 func TestIdleStoreRemovesDeletedKeysFromTheEngine(t *testing.T) {
 	const keyCount = minPurgedKeys + 2*minCleanupKeys
 	for _, limit := range []int64{4 << 20, ampleLimit} { // The tombstones are stored, or only cached.
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("limit=%d/restarted=%t", limit, isRestarted), func(t *testing.T) {
-				store, space := openStore(limit)
-				for index := range keyCount {
-					store.Put(formatKey(index), nil, 1)
-				}
-				store.SetSafePoint(1)
-				store = reopenStore(store)
+				store, space := openStoreWithStoredKeys(limit, keyCount)
 				for index := range keyCount {
 					store.Delete(formatKey(index), 2)
 					checkpointIfNeeded(store)
@@ -35,4 +40,18 @@ func TestIdleStoreRemovesDeletedKeysFromTheEngine(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDeletedValuesAreRemovedWithLaterVersionsOfTheirCheckpoint(t *testing.T) {
+	store, space := openStoreWithStoredKeys(4<<20, 2*minCleanupKeys)
+	for index := range 2 * minCleanupKeys {
+		store.Delete(formatKey(index), 2)
+	}
+	store.Put([]byte("later"), nil, 3)
+	runCheckpoint(store)
+	for safePoint := range Timestamp(4) {
+		store.SetSafePoint(safePoint)
+		checkpointIfNeeded(store)
+	}
+	require.Zero(t, countKeys(space, undoPrefix))
 }

@@ -16,7 +16,7 @@ const (
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
 	primaryOutcomePrefix   = 'o'
 	secondaryOutcomePrefix = 'q'
-	purgePrefix            = 't' // + highest commitTS, checkpoint, index: keys of stored tombstones.
+	purgePrefix            = 't' // + expiry timestamp, checkpoint, index: keys of stored tombstones.
 	undoPrefix             = 'u' // + address: a chunk. + address, 0: the base of a blind write.
 )
 

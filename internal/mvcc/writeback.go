@@ -107,18 +107,19 @@ func (w *itemWriter) readRecord() bool {
 	return found
 }
 
-// writePurgeLists records which of the written items are stored tombstones.
+// writePurgeLists records which of the written items are stored tombstones. The lists expire with the
+// checkpoint's undo run, so the checkpoint that purges them also removes the deleted values.
 func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 	var list []byte
-	var expiresAt Timestamp
+	expiresAt := w.deferral.maxCommitTS
 	for index, current := range written {
 		if !current.isLive && current.mayBeStored {
-			list, expiresAt = appendBytes(list, current.key()), max(expiresAt, current.commitTS)
+			list = appendBytes(list, current.key())
 		}
 		if len(list) >= w.blockSize || len(list) > 0 && index == len(written)-1 {
 			batch.Set(makeKey(purgePrefix, expiresAt, w.checkpointNumber, uint64(index)), list)
 			w.unpurged.addList(list, expiresAt)
-			list, expiresAt = list[:0], 0
+			list = list[:0]
 		}
 	}
 }
