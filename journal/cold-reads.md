@@ -40,5 +40,5 @@ between is still in the cache, and the preload skips cached keys. `TestPreloadDo
 
 ## What remains
 
-- A cold scan still blocks its loop, costs 2.6 µs per key, and replaces the cached items. It could bypass the cache.
+- A cold scan still blocks its loop, costs 2.6 µs per key, and replaces the cached items. It could bypass the cache. [cold-scans.md](cold-scans.md) continues this.
 - A scan of keys with many different hash tags drains its shards at different times, and gains less.
