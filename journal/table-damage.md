@@ -14,6 +14,8 @@ copies. Nothing read cold tables, so `status` said healthy until a backup did.
 | Return "not found" and set a flag on the space. | Every reply and checkpoint must check the flag first, and a missed check is a wrong answer. Not built. |
 | Panic with a typed error, and recover where the replica calls its state machine (**kept**). | A missed entry point crashes the process, which is safe. The entry points are `guardedMachine`, `MachineLoop`, the checkpoint, the snapshot reader and the checksum request. |
 
+An interrupted reader must close its iterators with `defer`. `mvcc.Open` did not, and a repaired node then kept all of its obsolete tables.
+
 ## What a damaged replica does
 
 | option | verdict |

@@ -84,11 +84,11 @@ func (s *Store) encodeManifest() []byte {
 // restoreCheckpoint initializes a new store from its space and returns the caller's state.
 func (s *Store) restoreCheckpoint() (state []byte) {
 	iterator := newDataIterator(s.space, keyRange{})
+	defer iterator.Close()
 	if !iterator.First() {
 		position := s.cache.ordered.seek(nil)
 		position.setGapSince(0)
 	}
-	iterator.Close()
 
 	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
 	if !found {

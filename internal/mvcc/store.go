@@ -59,7 +59,6 @@ type Store struct {
 // Open returns the store that the last checkpoint left in space and the state that was passed to
 // that checkpoint. If there was none, the store is empty and state is nil.
 func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
-	budget.storeCount.Add(1)
 	store = &Store{
 		space:             space,
 		budget:            budget,
@@ -70,6 +69,7 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 		secondaryOutcomes: newOutcomeTable(space, secondaryOutcomePrefix, budget.blockSize),
 	}
 	state = store.restoreCheckpoint()
+	budget.storeCount.Add(1)
 	store.reportUsage()
 	return store, state
 }
