@@ -42,7 +42,7 @@ history is 4,096 timestamps, and skipped ranges are recognized by their size.
 
 ## Bugs on the way
 
-- The simulator failed on one seed in about ten: a delegated commit without a snapshot returned `ErrTxnTooOld`, which the direct path makes retryable.
+- The simulator failed on at least 6 of its first 55 seeds: a delegated commit without a snapshot returned `ErrTxnTooOld`, which the direct path makes retryable.
 - With a blocked link between two nodes, p99 rose from 39 to 842 ms in the simulator. The delegate's router now uses relays, like the node's others.
 - A restore's client could count as lightly loaded, and its delegate was then refused timestamps. Restores and backups stay direct.
 
@@ -55,7 +55,7 @@ history is 4,096 timestamps, and skipped ranges are recognized by their size.
 
 ## Measurements
 
-All are `jobqueue` in open loop on 12 nodes and 32 shards on one machine, whose host other work kept busy. A node lingers only when CPU
+All are `jobqueue` in open loop on 12 nodes and 32 shards on one machine, whose host other work kept busy unless stated. A node lingers only when CPU
 is short, so it uses most of its CPUs at any of these rates, and the cost of more packets appears as latency.
 `benchmarks/many-clients.sh` repeats them.
 
@@ -64,11 +64,22 @@ is short, so it uses most of its CPUs at any of these rates, and the cost of mor
 | 12, 16 | 20,000 | 1 | 20,011; 20,004; 19,994 | 17, 34; 13, 27; 15, 32 | 454; 499; 481 |
 | | | 1,000, A | 10,049; 17,461; 19,678 | 3,326, 4,555; 2,040, 2,589; 967, 1,450 | 931; 611; 534 |
 | | | 1,000, C | 17,735; 19,980; 1,931 | 3,244, 4,080; 58, 254; 3,129, 7,569 | 588; 511; 3,040 |
+| 12, 16, on a quiet host, with the client's window and ping budget | 20,000 | 1 | 20,004; 19,995; 19,985 | 12, 26; 12, 25; 11, 23 | 495; 495; 492 |
+| | | 1,000, C | 20,095; 19,981; 20,001 | 40, 145; 44, 143; 37, 110 | 524; 530; 523 |
+| | | 1,000, D | 20,005; 20,005; 19,945 | 50, 127; 48, 123; 48, 126 | 537; 535; 537 |
+| 8, 4 | 20,000 | 1 | 19,989 | 30, 82 | 339 |
+| | | 1,000, D | 18,550, with 446 failures | 1,794, 2,458 | 373 |
+| 9, 3 | 10,000 | 1 | 9,994 | 13, 27 | 778 |
+| | | 1,000, D | 10,010 | 68, 320 | 746 |
 | 7, 5 | 6,000 | 1 | 6,006 | 13, 37 | 975 |
 | | | 1,000, C | 5,991 | 41, 119 | 925 |
 | | | 1,000, D | 5,985 | 45, 124 | 935 |
 
-In the first and third run of C, the host withheld 121 and 300 CPU seconds. At 6,000 txn/s, the nodes made 70,000, 95,000 and 107,000 write
+**The CPU target is met, at 1.09 times, and the latency target is missed, at 5 times.** The first says little, because one client
+already uses 9.9 of the 12 CPUs, and 1,000 use 10.7. On one machine D is no faster than C: it serves networks that limit a machine's packet
+rate. No run had enough CPUs to show the latency without that shortage.
+
+In the first and third run of C's first row, the host withheld 121 and 300 CPU seconds. At 6,000 txn/s, the nodes made 70,000, 95,000 and 107,000 write
 calls per second for one client, C and D, and the clients 37,000, 16,000 and 16,000. System calls were 41% of the nodes' profile with D.
 
 With 3 CPUs for 1,000 clients that all started at once, A and C completed under 5 txn/s: dials, pings and timers filled those CPUs. `bench`
