@@ -39,4 +39,6 @@ A purge list now expires with that run.
 - The queue's p99 did not stay within twice its earlier value: 40 against 14 ms in the one undisturbed run. All 72 replicas clean up in the
   same second, on one machine. In a profile with 8 million keys, checkpoints and compactions took a fifth of a node's CPU time, and
   no read of the engine showed on its loops. Spreading these checkpoints over time is the next thing to try.
+- A variant with 8 million keys and nodes of 1 GiB kept 354 MB of 2.8 GB, which is over the limit of a tenth. Only 57 MB were in tables of latest
+  values. The rest held deferred items, outcomes and undo chunks, probably the job queue's own, but I did not decode them.
 - Fewer than 16,384 deletions per shard wait for an ordinary checkpoint, however large their values.
