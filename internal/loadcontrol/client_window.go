@@ -11,9 +11,9 @@ const (
 	// stepsPerNode, in flight from all clients together, fill the batches of a node.
 	stepsPerNode = 512
 	// minSlowLatency exceeds a step's latency below saturation on a fast network.
-	minSlowLatency  = 50 * time.Millisecond
-	maxGrowthFactor = 1.125
-	checkInterval   = time.Second
+	minSlowLatency = 50 * time.Millisecond
+	growthFactor   = 1.0625
+	checkInterval  = time.Second
 	// peakRateLifetime is the time constant of its decay, which outlasts a slow node.
 	peakRateLifetime = 20 * time.Second
 	// maxTimestampGap is below the range that a new leader of the oracle skips.
@@ -35,11 +35,11 @@ type ClientWindow struct {
 	txnCount              int     // In round.
 	averageRate, peakRate float64 // Transactions per second.
 
-	lowestLatency        time.Duration
-	round                round
-	stepCount, slowCount int // In round.
-	lastStepAt           time.Duration
-	isCheckScheduled     bool
+	lowestLatency                   time.Duration
+	round                           round
+	stepCount, slowCount, fastCount int // In round.
+	lastStepAt                      time.Duration
+	isCheckScheduled                bool
 }
 
 // NewClientWindow returns an open window for a cluster in which nodeCount nodes lead shards.
@@ -64,20 +64,26 @@ func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
 	now := w.loop.Now()
 	w.lowestLatency, w.lastStepAt = min(w.lowestLatency, longestLatency), now
 	// On a distant network, a commit with its batching takes many round trips.
-	if w.stepCount++; longestLatency > minSlowLatency+min(16*w.lowestLatency, minSlowLatency+4*w.lowestLatency) {
+	slowLatency := minSlowLatency + min(16*w.lowestLatency, minSlowLatency+4*w.lowestLatency)
+	if w.stepCount++; longestLatency > slowLatency {
 		w.slowCount++
+	} else if longestLatency < slowLatency/2 {
+		w.fastCount++
 	}
 	// Without a limit, there is no earlier change whose effect must be awaited.
 	if w.round.recordEnd(startedAt, now, w.inFlightCount) || math.IsInf(w.limit, 1) && now-w.round.start >= minRoundDuration {
 		w.setLimit(w.computeLimit())
 		w.predictOverload(now - w.round.start)
-		w.round, w.stepCount, w.slowCount = round{start: now}, 0, 0
+		w.round, w.stepCount, w.slowCount, w.fastCount = round{start: now}, 0, 0, 0
 		w.scheduleCheck()
 	}
 }
 
 func (w *ClientWindow) computeLimit() float64 {
-	factor := min(1.5-float64(w.slowCount)/float64(w.stepCount), maxGrowthFactor)
+	factor := min(1.5-float64(w.slowCount)/float64(w.stepCount), 1)
+	if 2*w.fastCount > w.stepCount {
+		factor = growthFactor
+	}
 	limit := max(scaleLimit(min(w.limit, float64(w.round.peakCount)), factor), w.clusterLimit*w.ownCount/max(w.issuedCount, 1))
 	if factor >= 1 {
 		return max(limit, w.limit)

@@ -43,10 +43,11 @@ type waiter struct {
 }
 
 // trend measures for how long transactions have been arriving faster than they start. That excludes an
-// outage, in which none starts, and the backlog that drains after one.
+// outage, in which no work ends, and the backlog that drains after one.
 type trend struct {
 	intervalStart            time.Duration
 	arrivalCount, startCount int          // Since intervalStart.
+	hasProgressed            bool         // Work has ended since intervalStart.
 	hasRefused               atomic.Bool  // Since intervalStart.
 	overloadDuration         atomic.Int64 // A time.Duration.
 	timePerStart             atomic.Int64 // A time.Duration. Meaningful if overloadDuration is positive.
@@ -54,16 +55,16 @@ type trend struct {
 
 func (t *trend) recordArrival(now time.Duration) {
 	elapsed := now - t.intervalStart
-	if elapsed >= maxTrendInterval || elapsed >= minTrendInterval && (t.startCount > 0 || t.arrivalCount >= minOutageArrivals) {
+	if elapsed >= maxTrendInterval || elapsed >= minTrendInterval && (t.hasProgressed || t.arrivalCount >= minOutageArrivals) {
 		// The margin covers the noise of a closed loop, whose arrivals equal its starts.
 		isGrowing := t.hasRefused.Swap(false) || t.arrivalCount > t.startCount+t.startCount/16
-		if isGrowing && t.startCount > 0 && elapsed < maxTrendInterval {
+		if isGrowing && t.hasProgressed && elapsed < maxTrendInterval {
 			t.overloadDuration.Add(int64(elapsed))
-			t.timePerStart.Store(int64(elapsed) / int64(t.startCount))
+			t.timePerStart.Store(int64(elapsed) / int64(max(t.startCount, 1)))
 		} else {
 			t.overloadDuration.Store(0)
 		}
-		t.intervalStart, t.arrivalCount, t.startCount = now, 0, 0
+		t.intervalStart, t.arrivalCount, t.startCount, t.hasProgressed = now, 0, 0, false
 	}
 	t.arrivalCount++
 }
@@ -102,7 +103,7 @@ func (g *Gate) Enter() { g.inFlightCount++ }
 
 // Leave undoes Enter.
 func (g *Gate) Leave() {
-	g.inFlightCount--
+	g.inFlightCount, g.trend.hasProgressed = g.inFlightCount-1, true
 	g.deferStart()
 }
 

@@ -23,7 +23,7 @@ const (
 const (
 	rowSize = 128 // The bytes that cost as much as one more key.
 	// writeFactor is the cost ratio of a written to a read byte: each of three replicas logs and stores it.
-	writeFactor = 8
+	writeFactor = 3
 	// costPerSmallRequest keeps a workload with a few large values from being throttled.
 	costPerSmallRequest = 512
 	// rateProduct, divided by the small requests per second, is the further cost per second that large
