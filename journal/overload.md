@@ -1,5 +1,7 @@
 # Overload: keeping goodput, and keeping one slow shard from stopping the rest
 
+The client limits and the backlog described here were replaced: see [load-control.md](load-control.md).
+
 ## Problem
 
 Two symptoms turned out to share their causes. The scenario `overload` kept 35 to 73% of its peak, against
