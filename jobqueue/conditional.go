@@ -13,27 +13,27 @@ import (
 // HeartbeatIf is Heartbeat without a read. The transaction fails with primakv.ErrConditionFailed unless
 // lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
 // lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
-func (q *Queue) HeartbeatIf(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Lease, error) {
+func (q *Queue) HeartbeatIf(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
 	return q.renewLease(ctx, txn, lease, encodeLease(lease), now)
 }
 
 // CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
 // claimed.Job is what the claim returned and claimed.Lease is as for HeartbeatIf. Call Complete then.
-func (q *Queue) CompleteIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, now time.Time) (Job, error) {
+func (q *Queue) CompleteIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time) (Job, error) {
 	job := claimed.Job
 	job.State, job.EndedAt = Finished, now
 	return job, q.endAttemptIf(ctx, txn, claimed, job)
 }
 
 // RetryIf is Retry without a read, with the condition of CompleteIf. Call Retry if that fails.
-func (q *Queue) RetryIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, now time.Time, delay time.Duration) (Job, error) {
+func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time, delay time.Duration) (Job, error) {
 	job := requeueOrExpire(claimed.Job, now, delay)
 	return job, q.endAttemptIf(ctx, txn, claimed, job)
 }
 
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
-func (q *Queue) DeleteIf(ctx context.Context, txn *primakv.Txn, entry Entry) error {
+func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 	if err := checkEnded(entry.State); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (q *Queue) DeleteIf(ctx context.Context, txn *primakv.Txn, entry Entry) err
 }
 
 // endAttemptIf is endAttempt on the condition that claimed is stored.
-func (q *Queue) endAttemptIf(ctx context.Context, txn *primakv.Txn, claimed ClaimedJob, ended Job) error {
+func (q *Queue) endAttemptIf(ctx context.Context, txn Txn, claimed ClaimedJob, ended Job) error {
 	if claimed.Lease.JobID != claimed.Job.ID {
 		return fmt.Errorf("the lease is for job %v, expected %v: %w", claimed.Lease.JobID, claimed.Job.ID, primakv.ErrInvalidArgument)
 	}

@@ -19,7 +19,7 @@ type indexedJob struct {
 
 // takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
 // ErrEmpty. It repairs the invalid entries that precede them, so that those block no job.
-func (q *Queue) takeHead(ctx context.Context, txn *primakv.Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
+func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
 	prefix := q.encodeIndexPrefix(state, tenant, partition)
 	start, end := prefix, binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
 	for {
@@ -58,7 +58,7 @@ func (q *Queue) listRecordKeys(keys [][]byte, entry storedEntry) [][]byte {
 }
 
 // readIndexedJobs returns the jobs of the valid entries, in one round trip, and repairs the others.
-func (q *Queue) readIndexedJobs(ctx context.Context, txn *primakv.Txn, entries []storedEntry, now time.Time) ([]indexedJob, error) {
+func (q *Queue) readIndexedJobs(ctx context.Context, txn Txn, entries []storedEntry, now time.Time) ([]indexedJob, error) {
 	var keys [][]byte
 	offsets := make([]int, len(entries)+1)
 	for index, entry := range entries {
@@ -119,7 +119,7 @@ func checkEntry(entry storedEntry, values [][]byte) (indexedJob, entryDefect) {
 
 // repairEntry removes an invalid entry, with its lease if it has one. An unreadable record stays as
 // it is and enters the Dead index, where an operator can find it.
-func (q *Queue) repairEntry(ctx context.Context, txn *primakv.Txn, indexed indexedJob, defect entryDefect, now time.Time) error {
+func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, defect entryDefect, now time.Time) error {
 	from, to := indexed.entry, Entry{}
 	if defect == unreadableRecord {
 		to = Entry{Dead, now, from.JobID, from.Tenant}
@@ -136,7 +136,7 @@ func (q *Queue) locateLease(lease Lease) storedEntry {
 
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
 // new job, and to is zero for a deleted one.
-func (q *Queue) moveEntry(ctx context.Context, txn *primakv.Txn, from storedEntry, to Entry) error {
+func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry) error {
 	err := q.recordPartitionCount(ctx, txn, max(from.Tenant, to.Tenant)) // They are equal, or one is empty.
 	var counters [][]byte
 	var deltas []int64
@@ -158,7 +158,7 @@ func (q *Queue) locateCounter(entry Entry) []byte {
 	return q.encodeCounterKey(entry.State, entry.Tenant, entry.JobID.selectPartition(q.PartitionCount(entry.Tenant)))
 }
 
-func (q *Queue) addToCounters(ctx context.Context, txn *primakv.Txn, keys [][]byte, deltas []int64) error {
+func (q *Queue) addToCounters(ctx context.Context, txn Txn, keys [][]byte, deltas []int64) error {
 	if !q.config.Plain {
 		for index, key := range keys {
 			if err := txn.Add(key, deltas[index]); err != nil {
@@ -174,7 +174,7 @@ func (q *Queue) addToCounters(ctx context.Context, txn *primakv.Txn, keys [][]by
 	return err
 }
 
-func readCounters(ctx context.Context, txn *primakv.Txn, keys [][]byte) ([]int64, error) {
+func readCounters(ctx context.Context, txn Txn, keys [][]byte) ([]int64, error) {
 	values, err := txn.BatchGet(ctx, keys)
 	if err != nil {
 		return nil, err

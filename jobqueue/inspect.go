@@ -90,6 +90,6 @@ func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, prefix []
 	}
 }
 
-func scanPrefix(ctx context.Context, txn *primakv.Txn, prefix []byte) iter.Seq2[primakv.KeyValue, error] {
+func scanPrefix(ctx context.Context, txn Txn, prefix []byte) iter.Seq2[primakv.KeyValue, error] {
 	return txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{})
 }

@@ -26,7 +26,7 @@ type ClaimedJob struct {
 // Enqueue stores job as Ready and returns it. Jobs are claimed in the order of ReadyAt, and of their
 // Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
 // transaction fails with primakv.ErrConditionFailed.
-func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, error) {
+func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	if job.ID == (ID{}) {
 		return job, errors.New("job ID is zero, expected a result of NewID")
 	}
@@ -46,7 +46,7 @@ func (q *Queue) Enqueue(ctx context.Context, txn *primakv.Txn, job Job) (Job, er
 // Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. Concurrent claims
 // get different jobs. If that job is past its deadline, Claim expires it instead: the returned job
 // is Dead and the lease is zero.
-func (q *Queue) Claim(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time) (Job, Lease, error) {
+func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int, now time.Time) (Job, Lease, error) {
 	claimed, err := q.ClaimBatch(ctx, txn, tenant, partition, now, 1)
 	if err != nil {
 		return Job{}, Lease{}, err
@@ -56,7 +56,7 @@ func (q *Queue) Claim(ctx context.Context, txn *primakv.Txn, tenant string, part
 
 // ClaimBatch is like Claim for 1 to limit jobs, in the same number of round trips. A batch also ends
 // once its payloads exceed 4 MiB.
-func (q *Queue) ClaimBatch(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
 	if err := cmp.Or(q.checkPartition(Ready, tenant, partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func checkBatchSize(limit int) error {
 	return nil
 }
 
-func (q *Queue) claimPartition(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
 	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, now, limit)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (q *Queue) claimPartition(ctx context.Context, txn *primakv.Txn, tenant str
 }
 
 // startAttempt leases or expires a Ready job.
-func (q *Queue) startAttempt(ctx context.Context, txn *primakv.Txn, indexed indexedJob, now time.Time) (ClaimedJob, error) {
+func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, now time.Time) (ClaimedJob, error) {
 	job := indexed.job
 	if !job.canRunAt(now) {
 		job.State, job.EndedAt = Dead, now
@@ -115,7 +115,7 @@ func (q *Queue) startAttempt(ctx context.Context, txn *primakv.Txn, indexed inde
 }
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
-func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Lease, error) {
+func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
 	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindLease, lease.JobID[:])})
 	if err != nil {
 		return Lease{}, err
@@ -128,7 +128,7 @@ func (q *Queue) Heartbeat(ctx context.Context, txn *primakv.Txn, lease Lease, no
 }
 
 // renewLease replaces stored, on the condition that its record is storedValue.
-func (q *Queue) renewLease(ctx context.Context, txn *primakv.Txn, stored Lease, storedValue []byte, now time.Time) (Lease, error) {
+func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedValue []byte, now time.Time) (Lease, error) {
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
 	if err := txn.PutIf(q.encodeRecordKey(kindLease, stored.JobID[:]), encodeLease(renewed), storedValue); err != nil {
@@ -140,7 +140,7 @@ func (q *Queue) renewLease(ctx context.Context, txn *primakv.Txn, stored Lease, 
 }
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
-func (q *Queue) Complete(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time) (Job, error) {
+func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Time) (Job, error) {
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
@@ -151,7 +151,7 @@ func (q *Queue) Complete(ctx context.Context, txn *primakv.Txn, lease Lease, now
 
 // Retry makes the leased job Ready after delay, or returns ErrLeaseLost. A job that could not run
 // by then expires.
-func (q *Queue) Retry(ctx context.Context, txn *primakv.Txn, lease Lease, now time.Time, delay time.Duration) (Job, error) {
+func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, delay time.Duration) (Job, error) {
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
@@ -162,7 +162,7 @@ func (q *Queue) Retry(ctx context.Context, txn *primakv.Txn, lease Lease, now ti
 
 // RequeueStalled revokes the oldest expired lease in one shared partition, or returns ErrEmpty. The
 // job becomes Ready, or expires if it cannot run again.
-func (q *Queue) RequeueStalled(ctx context.Context, txn *primakv.Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
+func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
 	if err := q.checkPartition(Running, "", partition); err != nil {
 		return Job{}, Lease{}, err
 	}
@@ -176,7 +176,7 @@ func (q *Queue) RequeueStalled(ctx context.Context, txn *primakv.Txn, partition 
 
 // DeleteOldest deletes the oldest job in one shared partition that reached state, Finished or Dead,
 // at or before endedBy. It returns the job's former entry, or ErrEmpty.
-func (q *Queue) DeleteOldest(ctx context.Context, txn *primakv.Txn, state State, partition int, endedBy time.Time) (Entry, error) {
+func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time) (Entry, error) {
 	deleted, err := q.DeleteOldestBatch(ctx, txn, state, partition, endedBy, 1)
 	if err != nil {
 		return Entry{}, err
@@ -185,7 +185,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn *primakv.Txn, state State,
 }
 
 // DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
-func (q *Queue) DeleteOldestBatch(ctx context.Context, txn *primakv.Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
+func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
 	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func checkEnded(state State) error {
 	return nil
 }
 
-func (q *Queue) deleteJob(ctx context.Context, txn *primakv.Txn, entry storedEntry) error {
+func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry storedEntry) error {
 	if err := checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindJob, entry.JobID[:]))); err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
 }
 
 // readLeasedJob returns the job and the stored form of lease, in one round trip.
-func (q *Queue) readLeasedJob(ctx context.Context, txn *primakv.Txn, lease Lease) (job Job, stored Lease, err error) {
+func (q *Queue) readLeasedJob(ctx context.Context, txn Txn, lease Lease) (job Job, stored Lease, err error) {
 	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindJob, lease.JobID[:]), q.encodeRecordKey(kindLease, lease.JobID[:])})
 	if err != nil {
 		return Job{}, Lease{}, err
@@ -250,14 +250,14 @@ func checkLease(held Lease, storedValue []byte) (Lease, error) {
 }
 
 // endAttempt stores job, which is no longer Running, and deletes its lease.
-func (q *Queue) endAttempt(ctx context.Context, txn *primakv.Txn, job Job, leaseEntry storedEntry) error {
+func (q *Queue) endAttempt(ctx context.Context, txn Txn, job Job, leaseEntry storedEntry) error {
 	if err := q.putJob(ctx, txn, job, leaseEntry, job.Entry()); err != nil {
 		return err
 	}
 	return checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindLease, job.ID[:])))
 }
 
-func (q *Queue) putJob(ctx context.Context, txn *primakv.Txn, job Job, from storedEntry, to Entry) error {
+func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from storedEntry, to Entry) error {
 	if err := checkWrites(ctx, txn, txn.Put(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job))); err != nil {
 		return err
 	}
@@ -267,7 +267,7 @@ func (q *Queue) putJob(ctx context.Context, txn *primakv.Txn, job Job, from stor
 // checkWrites returns the first error among the results of an operation that has begun to write. It
 // then rolls txn back, so that a caller that ignores the error cannot commit a part of the operation.
 // It leaves the rollback to Update after the errors for which Update reruns a transaction.
-func checkWrites(ctx context.Context, txn *primakv.Txn, results ...error) error {
+func checkWrites(ctx context.Context, txn Txn, results ...error) error {
 	err := cmp.Or(results...)
 	if err == nil || errors.Is(err, primakv.ErrUnavailable) || errors.Is(err, primakv.ErrOverloaded) {
 		return err

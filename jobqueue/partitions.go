@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/primakv/primakv"
 )
 
 // The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each
@@ -51,7 +49,7 @@ func (c *partitionCache) getCount(tenant string) (count int, refreshAt time.Time
 }
 
 // storeCount caches a count that txn has read.
-func (c *partitionCache) storeCount(txn *primakv.Txn, tenant string, count int) {
+func (c *partitionCache) storeCount(txn Txn, tenant string, count int) {
 	startTS := txn.ID().StartTS
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -62,7 +60,7 @@ func (c *partitionCache) storeCount(txn *primakv.Txn, tenant string, count int) 
 	}
 }
 
-func (c *partitionCache) recordWriter(txn *primakv.Txn) {
+func (c *partitionCache) recordWriter(txn Txn) {
 	startTS := txn.ID().StartTS
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -84,7 +82,7 @@ func decodePartitionCount(value []byte) int {
 }
 
 // readPartitionCount returns the stored count of tenant, or 0.
-func (q *Queue) readPartitionCount(ctx context.Context, txn *primakv.Txn, tenant string) (int, error) {
+func (q *Queue) readPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
 	values, err := txn.BatchGet(ctx, [][]byte{q.encodePartitionCountKey(tenant)})
 	if err != nil || values[0] == nil {
 		return 0, err
@@ -95,7 +93,7 @@ func (q *Queue) readPartitionCount(ctx context.Context, txn *primakv.Txn, tenant
 }
 
 // recordPartitionCount raises the stored count of tenant to the configured one.
-func (q *Queue) recordPartitionCount(ctx context.Context, txn *primakv.Txn, tenant string) error {
+func (q *Queue) recordPartitionCount(ctx context.Context, txn Txn, tenant string) error {
 	count := q.PartitionCount(tenant)
 	if count == 1 {
 		return nil
@@ -112,7 +110,7 @@ func (q *Queue) recordPartitionCount(ctx context.Context, txn *primakv.Txn, tena
 
 // getCachedPartitionCount is like readPartitionCount, but reads once per partitionRefreshInterval,
 // for all tenants together.
-func (q *Queue) getCachedPartitionCount(ctx context.Context, txn *primakv.Txn, tenant string) (int, error) {
+func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
 	count, refreshAt := q.partitions.getCount(tenant)
 	if time.Until(refreshAt) > 0 {
 		return count, nil
@@ -126,7 +124,7 @@ func (q *Queue) getCachedPartitionCount(ctx context.Context, txn *primakv.Txn, t
 	return count, err
 }
 
-func (q *Queue) loadPartitionCounts(ctx context.Context, txn *primakv.Txn) error {
+func (q *Queue) loadPartitionCounts(ctx context.Context, txn Txn) error {
 	prefix := q.encodePartitionCountKey("")
 	for pair, err := range scanPrefix(ctx, txn, prefix) {
 		if err != nil {

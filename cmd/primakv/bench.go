@@ -15,6 +15,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/bench"
+	"github.com/primakv/primakv/internal/bench/gatewayclient"
 	"github.com/primakv/primakv/jobqueue"
 )
 
@@ -53,6 +54,7 @@ func newBenchCommand() *cobra.Command {
 func newWorkloadCommand(name, summary string, connection *connectionFlags, run benchFunc, addFlags func(*pflag.FlagSet, *bench.Options)) *cobra.Command {
 	var options bench.Options
 	var outputPath, profilePath string
+	var usesGateway bool
 	clientCount := 1
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -75,6 +77,14 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 			clients[index] = client
 		}
 		options.ExtraClients = clients[1:]
+		if usesGateway {
+			tlsConfig, err := connection.validateAndLoadTLS()
+			if err != nil {
+				return err
+			}
+			options.Gateway = gatewayclient.New(connection.endpoints, tlsConfig)
+			defer options.Gateway.Close()
+		}
 		if profilePath != "" {
 			profile, err := os.Create(profilePath)
 			if err != nil {
@@ -98,6 +108,10 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 	addFlags(flags, &options)
 	if name != "load" {
 		flags.Var(boundedCount{&clientCount, maxBenchClients}, "clients", "separate clients per generator, each with its own connections, that share its transactions")
+	}
+	if name == "jobqueue" {
+		flags.BoolVar(&usesGateway, "gateway", false, "run the measured transactions through the gRPC gateways of --endpoints")
+		command.MarkFlagsMutuallyExclusive("gateway", "clients")
 	}
 	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "index of this generator, from 0")
 	flags.IntVar(&options.GeneratorCount, "generator-count", 1, "number of generators that share the run")

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv/internal/bench/gatewayclient"
 )
 
 const (
@@ -34,9 +36,10 @@ type driver struct {
 // worker is the state of one goroutine of a driver.
 type worker struct {
 	*driver
-	index  int
-	random *rand.Rand
-	runCtx context.Context
+	index   int
+	random  *rand.Rand
+	runCtx  context.Context
+	session gatewayclient.Session
 
 	// ctx bounds the current transaction. Consecutive transactions share it, which saves a timer for
 	// each: it has between 1 and 1.1 times Options.Timeout left when one starts.

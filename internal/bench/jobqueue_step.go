@@ -45,17 +45,17 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 		current.tenant = int32(r.tenants.drawTenant(w.random))
 	}
 	current.readsRecords = r.options.Plain
-	body := func(txn *primakv.Txn) (err error) {
+	body := func(txn jobqueue.Txn) (err error) {
 		if change, err = r.applyTask(w, txn, current, now); err == nil && residentIndex >= 0 {
 			change.resident, err = rewriteResidentKey(w.ctx, txn, residentIndex)
 		}
 		return err
 	}
-	result, err := w.runTxn(r.client, body)
+	result, err := w.runJobQueueTxn(r.client, body)
 	if err == nil && errors.Is(result.err, primakv.ErrConditionFailed) && !result.isCommitted {
 		failedCount := result.attemptCount
 		current.readsRecords = true
-		result, err = w.runTxn(r.client, body)
+		result, err = w.runJobQueueTxn(r.client, body)
 		result.attemptCount += failedCount
 	}
 	if err != nil {
@@ -78,7 +78,7 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 	return r.classifyResult(w, current, change, tenant, result), nil
 }
 
-func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Time) (transition, error) {
+func (r *jobQueueRun) applyTask(w *worker, txn jobqueue.Txn, t task, now time.Time) (transition, error) {
 	tenant, partition := r.tenantNames[t.tenant], int(t.partition)
 	switch t.kind {
 	case taskEnqueue:
@@ -121,7 +121,7 @@ func (r *jobQueueRun) applyTask(w *worker, txn *primakv.Txn, t task, now time.Ti
 	}
 }
 
-func (r *jobQueueRun) endAttempt(ctx context.Context, txn *primakv.Txn, t task, claimed jobqueue.ClaimedJob, now time.Time) (jobqueue.Job, error) {
+func (r *jobQueueRun) endAttempt(ctx context.Context, txn jobqueue.Txn, t task, claimed jobqueue.ClaimedJob, now time.Time) (jobqueue.Job, error) {
 	switch {
 	case t.kind == taskRetry && t.readsRecords:
 		return r.queue.Retry(ctx, txn, claimed.Lease, now, r.options.JobDuration)
@@ -134,7 +134,7 @@ func (r *jobQueueRun) endAttempt(ctx context.Context, txn *primakv.Txn, t task, 
 	}
 }
 
-func (r *jobQueueRun) claimJob(ctx context.Context, txn *primakv.Txn, tenant string, partition int, now time.Time) (transition, error) {
+func (r *jobQueueRun) claimJob(ctx context.Context, txn jobqueue.Txn, tenant string, partition int, now time.Time) (transition, error) {
 	job, lease, err := r.queue.Claim(ctx, txn, tenant, partition, now)
 	if err != nil {
 		return transition{}, err

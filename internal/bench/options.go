@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/bench/gatewayclient"
 )
 
 // Distribution is the distribution of transactions over tenants.
@@ -67,6 +68,8 @@ type Options struct {
 	JobDuration    time.Duration
 	LeaseDuration  time.Duration
 	EndedRetention time.Duration // How long finished and dead jobs stay.
+	// Gateway, if not nil, runs the measured transactions, except for the abandoned ones.
+	Gateway *gatewayclient.Client
 
 	BatchSize int   // The jobs per transaction of RunBatch.
 	Keys      int64 // The resident keys that RunLoad writes, over all generators.

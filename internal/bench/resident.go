@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
 )
 
 const (
@@ -61,17 +62,17 @@ func decodeResidentValue(index int64, value []byte) (version uint64, err error) 
 }
 
 // rewriteResidentKey increments the version of resident key index.
-func rewriteResidentKey(ctx context.Context, txn *primakv.Txn, index int64) (residentVersion, error) {
+func rewriteResidentKey(ctx context.Context, txn jobqueue.Txn, index int64) (residentVersion, error) {
 	key := appendResidentKey(make([]byte, 0, 32), index)
-	value, err := txn.Get(ctx, key)
-	if err != nil && !errors.Is(err, primakv.ErrNotFound) {
-		return residentVersion{}, err
-	}
-	version, err := decodeResidentValue(index, value)
+	values, err := txn.BatchGet(ctx, [][]byte{key})
 	if err != nil {
 		return residentVersion{}, err
 	}
-	return residentVersion{index, version + 1}, txn.Put(key, appendResidentValue(value[:0], index, version+1))
+	version, err := decodeResidentValue(index, values[0])
+	if err != nil {
+		return residentVersion{}, err
+	}
+	return residentVersion{index, version + 1}, txn.Put(key, appendResidentValue(values[0][:0], index, version+1))
 }
 
 // checkResidentKeys returns errResidentKeyDamaged for the first key that is not as expected.

@@ -11,7 +11,9 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/abandon"
+	"github.com/primakv/primakv/internal/bench/gatewayclient"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/jobqueue"
 )
 
 const (
@@ -56,13 +58,17 @@ func (w *worker) chooseClient(runClient *primakv.Client) *primakv.Client {
 // runTxn commits body, or abandons the commit with the probability Options.Abandon. It returns an
 // error only if it cannot learn the outcome.
 func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (txnResult, error) {
+	return w.commitOrAbandonTxn(client, body, w.random.Float64() < w.options.Abandon)
+}
+
+func (w *worker) commitOrAbandonTxn(client *primakv.Client, body func(*primakv.Txn) error, shouldAbandon bool) (txnResult, error) {
 	client = w.chooseClient(client)
 	var result txnResult
 	countedBody := func(txn *primakv.Txn) error {
 		result.attemptCount++
 		return body(txn)
 	}
-	if result.isAbandoned = w.random.Float64() < w.options.Abandon; result.isAbandoned {
+	if shouldAbandon {
 		phase := abandonPhases[w.random.IntN(len(abandonPhases))]
 		result.err = abandonTxn(w.ctx, client, countedBody, phase)
 		result.isAbandoned = result.err == nil
@@ -72,6 +78,27 @@ func (w *worker) runTxn(client *primakv.Client, body func(*primakv.Txn) error) (
 		result.err = client.Update(w.ctx, countedBody)
 		result.isCommitted = result.err == nil
 	}
+	return w.settleResult(client, result)
+}
+
+// runJobQueueTxn is like runTxn, but commits through Options.Gateway if that is set. A gateway's
+// caller cannot stop a commit halfway, so client still runs the abandoned transactions.
+func (w *worker) runJobQueueTxn(client *primakv.Client, body func(jobqueue.Txn) error) (txnResult, error) {
+	shouldAbandon := w.random.Float64() < w.options.Abandon
+	if shouldAbandon || w.options.Gateway == nil {
+		return w.commitOrAbandonTxn(client, func(txn *primakv.Txn) error { return body(txn) }, shouldAbandon)
+	}
+	var result txnResult
+	result.err = w.session.Update(w.ctx, w.options.Gateway, func(txn *gatewayclient.Txn) error {
+		result.attemptCount++
+		return body(txn)
+	})
+	result.isCommitted = result.err == nil
+	return w.settleResult(client, result)
+}
+
+// settleResult determines result.isCommitted if result.err is an unknown outcome.
+func (w *worker) settleResult(client *primakv.Client, result txnResult) (txnResult, error) {
 	var err error
 	if unknown, isUnknown := errors.AsType[*primakv.OutcomeUnknownError](result.err); isUnknown {
 		result.isCommitted, err = settleTxn(w.runCtx, client, unknown.ID)
