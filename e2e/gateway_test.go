@@ -1,12 +1,8 @@
 package e2e
 
 import (
-	"bufio"
 	"crypto/tls"
-	"encoding/binary"
 	"net/http"
-	"os/exec"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -17,32 +13,6 @@ import (
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/internal/security"
 )
-
-func TestNodeJSWorkersClaimEachJobOnceWhileNodeDies(t *testing.T) {
-	t.Parallel()
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("Node.js is not installed")
-	}
-	const jobCount = 600
-	cluster, cli := startCluster(t, localcluster.Config{})
-	workers := exec.CommandContext(newContext(t), "node", append([]string{"testdata/claim_jobs.mjs", strconv.Itoa(jobCount)}, cluster.Endpoints()...)...)
-	var stderr lockedBuffer
-	workers.Stderr = &stderr
-	stdout, err := workers.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, workers.Start())
-	var claims []string
-	for lines := bufio.NewScanner(stdout); lines.Scan(); {
-		if claims = append(claims, lines.Text()); len(claims) == jobCount/4 {
-			require.NoError(t, cluster.Kill(0))
-		}
-	}
-	require.NoError(t, workers.Wait(), "%s", &stderr)
-
-	require.Len(t, claims, jobCount)
-	require.ElementsMatch(t, claims, strings.Split(strings.TrimSpace(cli.requireSuccess("scan", "--prefix", "claimed/")), "\n"))
-	require.EqualValues(t, jobCount, binary.LittleEndian.Uint64([]byte(cli.requireSuccess("get", "claim-count"))))
-}
 
 func TestGatewayRequiresCertificateUnderMutualTLS(t *testing.T) {
 	t.Parallel()

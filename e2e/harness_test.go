@@ -60,11 +60,12 @@ func buildAndRunTests(m *testing.M) error {
 	return nil
 }
 
-// listSourceDirectories makes the binary's sources inputs of the test cache, which tracks only the
+// listSourceDirectories makes the programs' sources inputs of the test cache, which tracks only the
 // files that a running test opens.
 var listSourceDirectories = sync.OnceValue(func() error {
 	visit := func(_ string, _ fs.DirEntry, err error) error { return err }
-	return errors.Join(filepath.WalkDir("../cmd", visit), filepath.WalkDir("../internal", visit), filepath.WalkDir("../jobqueue", visit))
+	return errors.Join(filepath.WalkDir("../cmd", visit), filepath.WalkDir("../internal", visit), filepath.WalkDir("../jobqueue", visit),
+		filepath.WalkDir("../examples", visit), filepath.WalkDir("testdata", visit))
 })
 
 // cli runs primakv commands with a fixed environment and standard input.
@@ -99,7 +100,13 @@ func (c cli) withInput(input string) cli {
 // start runs a command in the background, until the end of the test at the latest.
 func (c cli) start(arguments ...string) *process {
 	c.t.Helper()
-	p := &process{t: c.t, command: exec.Command(binaryPath, arguments...), exited: make(chan struct{})}
+	return c.startProgram(binaryPath, arguments...)
+}
+
+// startProgram is like start for any program.
+func (c cli) startProgram(program string, arguments ...string) *process {
+	c.t.Helper()
+	p := &process{t: c.t, command: exec.Command(program, arguments...), exited: make(chan struct{})}
 	p.command.Env, p.command.Stdin = c.environment, strings.NewReader(c.input)
 	p.command.Stdout, p.command.Stderr = &p.stdout, &p.stderr
 	require.NoError(c.t, p.command.Start())

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// lostResponseInterval is the number of calls per response that a gatewayProxy drops. It is prime, so
+// that the losses fall on every step of a job.
+const lostResponseInterval = 23
+
+type gatewayCall struct {
+	method            string
+	startTime         time.Time
+	request, response []byte // response is nil unless the caller has received a success.
+}
+
+// gatewayProxy records the HTTP/JSON calls of one sequential client, and drops some of the responses.
+type gatewayProxy struct {
+	endpoints []string // One for each node.
+	mutex     sync.Mutex
+	calls     []gatewayCall
+}
+
+func startGatewayProxy(t *testing.T, nodeEndpoints []string) *gatewayProxy {
+	proxy := &gatewayProxy{}
+	for _, endpoint := range nodeEndpoints {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !proxy.forwardCall(writer, request, endpoint) {
+				panic(http.ErrAbortHandler) // Closes the connection without a response.
+			}
+		}))
+		t.Cleanup(server.Close)
+		proxy.endpoints = append(proxy.endpoints, server.Listener.Addr().String())
+	}
+	return proxy
+}
+
+func (p *gatewayProxy) forwardCall(writer http.ResponseWriter, request *http.Request, endpoint string) (isAnswered bool) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return false
+	}
+	p.mutex.Lock()
+	index := len(p.calls)
+	p.calls = append(p.calls, gatewayCall{method: path.Base(request.URL.Path), startTime: time.Now(), request: body})
+	p.mutex.Unlock()
+
+	forwarded := request.Clone(request.Context())
+	forwarded.URL.Scheme, forwarded.URL.Host, forwarded.Body = "http", endpoint, io.NopCloser(bytes.NewReader(body))
+	response, err := http.DefaultTransport.RoundTrip(forwarded)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil || (index+1)%lostResponseInterval == 0 {
+		return false
+	}
+	if response.StatusCode == http.StatusOK {
+		p.mutex.Lock()
+		p.calls[index].response = content
+		p.mutex.Unlock()
+	}
+	maps.Copy(writer.Header(), response.Header)
+	writer.WriteHeader(response.StatusCode)
+	_, err = writer.Write(content)
+	return err == nil
+}
+
+func (p *gatewayProxy) listCalls() []gatewayCall {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.calls)
+}
+
+func (p *gatewayProxy) isClientWaiting() bool {
+	calls := p.listCalls()
+	return len(calls) > 0 && calls[len(calls)-1].method == "Wait"
+}

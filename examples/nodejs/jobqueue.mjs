@@ -1,0 +1,257 @@
+// One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
+// Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
+import { randomBytes, randomInt } from "node:crypto";
+
+export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
+const stateLetters = { [State.ready]: "r", [State.running]: "x", [State.finished]: "f", [State.dead]: "d" };
+const jobVersion = 1;
+const leaseVersion = 2;
+const jobHeaderSize = 38;
+const idSize = 16;
+const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
+const sharedPartitionCount = 1024;
+const partitionRefreshMs = 10_000;
+
+/** The lease was revoked or has ended. Nothing was written. */
+export class LeaseLostError extends Error {}
+
+const convertToNanoseconds = (milliseconds) => BigInt(Math.round(milliseconds)) * 1_000_000n;
+const readClock = () => convertToNanoseconds(Date.now());
+const concatenateBytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+const encodeBase64 = (bytes) => bytes.toString("base64");
+const selectPartition = (id, partitionCount) => id.readUInt32BE(idSize - 4) % partitionCount;
+const buildPut = (key, value, condition) => ({ keyBytes: encodeBase64(key), putBytes: encodeBase64(value), ...condition });
+const buildDelete = (key, condition) => ({ keyBytes: encodeBase64(key), delete: true, ...condition });
+const canRunAt = (job, time) => (!job.deadline || time <= job.deadline) && (!job.maxAttempts || job.attempt < job.maxAttempts);
+
+function encodeUint32(value) {
+  const bytes = Buffer.alloc(4);
+  bytes.writeUInt32BE(value);
+  return bytes;
+}
+
+function encodeTime(time) {
+  const bytes = Buffer.alloc(8);
+  bytes.writeBigUInt64BE(time);
+  return bytes;
+}
+
+function encodeJob({ state, attempt, maxAttempts, readyAt, deadline, endedAt, tenant, payload }) {
+  const fields = [...[attempt, maxAttempts].map(encodeUint32), ...[readyAt, deadline, endedAt].map(encodeTime)];
+  return concatenateBytes([jobVersion, state], ...fields, encodeUint32(tenant.length), tenant, payload);
+}
+
+/** Returns undefined if value is malformed or of an unknown version. */
+function decodeJob(id, value) {
+  if (value.length < jobHeaderSize || value[0] !== jobVersion || !stateLetters[value[1]]) return undefined;
+  const payloadOffset = jobHeaderSize + value.readUInt32BE(34);
+  if (payloadOffset > value.length) return undefined;
+  return {
+    id,
+    state: value[1],
+    attempt: value.readUInt32BE(2),
+    maxAttempts: value.readUInt32BE(6),
+    readyAt: value.readBigUInt64BE(10),
+    deadline: value.readBigUInt64BE(18),
+    endedAt: value.readBigUInt64BE(26),
+    tenant: value.subarray(jobHeaderSize, payloadOffset),
+    payload: value.subarray(payloadOffset),
+  };
+}
+
+function encodeLease({ job, expiry, token }) {
+  return concatenateBytes([leaseVersion], encodeUint32(job.attempt), encodeTime(expiry), token, job.tenant);
+}
+
+/** Uses the tenant's stored partition count, and never raises it. */
+export class Queue {
+  #gateway;
+  #prefix;
+  #tenant;
+  #leaseDuration;
+  #partitionCount = 1;
+  #partitionRefreshTime = 0;
+  #sequence = 0n;
+
+  constructor(gateway, prefix, tenant, leaseMs = 30_000) {
+    if (!tenant || /[{}]/.test(prefix + tenant)) {
+      throw new RangeError(`prefix is "${prefix}" and tenant is "${tenant}", expected no braces and a non-empty tenant`);
+    }
+    this.#gateway = gateway;
+    this.#prefix = prefix;
+    this.#tenant = tenant;
+    this.#leaseDuration = convertToNanoseconds(leaseMs);
+  }
+
+  /** Stores a ready job with a random ID, and returns it. */
+  async enqueueJob(payload, { readyAt = 0n, deadline = 0n, maxAttempts = 0 } = {}) {
+    await this.#refreshPartitionCount();
+    readyAt ||= this.#advanceSequence();
+    const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
+    const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
+    const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
+    await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id)]);
+    return job;
+  }
+
+  /** Waits on a watch of all partitions until it has claimed a job, and returns the lease: { job, expiry, token }. */
+  async waitAndClaim() {
+    await this.#refreshPartitionCount();
+    for (let partition = randomInt(this.#partitionCount); ; partition = await this.#waitForJob()) {
+      const lease = await this.#gateway.runTransaction((txn) => this.#claimJob(txn, partition));
+      if (lease) return lease;
+    }
+  }
+
+  /** Sends a heartbeat and updates lease.expiry, or throws LeaseLostError. Await it before any other use of lease. */
+  async renewLease(lease) {
+    const { id } = lease.job;
+    const expiry = readClock() + this.#leaseDuration;
+    const leaseKey = this.#encodeLeaseKey(id);
+    const mutations = [
+      buildPut(leaseKey, encodeLease({ ...lease, expiry }), { expectedBytes: encodeBase64(encodeLease(lease)) }),
+      buildDelete(this.#encodeEntryKey(State.running, lease.expiry, id)),
+      this.#buildEntry(State.running, expiry, id),
+    ];
+    await this.#commitUnderLease(mutations, leaseKey);
+    lease.expiry = expiry;
+  }
+
+  /** Makes the job finished, or throws LeaseLostError. */
+  async completeJob(lease) {
+    await this.#endAttempt(lease, { ...lease.job, state: State.finished, endedAt: readClock() });
+  }
+
+  /** Makes the job ready after delayMs, or dead if it cannot run then, or throws LeaseLostError. */
+  async retryJob(lease, delayMs) {
+    const now = readClock();
+    const readyAt = now + convertToNanoseconds(delayMs);
+    const changes = canRunAt(lease.job, readyAt) ? { state: State.ready, readyAt } : { state: State.dead, endedAt: now };
+    await this.#endAttempt(lease, { ...lease.job, ...changes });
+  }
+
+  async #refreshPartitionCount() {
+    if (performance.now() < this.#partitionRefreshTime) return;
+    const keys = [`${this.#prefix}{p}${this.#tenant}`];
+    const { entries } = await this.#gateway.runTransaction((txn) => this.#gateway.callMethod("Read", { txn, keys, format: "INTEGER" }));
+    this.#partitionCount = Math.max(this.#partitionCount, Number(entries[0].integer ?? 1));
+    this.#partitionRefreshTime = performance.now() + partitionRefreshMs;
+  }
+
+  /** Returns a partition that has a due entry. */
+  async #waitForJob() {
+    for (;;) {
+      await this.#refreshPartitionCount();
+      const nowNs = String(readClock());
+      const watches = Array.from({ length: this.#partitionCount }, (_, partition) => ({ prefix: this.#formatReadyPrefix(partition), nowNs }));
+      const { fired, index } = await this.#gateway.callMethod("Wait", { watches, timeoutMs: partitionRefreshMs });
+      if (fired) return index;
+    }
+  }
+
+  /** Returns undefined if no entry is due, or if the first one was invalid or its job has expired. */
+  async #claimJob(initialTxn, partition) {
+    // The end of the current millisecond: the scan must include the entry for which a watch has fired.
+    const now = readClock() + 999_999n;
+    const entry = await this.#scanFirstEntry(initialTxn, partition, now);
+    if (!entry) return undefined;
+    const { txn } = entry;
+    const id = entry.key.subarray(-idSize);
+    const read = await this.#gateway.callMethod("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
+    const { lease, mutations } = this.#buildClaim(id, read.entries[0], entry.readyAt, now);
+    mutations.push(...this.#buildRemoval(State.ready, entry.key));
+    await this.#gateway.commitTransaction({ txn, readTokens: [entry.readToken, read.readToken], mutations }, this.#encodeLeaseKey(id));
+    return lease;
+  }
+
+  /** Returns { txn, readToken, key, readyAt }, or undefined if no entry is due. */
+  async #scanFirstEntry(txn, partition, now) {
+    const start = this.#formatReadyPrefix(partition);
+    const endBytes = encodeBase64(concatenateBytes(start, encodeTime(now + 1n)));
+    const request = { txn, start, endBytes, limit: 1, skipLocked: true, format: "BYTES" };
+    for (;;) {
+      const scan = await this.#gateway.callMethod("Scan", request);
+      if (scan.entries.length === 0) return undefined;
+      const key = Buffer.from(scan.entries[0].keyBytes, "base64");
+      const suffix = key.subarray(Buffer.byteLength(start));
+      if (readySuffixSizes.includes(suffix.length)) return { txn: scan.txn, readToken: scan.readToken, key, readyAt: suffix.readBigUInt64BE() };
+      Object.assign(request, { txn: scan.txn, cursor: scan.cursor }); // The key belongs to a queue with a shorter prefix.
+    }
+  }
+
+  /** Returns the lease, if any, and the mutations that accompany the removal of the ready entry. */
+  #buildClaim(id, record, readyAt, now) {
+    if (record.valueBytes === undefined) return { mutations: [] };
+    const job = decodeJob(id, Buffer.from(record.valueBytes, "base64"));
+    if (!job) return { mutations: this.#buildInsertion(State.dead, now, id) };
+    if (job.state !== State.ready || job.tenant.toString() !== this.#tenant || job.readyAt !== readyAt) return { mutations: [] };
+    const jobKey = this.#encodeJobKey(id);
+    if (!canRunAt(job, now)) {
+      const expired = { ...job, state: State.dead, endedAt: now };
+      return { mutations: [buildPut(jobKey, encodeJob(expired)), ...this.#buildInsertion(State.dead, now, id)] };
+    }
+    const running = { ...job, state: State.running, attempt: job.attempt + 1 };
+    const lease = { job: running, expiry: now + this.#leaseDuration, token: randomBytes(8) };
+    const records = [buildPut(jobKey, encodeJob(running)), buildPut(this.#encodeLeaseKey(id), encodeLease(lease))];
+    return { lease, mutations: [...records, ...this.#buildInsertion(State.running, lease.expiry, id)] };
+  }
+
+  async #endAttempt(lease, job) {
+    await this.#commitUnderLease([
+      buildPut(this.#encodeJobKey(job.id), encodeJob(job)),
+      buildDelete(this.#encodeLeaseKey(job.id), { expectedBytes: encodeBase64(encodeLease(lease)) }),
+      ...this.#buildRemoval(State.running, this.#encodeEntryKey(State.running, lease.expiry, job.id)),
+      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id),
+    ]);
+  }
+
+  async #commitUnderLease(mutations, nextPrimary) {
+    try {
+      await this.#gateway.commitWrites(mutations, nextPrimary);
+    } catch (error) {
+      throw error.code === "failed_precondition" ? new LeaseLostError(error.message, { cause: error }) : error;
+    }
+  }
+
+  #buildInsertion(state, time, id) {
+    return [this.#buildEntry(state, time, id), this.#buildCounterAdd(state, id, 1)];
+  }
+
+  #buildRemoval(state, entryKey) {
+    return [buildDelete(entryKey), this.#buildCounterAdd(state, entryKey.subarray(-idSize), -1)];
+  }
+
+  #buildEntry(state, time, id) {
+    return buildPut(this.#encodeEntryKey(state, time, id), Buffer.from(`{\x02${this.#tenant}`));
+  }
+
+  #buildCounterAdd(state, id, delta) {
+    return { key: `${this.#prefix}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}${stateLetters[state]}`, add: delta };
+  }
+
+  #encodeJobKey(id) {
+    return concatenateBytes(this.#prefix, "j", id);
+  }
+
+  #encodeLeaseKey(id) {
+    return concatenateBytes(this.#prefix, "l", id);
+  }
+
+  #formatReadyPrefix(partition) {
+    return `${this.#prefix}{r${partition}:${this.#tenant}}`;
+  }
+
+  #encodeEntryKey(state, time, id) {
+    if (state === State.ready) {
+      const prefix = this.#formatReadyPrefix(selectPartition(id, this.#partitionCount));
+      return concatenateBytes(prefix, encodeTime(time), encodeTime(this.#advanceSequence()), id);
+    }
+    return concatenateBytes(`${this.#prefix}{${stateLetters[state]}${selectPartition(id, sharedPartitionCount)}}`, encodeTime(time), id);
+  }
+
+  #advanceSequence() {
+    const now = readClock();
+    this.#sequence = now > this.#sequence ? now : this.#sequence + 1n;
+    return this.#sequence;
+  }
+}

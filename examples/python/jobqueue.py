@@ -1,0 +1,266 @@
+"""One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
+
+Times are Unix nanoseconds, and 0 means none.
+"""
+
+import base64
+import os
+import random
+import struct
+import time
+from dataclasses import dataclass, replace
+
+from gateway import GatewayError, encode_base64
+
+READY, RUNNING, FINISHED, DEAD = 1, 2, 3, 4
+STATE_LETTERS = {READY: b"r", RUNNING: b"x", FINISHED: b"f", DEAD: b"d"}
+JOB_VERSION, LEASE_VERSION = 1, 2
+JOB_HEADER = struct.Struct(">BBIIQQQI")
+ID_SIZE = 16
+READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
+SHARED_PARTITION_COUNT = 1024
+PARTITION_REFRESH_SECONDS = 10
+
+
+class LeaseLostError(Exception):
+    """The lease was revoked or has ended. Nothing was written."""
+
+
+@dataclass(frozen=True)
+class Job:
+    id: bytes
+    state: int
+    attempt: int
+    max_attempts: int
+    ready_at: int
+    deadline: int
+    ended_at: int
+    tenant: bytes
+    payload: bytes
+
+    def can_run_at(self, claim_time):
+        return (not self.deadline or claim_time <= self.deadline) and (not self.max_attempts or self.attempt < self.max_attempts)
+
+
+@dataclass
+class Lease:
+    job: Job
+    expiry: int
+    token: bytes
+
+
+def encode_job(job):
+    header = JOB_HEADER.pack(
+        JOB_VERSION, job.state, job.attempt, job.max_attempts, job.ready_at, job.deadline, job.ended_at, len(job.tenant)
+    )
+    return header + job.tenant + job.payload
+
+
+def decode_job(job_id, value):
+    """Returns None if value is malformed or of an unknown version."""
+    if len(value) < JOB_HEADER.size:
+        return None
+    version, state, *fields, tenant_size = JOB_HEADER.unpack_from(value)
+    body = value[JOB_HEADER.size :]
+    if version != JOB_VERSION or state not in STATE_LETTERS or tenant_size > len(body):
+        return None
+    return Job(job_id, state, *fields, body[:tenant_size], body[tenant_size:])
+
+
+def encode_lease(lease):
+    return struct.pack(">BIQ", LEASE_VERSION, lease.job.attempt, lease.expiry) + lease.token + lease.job.tenant
+
+
+def encode_time(nanoseconds):
+    return nanoseconds.to_bytes(8, "big")
+
+
+def select_partition(job_id, partition_count):
+    return int.from_bytes(job_id[-4:], "big") % partition_count
+
+
+def build_put(key, value, **condition):
+    return {"keyBytes": encode_base64(key), "putBytes": encode_base64(value), **condition}
+
+
+def build_delete(key, **condition):
+    return {"keyBytes": encode_base64(key), "delete": True, **condition}
+
+
+class Queue:
+    """Uses the tenant's stored partition count, and never raises it. Each thread needs its own."""
+
+    def __init__(self, gateway, prefix, tenant, lease_seconds=30):
+        if not tenant or set("{}") & set(prefix + tenant):
+            raise ValueError(f"prefix is {prefix!r} and tenant is {tenant!r}, expected no braces and a non-empty tenant")
+        self._gateway = gateway
+        self._prefix = prefix.encode()
+        self._tenant = tenant.encode()
+        self._lease_duration = int(lease_seconds * 1e9)
+        self._partition_count = 1
+        self._partition_refresh_time = time.monotonic()
+        self._sequence = 0
+
+    def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
+        """Stores a ready job with a random ID, and returns it."""
+        self._refresh_partition_count()
+        job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or self._advance_sequence(), deadline, 0, self._tenant, payload)
+        record = build_put(self._encode_job_key(job.id), encode_job(job), expectAbsent=True)
+        self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id)])
+        return job
+
+    def wait_and_claim(self):
+        """Blocks on a watch of all partitions until it has claimed a job, and returns the lease."""
+        self._refresh_partition_count()
+        partition = random.randrange(self._partition_count)
+        while not (lease := self._gateway.run_transaction(lambda txn: self._claim_job(txn, partition))):
+            partition = self._wait_for_job()
+        return lease
+
+    def renew_lease(self, lease):
+        """Sends a heartbeat and updates lease.expiry, or raises LeaseLostError."""
+        job_id, renewed = lease.job.id, replace(lease, expiry=time.time_ns() + self._lease_duration)
+        lease_key = self._encode_lease_key(job_id)
+        mutations = [
+            build_put(lease_key, encode_lease(renewed), expectedBytes=encode_base64(encode_lease(lease))),
+            build_delete(self._encode_entry_key(RUNNING, lease.expiry, job_id)),
+            self._build_entry(RUNNING, renewed.expiry, job_id),
+        ]
+        self._commit_under_lease(mutations, lease_key)
+        lease.expiry = renewed.expiry
+
+    def complete_job(self, lease):
+        """Makes the job finished, or raises LeaseLostError."""
+        self._end_attempt(lease, replace(lease.job, state=FINISHED, ended_at=time.time_ns()))
+
+    def retry_job(self, lease, delay_seconds):
+        """Makes the job ready after delay_seconds, or dead if it cannot run then, or raises LeaseLostError."""
+        now = time.time_ns()
+        ready_at = now + int(delay_seconds * 1e9)
+        if lease.job.can_run_at(ready_at):
+            self._end_attempt(lease, replace(lease.job, state=READY, ready_at=ready_at))
+        else:
+            self._end_attempt(lease, replace(lease.job, state=DEAD, ended_at=now))
+
+    def _refresh_partition_count(self):
+        if time.monotonic() < self._partition_refresh_time:
+            return
+        key = encode_base64(self._prefix + b"{p}" + self._tenant)
+        (entry,) = self._gateway.run_transaction(
+            lambda txn: self._gateway.call_method("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"})
+        )["entries"]
+        self._partition_count = max(self._partition_count, int(entry.get("integer", 1)))
+        self._partition_refresh_time = time.monotonic() + PARTITION_REFRESH_SECONDS
+
+    def _wait_for_job(self):
+        """Returns a partition that has a due entry."""
+        while True:
+            self._refresh_partition_count()
+            watches = [
+                {"prefixBytes": encode_base64(self._encode_ready_prefix(partition)), "nowNs": str(time.time_ns())}
+                for partition in range(self._partition_count)
+            ]
+            reply = self._gateway.call_method("Wait", {"watches": watches, "timeoutMs": PARTITION_REFRESH_SECONDS * 1000})
+            if reply["fired"]:
+                return reply["index"]
+
+    def _claim_job(self, txn, partition):
+        """Returns None if no entry is due, or if the first one was invalid or its job has expired."""
+        now = time.time_ns()
+        scan, entry_key, ready_at = self._scan_first_entry(txn, partition, now)
+        if not entry_key:
+            return None
+        job_id = entry_key[-ID_SIZE:]
+        read = self._gateway.call_method(
+            "Read", {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
+        )
+        lease, mutations = self._build_claim(job_id, read["entries"][0], ready_at, now)
+        mutations += self._build_removal(READY, entry_key)
+        self._gateway.commit_transaction(
+            {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations},
+            self._encode_lease_key(job_id),
+        )
+        return lease
+
+    def _scan_first_entry(self, txn, partition, now):
+        """Returns the Scan response, with the key and READY_AT of its entry or else None for both."""
+        prefix = self._encode_ready_prefix(partition)
+        request = {"startBytes": encode_base64(prefix), "endBytes": encode_base64(prefix + encode_time(now + 1))}
+        request.update(txn=txn, limit=1, skipLocked=True, format="BYTES")
+        while (scan := self._gateway.call_method("Scan", request))["entries"]:
+            key = base64.b64decode(scan["entries"][0]["keyBytes"])
+            if len(key) - len(prefix) in READY_SUFFIX_SIZES:
+                return scan, key, struct.unpack_from(">Q", key, len(prefix))[0]
+            request.update(txn=scan["txn"], cursor=scan["cursor"])  # The key belongs to a queue with a shorter prefix.
+        return scan, None, None
+
+    def _build_claim(self, job_id, record, ready_at, now):
+        """Returns the lease or None, and the mutations that accompany the removal of the ready entry."""
+        if "valueBytes" not in record:
+            return None, []
+        job = decode_job(job_id, base64.b64decode(record["valueBytes"]))
+        if not job:
+            return None, self._build_insertion(DEAD, now, job_id)
+        if (job.state, job.tenant, job.ready_at) != (READY, self._tenant, ready_at):
+            return None, []
+        job_key = self._encode_job_key(job_id)
+        if not job.can_run_at(now):
+            expired = replace(job, state=DEAD, ended_at=now)
+            return None, [build_put(job_key, encode_job(expired)), *self._build_insertion(DEAD, now, job_id)]
+        lease = Lease(replace(job, state=RUNNING, attempt=job.attempt + 1), now + self._lease_duration, os.urandom(8))
+        return lease, [
+            build_put(job_key, encode_job(lease.job)),
+            build_put(self._encode_lease_key(job_id), encode_lease(lease)),
+            *self._build_insertion(RUNNING, lease.expiry, job_id),
+        ]
+
+    def _end_attempt(self, lease, job):
+        mutations = [
+            build_put(self._encode_job_key(job.id), encode_job(job)),
+            build_delete(self._encode_lease_key(job.id), expectedBytes=encode_base64(encode_lease(lease))),
+            *self._build_removal(RUNNING, self._encode_entry_key(RUNNING, lease.expiry, job.id)),
+            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id),
+        ]
+        self._commit_under_lease(mutations)
+
+    def _commit_under_lease(self, mutations, next_primary=b""):
+        try:
+            self._gateway.commit_writes(mutations, next_primary)
+        except GatewayError as error:
+            if error.code == "failed_precondition":
+                raise LeaseLostError(str(error)) from error
+            raise
+
+    def _build_insertion(self, state, entry_time, job_id):
+        return [self._build_entry(state, entry_time, job_id), self._build_counter_add(state, job_id, 1)]
+
+    def _build_removal(self, state, entry_key):
+        return [build_delete(entry_key), self._build_counter_add(state, entry_key[-ID_SIZE:], -1)]
+
+    def _build_entry(self, state, entry_time, job_id):
+        return build_put(self._encode_entry_key(state, entry_time, job_id), b"{\x02" + self._tenant)
+
+    def _build_counter_add(self, state, job_id, delta):
+        partition = select_partition(job_id, self._partition_count)
+        key = b"%b{c%d:%b}%b" % (self._prefix, partition, self._tenant, STATE_LETTERS[state])
+        return {"keyBytes": encode_base64(key), "add": delta}
+
+    def _encode_job_key(self, job_id):
+        return self._prefix + b"j" + job_id
+
+    def _encode_lease_key(self, job_id):
+        return self._prefix + b"l" + job_id
+
+    def _encode_ready_prefix(self, partition):
+        return b"%b{r%d:%b}" % (self._prefix, partition, self._tenant)
+
+    def _encode_entry_key(self, state, entry_time, job_id):
+        if state == READY:
+            prefix = self._encode_ready_prefix(select_partition(job_id, self._partition_count))
+            return prefix + encode_time(entry_time) + encode_time(self._advance_sequence()) + job_id
+        prefix = b"%b{%b%d}" % (self._prefix, STATE_LETTERS[state], select_partition(job_id, SHARED_PARTITION_COUNT))
+        return prefix + encode_time(entry_time) + job_id
+
+    def _advance_sequence(self):
+        self._sequence = max(self._sequence + 1, time.time_ns())
+        return self._sequence
