@@ -134,7 +134,10 @@ type BeginRequest struct {
 	PrimaryBytes []byte `protobuf:"bytes,2,opt,name=primary_bytes,json=primaryBytes,proto3" json:"primary_bytes,omitempty"`
 	// The primakv-retry-token of the previous attempt's ABORTED error. Begin then waits for a turn on the
 	// key that conflicted, or else for a random delay. A turn lasts until Commit, or for 100 ms.
-	RetryToken    string `protobuf:"bytes,3,opt,name=retry_token,json=retryToken,proto3" json:"retry_token,omitempty"`
+	RetryToken string `protobuf:"bytes,3,opt,name=retry_token,json=retryToken,proto3" json:"retry_token,omitempty"`
+	// Without a retry_token, waits for a turn on primary, which is then required. On a key that is known to
+	// be contended, this saves the attempt that would be aborted.
+	WaitForTurn   bool `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +191,13 @@ func (x *BeginRequest) GetRetryToken() string {
 		return x.RetryToken
 	}
 	return ""
+}
+
+func (x *BeginRequest) GetWaitForTurn() bool {
+	if x != nil {
+		return x.WaitForTurn
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -1405,12 +1415,13 @@ var File_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x15gateway/gateway.proto\x12\x12primakv.gateway.v1\"n\n" +
+	"\x15gateway/gateway.proto\x12\x12primakv.gateway.v1\"\x92\x01\n" +
 	"\fBeginRequest\x12\x18\n" +
 	"\aprimary\x18\x01 \x01(\tR\aprimary\x12#\n" +
 	"\rprimary_bytes\x18\x02 \x01(\fR\fprimaryBytes\x12\x1f\n" +
 	"\vretry_token\x18\x03 \x01(\tR\n" +
-	"retryToken\"!\n" +
+	"retryToken\x12\"\n" +
+	"\rwait_for_turn\x18\x04 \x01(\bR\vwaitForTurn\"!\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"\xaf\x01\n" +
 	"\x05Entry\x12\x12\n" +

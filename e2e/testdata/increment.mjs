@@ -7,13 +7,16 @@ const gateway = new Gateway(endpoints);
 const values = [];
 let attemptCount = 0;
 
-async function incrementCounter(initialTxn) {
+async function incrementCounter(txn) {
   attemptCount++;
-  const { txn, entries, readToken } = await gateway.callMethod("Read", { txn: initialTxn, keys: ["counter"] });
+  const { entries, readToken } = await gateway.callMethod("Read", { txn, keys: ["counter"] });
   const value = Number(entries[0].value) + 1;
   await gateway.commitTransaction({ txn, readTokens: [readToken], mutations: [{ key: "counter", put: String(value) }] });
   return value;
 }
 
-while (values.length < Number(commitCount)) values.push(await gateway.runTransaction(incrementCounter, (await gateway.callMethod("Begin", { primary: "counter" })).txn));
+while (values.length < Number(commitCount)) {
+  const { txn } = await gateway.callMethod("Begin", { primary: "counter", waitForTurn: true });
+  values.push(await gateway.runTransaction(incrementCounter, txn));
+}
 console.log(JSON.stringify({ values, attemptCount }));

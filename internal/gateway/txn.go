@@ -18,12 +18,23 @@ func (s service) Begin(ctx context.Context, request *api.BeginRequest) (*api.Beg
 	var state attemptState
 	if err == nil && request.RetryToken != "" {
 		state, err = decodeAttemptState("retry_token", request.RetryToken)
+	} else if err == nil && request.WaitForTurn {
+		state.retry, err = s.createQueuedState(ctx, primary)
 	}
 	if err != nil {
 		return nil, err
 	}
 	handle, err := s.createHandle(ctx, primary, state)
 	return &api.BeginResponse{Txn: handle.String()}, err
+}
+
+// createQueuedState returns the state that an attempt would leave if it began now and conflicted on key.
+func (s service) createQueuedState(ctx context.Context, key []byte) (coordinator.RetryState, error) {
+	if key == nil {
+		return coordinator.RetryState{}, newArgumentError("wait_for_turn is set without primary")
+	}
+	first, err := s.createHandle(ctx, key, attemptState{})
+	return coordinator.RetryState{Attempt: 1, Ticket: first.id.StartTS, QueueKey: key}, err
 }
 
 // createHandle takes a start timestamp, once state allows. A nil primary selects a key on a random shard.

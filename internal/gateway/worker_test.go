@@ -96,6 +96,11 @@ func TestRetryTokenGivesATurnAmongGoWorkers(t *testing.T) {
 	t.Logf("%d commits took %d attempts", commitCount, attemptCount)
 }
 
+func TestWaitForTurnRequiresPrimary(t *testing.T) {
+	_, err := startHarness(t).nodes[0].Begin(t.Context(), &api.BeginRequest{WaitForTurn: true})
+	requireCode(t, connect.CodeInvalidArgument, err)
+}
+
 func TestWaitFiresForEntriesAndChanges(t *testing.T) {
 	h := startHarness(t)
 	snapshot := h.begin()
