@@ -54,6 +54,12 @@ The parts of the last row were not measured separately. On reserved CPUs with a 
 clients began to forward all requests through one node ([many-clients.md](many-clients.md)), it kept 25,200 txn/s† against 18,600† with 1,024 workers.
 One client kept 89% of 40,500 txn/s, where the previous release kept 78% of 57,500. All of these have a timeout of 2 s and up to 100,000 callers.
 
+The final build, on reserved CPUs, **misses the target of 90%**: one client kept 84% of 36,200 txn/s, and 1,000 clients 50% of 14,000.
+In `overload` with `--clients`, 16 clients kept 98% and differed by a factor of 1.8. 1,000 kept 68% over 5 s and 97% over 15 s, but
+**differed by factors of 18 and 11**. An untested guess: each client derives its slow latency from its own lowest one.
+
+After `kill -9` of the oracle's leader at 30,000 txn/s on 3 nodes, p99 was back in 0.75 and 0.25 s, without a failure.
+
 ## A client that lacks CPU
 
 `overload` offers three times the peak from a process that shares the nodes' CPUs and records a history.
@@ -78,6 +84,7 @@ no room for new transactions, and the lack of starts was taken for an outage. Th
 | none | at most 2,200 polls per second. The check for stalled connections woke 15,000 goroutines ten times a second. |
 | arm that check with the first unanswered write | about 150 per second. A router with a pending call ticks 67 times a second and pings, and a slow node gets probe dials. |
 | tick no more often than the client calls, and probe rarely used connections later; connect over 6 s instead of 4 | no failure; the full rate 0.5 s after each of three restarts; p99 250 ms |
+| the final build, with forwarding and the budget by call rate | **8,077 failed polls; the full rate after 5.75 s** |
 
 A fixed, longer delay between pings failed the router's test of a lone call. The price of the budget is that an almost idle
 client needs up to a second to find a new leader.
