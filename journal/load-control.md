@@ -84,7 +84,7 @@ no room for new transactions, and the lack of starts was taken for an outage. Th
 | none | at most 2,200 polls per second. The check for stalled connections woke 15,000 goroutines ten times a second. |
 | arm that check with the first unanswered write | about 150 per second. A router with a pending call ticks 67 times a second and pings, and a slow node gets probe dials. |
 | tick no more often than the client calls, and probe rarely used connections later; connect over 6 s instead of 4 | no failure; the full rate 0.5 s after each of three restarts; p99 250 ms |
-| the final build, with forwarding and the budget by call rate | **8,077 failed polls; the full rate after 5.75 s** |
+| the final build, with forwarding and the budget by call rate | **8,077 failed polls; the full rate after 5.75 s**, for an unknown reason. A second run: no failure, and 0.75 s. |
 
 A fixed, longer delay between pings failed the router's test of a lone call. The price of the budget is that an almost idle
 client needs up to a second to find a new leader.
