@@ -91,8 +91,14 @@ func (c *checker) checkConflicts(r *txnRecord) {
 		if o.Kind == addKind || !o.isWrite() && r.Isolation == primakv.Snapshot {
 			continue
 		}
+		afterTS := r.ID.StartTS
+		if r.HasNoSnapshot || o.IsConditional && !slices.ContainsFunc(r.Operations, func(other operation) bool {
+			return other.Kind == getKind && other.Key == o.Key
+		}) {
+			afterTS = r.getCommitTS() - 1 // A blind write conflicts only with a version at its own timestamp.
+		}
 		for _, key := range c.listCoveredKeys(o) {
-			if writer := c.findConcurrentWriter(key, r); writer != nil {
+			if writer := c.findConcurrentWriter(key, afterTS, r); writer != nil {
 				c.addViolation(missedConflict, r, "%s covers key %q, which %v changed at %d", o.Kind, key, writer.ID, writer.getCommitTS())
 			}
 		}

@@ -1,10 +1,7 @@
 package blackbox
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/primakv/primakv"
 )
@@ -15,6 +12,7 @@ const (
 	badOutcome     = "contradictory outcome"
 	badRead        = "wrong read"
 	missedConflict = "missed conflict"
+	badCondition   = "wrong result of a condition"
 	badOrder       = "real-time order"
 )
 
@@ -28,27 +26,41 @@ type violation struct {
 // It does not trust them: an order that explains every read and respects real time is a proof.
 type checker struct {
 	*model
+	timeline   timeline
 	violations []violation
 }
 
 func checkHistory(history []*txnRecord) []violation {
-	c := &checker{model: buildModel(history)}
+	c := &checker{model: buildModel(history), timeline: buildTimeline(history)}
 	for _, r := range history {
 		for _, message := range r.Errors {
 			c.addViolation(badReply, r, "%s", message)
 		}
 		c.checkOutcome(r)
 		c.checkReads(r)
+		c.checkRealTimeOrder(r)
+		c.checkMismatches(r)
 		if r.getCommitTS() != 0 {
 			c.checkConflicts(r)
+			c.checkConditions(r)
 		}
 	}
-	c.checkRealTimeOrder(history)
+	c.checkUniqueIDs(history)
 	return c.violations
 }
 
 func (c *checker) addViolation(kind string, r *txnRecord, format string, arguments ...any) {
 	c.violations = append(c.violations, violation{kind, r, fmt.Sprintf(format, arguments...)})
+}
+
+func (c *checker) checkUniqueIDs(history []*txnRecord) {
+	owners := map[uint64]*txnRecord{}
+	for _, r := range history {
+		if owner := owners[r.ID.StartTS]; owner != nil && r.ID.StartTS != 0 {
+			c.addViolation(badReply, r, "%s %v has the same StartTS", owner.Workload, owner.ID)
+		}
+		owners[r.ID.StartTS] = r
+	}
 }
 
 // checkOutcome requires all reports to agree, and none to be pending once a decision was returned.
@@ -69,38 +81,6 @@ func (c *checker) checkOutcome(r *txnRecord) {
 			if other.State != decision.State && !mayBePending || other.CommitTS != 0 && other.CommitTS != commitTS {
 				c.addViolation(badOutcome, r, "%+v contradicts %+v", other, decision)
 			}
-		}
-	}
-}
-
-// checkRealTimeOrder requires each snapshot to include all that any client knew before it was requested.
-func (c *checker) checkRealTimeOrder(history []*txnRecord) {
-	type event struct {
-		time      time.Duration
-		timestamp uint64
-		record    *txnRecord
-		isBegin   bool
-	}
-	var events []event
-	for _, r := range history {
-		if r.ID.StartTS == 0 && len(r.Operations)+len(r.Reports) == 0 {
-			continue // Txn.ID obtained no snapshot, as in a failed Begin, and no later call succeeded.
-		}
-		events = append(events, event{r.Invoked, r.ID.StartTS, r, true}, event{r.Returned, r.ID.StartTS, r, false})
-		for _, report := range r.Reports {
-			if report.State == primakv.Committed {
-				events = append(events, event{report.Returned, r.getCommitTS(), r, false})
-			}
-		}
-	}
-	slices.SortFunc(events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
-	var latest event
-	for _, e := range events {
-		switch {
-		case e.isBegin && e.timestamp < latest.timestamp && e.time > latest.time:
-			c.addViolation(badOrder, e.record, "began after %v had returned timestamp %d", latest.record.ID, latest.timestamp)
-		case !e.isBegin && e.timestamp > latest.timestamp:
-			latest = e
 		}
 	}
 }

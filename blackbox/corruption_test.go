@@ -22,6 +22,14 @@ var corruptions = []corruption{
 	{"pending after commit", badOutcome, func(r *txnRecord) { r.addReport("Resolve", getElapsedTime(), primakv.Outcome{}) }},
 	{"commit after refusal", badOutcome, func(r *txnRecord) { r.CannotCommit = "conflict" }},
 	{"stale snapshot", badOrder, func(r *txnRecord) { r.Invoked = getElapsedTime() }},
+	{"stale commit without a snapshot", badOrder, func(r *txnRecord) { r.HasNoSnapshot, r.Invoked = true, getElapsedTime() }},
+	{"commit despite a mismatch", badCondition, func(r *txnRecord) {
+		r.Operations[2].IsConditional, r.Operations[2].Expected = true, []byte("never written")
+	}},
+	{"mismatch with a future value", badCondition, func(r *txnRecord) {
+		r.Operations[3].IsConditional, r.Operations[3].Expected = true, nil
+		r.Mismatches = []mismatch{{r.Operations[3].Key, 0, 0}}
+	}},
 	{"write skew", missedConflict, func(r *txnRecord) {
 		// Keep the reads and the write-once key, and commit after every other transaction.
 		r.Operations = slices.Delete(r.Operations, 2, 3)

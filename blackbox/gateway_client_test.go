@@ -20,6 +20,10 @@ type gatewayReply struct {
 	Cursor        string
 	State         string
 	CommitTS      uint64 `json:"commitTs,string"`
+	NextTxn       string
+	Fired         bool
+
+	RetryToken, ConditionKey string `json:"-"` // From the headers.
 }
 
 var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
@@ -48,16 +52,24 @@ func callGateway(ctx context.Context, address, method string, body object) (repl
 	if err := json.Unmarshal(content.Bytes(), &reply); err != nil {
 		return gatewayReply{Code: "malformed reply", Message: response.Status + ": " + strings.TrimSpace(content.String())}
 	}
+	reply.RetryToken, reply.ConditionKey = response.Header.Get("primakv-retry-token"), response.Header.Get("primakv-condition-key-bin")
 	return reply
 }
 
 func encodeMutation(o operation) object {
+	mutation := object{"key": o.Key}
 	switch o.Kind {
 	case putKind:
-		return object{"key": o.Key, "putBytes": o.Value}
+		mutation["putBytes"] = o.Value
 	case addKind:
-		return object{"key": o.Key, "add": o.Delta}
+		mutation["add"] = o.Delta
 	default:
-		return object{"key": o.Key, "delete": true}
+		mutation["delete"] = true
 	}
+	if o.Expected != nil {
+		mutation["expected"] = string(o.Expected)
+	} else if o.IsConditional {
+		mutation["expectAbsent"] = true
+	}
+	return mutation
 }

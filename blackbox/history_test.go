@@ -19,7 +19,7 @@ import (
 )
 
 // variableText matches the transaction IDs, keys and numbers in a message.
-var variableText = regexp.MustCompile(`t1\.\S+|"[^"]*"|\d+`)
+var variableText = regexp.MustCompile(`t2\.\S+|"[^"]*"|\d+`)
 
 // scenario selects the faults of a history and the programs of its updaters.
 type scenario struct {
@@ -102,6 +102,11 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 			group.Go(func() { w.updateUntilDone(done, s.generateUpdate) })
 		}
 	}
+	for index := range uint64(watcherCount) {
+		w := &worker{cluster: c, clients: clients[:2], random: rand.New(rand.NewPCG(*seed, 1<<33+index))}
+		workers = append(workers, w)
+		group.Go(func() { w.watchUntilDone(done) })
+	}
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
@@ -126,7 +131,7 @@ func queryOutcomes(t *testing.T, client *primakv.Client, history []*txnRecord) {
 	for records := range slices.Chunk(history, 1+len(history)/128) {
 		group.Go(func() {
 			for _, r := range records {
-				if r.hasWrites() {
+				if r.hasWrites() && (r.ID.StartTS != 0 || !r.HasNoSnapshot) {
 					queryOutcome(ctx, client, r)
 				}
 			}
@@ -162,10 +167,14 @@ func scanAllKeys(t *testing.T, client *primakv.Client) *txnRecord {
 
 func logCoverage(t *testing.T, history []*txnRecord) {
 	attemptCounts, commitCounts := map[string]int{}, map[string]int{}
-	totalCommitCount := 0
+	totalCommitCount, mismatchCount, oldIDCount, timeline := 0, 0, 0, buildTimeline(history)
 	for _, r := range history {
 		attemptCounts[r.Workload]++
+		mismatchCount += len(r.Mismatches)
 		if r.getCommitTS() != 0 {
+			if r.ID.StartTS < timeline.getLowerBound(r.Invoked) {
+				oldIDCount++
+			}
 			commitCounts[r.Workload]++
 			totalCommitCount++
 		}
@@ -174,6 +183,7 @@ func logCoverage(t *testing.T, history []*txnRecord) {
 		t.Logf("%-34s %7d attempts, %7d committed", workload, attemptCounts[workload], commitCounts[workload])
 	}
 	t.Logf("total: %d attempts, %d committed", len(history), totalCommitCount)
+	t.Logf("%d failed conditions, %d commits with an ID from before they began", mismatchCount, oldIDCount)
 	t.Logf("calls refused: %d with ErrOverloaded, %d with ErrUnavailable", overloadedCount.Swap(0), unavailableCount.Swap(0))
 }
 

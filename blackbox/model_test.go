@@ -69,10 +69,10 @@ func (m *model) listKeys(prefix string) []string {
 	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
 }
 
-// findConcurrentWriter returns another transaction that changed key in (StartTS, CommitTS] of r, or nil.
-func (m *model) findConcurrentWriter(key string, r *txnRecord) *txnRecord {
-	wasAbsent := m.getValue(key, r.ID.StartTS) == nil
-	for _, v := range m.versions[key][m.countVersions(key, r.ID.StartTS):] {
+// findConcurrentWriter returns another transaction that changed key in (afterTS, CommitTS of r], or nil.
+func (m *model) findConcurrentWriter(key string, afterTS uint64, r *txnRecord) *txnRecord {
+	wasAbsent := m.getValue(key, afterTS) == nil
+	for _, v := range m.versions[key][m.countVersions(key, afterTS):] {
 		if v.commitTS > r.getCommitTS() {
 			break
 		}

@@ -97,7 +97,7 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 // separates reports whether socket belongs to a node on the other side than target.
 func (p *partition) separates(socket string, target *node) bool {
 	for pid, side := range p.sideByPID {
-		if side == p.sideByNode[target] {
+		if targetSide, isMember := p.sideByNode[target]; !isMember || side == targetSide {
 			continue
 		}
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.

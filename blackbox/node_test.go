@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -71,6 +72,17 @@ func (n *node) copyDisk() string {
 	n.stop(syscall.SIGKILL)
 	path := n.dataDirectory + ".old"
 	requireNoError(n.t, os.CopyFS(path, os.DirFS(n.dataDirectory)))
+	return path
+}
+
+// copyRunningDisk is copyDisk, but only pauses the node.
+func (n *node) copyRunningDisk() string {
+	n.sendSignal(syscall.SIGSTOP)
+	defer n.sendSignal(syscall.SIGCONT)
+	path := n.dataDirectory + ".old"
+	waitUntil(n.t, "the node removes no file during the copy", func() error {
+		return errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(n.dataDirectory)))
+	})
 	return path
 }
 

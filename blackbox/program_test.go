@@ -3,6 +3,7 @@ package blackbox
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/primakv/primakv"
 )
@@ -16,7 +17,7 @@ type program struct {
 	operations []operation
 }
 
-// generator draws programs on registers (r/), counters (c/), queues (q/) and write-once keys (w/).
+// generator draws programs on registers (r/), counters (c/), queues (q/), states (s/) and write-once keys (w/).
 type generator struct {
 	*rand.Rand
 	tag int // If not negative, the hash tag of all keys, which puts them on one shard.
@@ -43,6 +44,9 @@ func (g generator) generateShape() program {
 		return program{shape: shape, operations: operations}
 	}
 	first, second, counter := g.chooseKey("r", 12), g.chooseKey("r", 12), g.chooseKey("c", 2)
+	if g.IntN(4) == 0 {
+		return g.generateConditionalShape()
+	}
 	switch g.IntN(11) {
 	case 0:
 		return build("read-modify-write", makeGet(first), makeGet(second), g.generateWrite(first), g.generateWrite(second))
@@ -66,6 +70,40 @@ func (g generator) generateShape() program {
 		return build("own-writes", g.generateWrite(first), g.generateAdd(counter), makeGet(first), makeGet(counter), g.generateScan())
 	default:
 		return build("read-only", makeGet(first), g.generateScan(), makeGet(counter), makeGet(second))
+	}
+}
+
+// generateConditionalShape draws conditional writes of states, which have so few values that a random condition often holds.
+func (g generator) generateConditionalShape() program {
+	first, second := g.generateTransition(g.chooseKey("s", 3)+"a"), g.generateTransition(g.chooseKey("s", 3)+"b")
+	return []program{
+		{shape: "condition", operations: []operation{first}},
+		{shape: "condition and add", operations: []operation{first, g.generateAdd(g.chooseKey("c", 2))}},
+		{shape: "two conditions", operations: []operation{first, second}},
+		{shape: "condition on a read key", operations: []operation{makeGet(first.Key), first}},
+		{shape: "condition and read", operations: []operation{makeGet(second.Key), first}},
+	}[g.IntN(5)]
+}
+
+func (g generator) generateTransition(key string) operation {
+	states := [][]byte{nil, {}, []byte("set")}
+	order := g.Perm(len(states))
+	o := operation{Kind: putKind, Key: key, Value: states[order[0]], IsConditional: true, Expected: states[order[1]]}
+	if o.Value == nil {
+		o.Kind = deleteKind
+	}
+	return o
+}
+
+func (p program) hasReads() bool {
+	return slices.ContainsFunc(p.operations, func(o operation) bool { return !o.isWrite() })
+}
+
+func generateWriteOnlyProgram(random *rand.Rand) program {
+	for {
+		if p := generateProgram(random); !p.hasReads() {
+			return p
+		}
 	}
 }
 

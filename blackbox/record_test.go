@@ -30,6 +30,9 @@ type operation struct {
 	Delta   int64               `json:",omitempty"`
 	Options primakv.ScanOptions `json:",omitzero"`
 	Entries []entry             `json:",omitempty"`
+
+	IsConditional bool   `json:",omitempty"` // Only the first write of a key in a program may be.
+	Expected      []byte `json:",omitzero"`  // nil requires an absent key.
 }
 
 func makeGet(key string) operation { return operation{Kind: getKind, Key: key} }
@@ -52,6 +55,12 @@ type report struct {
 	Invoked, Returned time.Duration
 }
 
+// mismatch is a call's report that the condition on Key failed.
+type mismatch struct {
+	Key               string
+	Invoked, Returned time.Duration
+}
+
 // txnRecord is one attempt of a transaction. Times are readings of getElapsedTime.
 type txnRecord struct {
 	Workload   string
@@ -60,12 +69,15 @@ type txnRecord struct {
 	Invoked    time.Duration // Before the snapshot was requested.
 	Returned   time.Duration // After the last read returned.
 	Operations []operation
+	// HasNoSnapshot means that StartTS is only an ID, which may have been issued before Invoked.
+	HasNoSnapshot bool
 	// CannotCommit names the reply that promised that the attempt did not and cannot commit.
 	CannotCommit string
 	Reports      []report
+	Mismatches   []mismatch
 	Errors       []string // Replies that the documentation rules out.
 
-	mutex sync.Mutex // Guards CannotCommit, Reports and Errors while calls race.
+	mutex sync.Mutex // Guards CannotCommit, Reports, Mismatches and Errors while calls race.
 }
 
 var processStart = time.Now()
@@ -88,6 +100,12 @@ func (r *txnRecord) setCannotCommit(reason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.CannotCommit = reason
+}
+
+func (r *txnRecord) addMismatch(key []byte, invoked time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.CannotCommit, r.Mismatches = "a condition failed", append(r.Mismatches, mismatch{string(key), invoked, getElapsedTime()})
 }
 
 func (r *txnRecord) hasWrites() bool {

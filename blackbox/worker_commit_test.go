@@ -12,7 +12,9 @@ import (
 
 // recordCommit records the result of a call with the contract of Txn.Commit.
 func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) {
-	switch {
+	switch failure, isMismatch := errors.AsType[*primakv.ConditionFailedError](err); {
+	case isMismatch:
+		r.addMismatch(failure.Key, invoked)
 	case err == nil && r.hasWrites():
 		r.addReport(call, invoked, primakv.Outcome{State: primakv.Committed})
 	case isRefusal(err), err != nil && !errors.Is(err, primakv.ErrOutcomeUnknown):
@@ -28,14 +30,24 @@ func (w *worker) runUpdate(ctx context.Context, p program) { _ = w.recordUpdate(
 // recordUpdate records every attempt of one Update, and returns its error.
 func (w *worker) recordUpdate(ctx context.Context, p program) error {
 	var r *txnRecord
+	// Txn.ID takes a snapshot, unless the attempt has ended.
+	hasNoSnapshot, attempts := !p.hasReads() && w.random.IntN(4) != 0, map[*txnRecord]*primakv.Txn{}
 	invoked := getElapsedTime()
 	err := w.chooseClient().Update(ctx, func(txn *primakv.Txn) error {
 		if r != nil {
 			r.setCannotCommit("Update reran the function")
 		}
-		r = w.addRecord("Update "+p.shape, p, txn.ID(), invoked)
+		if hasNoSnapshot {
+			r = w.addRecord("no snapshot: "+p.shape, p, primakv.TxnID{}, invoked)
+			r.HasNoSnapshot, attempts[r] = true, txn
+		} else {
+			r = w.addRecord("Update "+p.shape, p, txn.ID(), invoked)
+		}
 		return executeProgram(ctx, txn, p, r)
 	}, primakv.WithIsolation(p.isolation))
+	for attempt, txn := range attempts {
+		attempt.ID = txn.ID()
+	}
 	if r != nil {
 		r.recordCommit("Update", invoked, err)
 	}

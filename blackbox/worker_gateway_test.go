@@ -1,9 +1,12 @@
 package blackbox
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,19 +32,44 @@ func (w *worker) callAnyNode(ctx context.Context, method string, body object) ga
 	return w.cluster.callAnyNode(ctx, w.random.IntN(60), time.Second, method, body)
 }
 
-// runGatewayTxn runs the reads of p and then its writes, each request on a random node.
+// runGatewayTxn runs p again for as long as its Commit returns a retry token.
 func (w *worker) runGatewayTxn(ctx context.Context, p program) {
-	begin := object{}
+	for retryToken := w.runGatewayAttempt(ctx, p, ""); retryToken != ""; {
+		retryToken = w.runGatewayAttempt(ctx, p, retryToken)
+	}
+}
+
+// beginOnGateway returns a nil record if Begin fails.
+func (w *worker) beginOnGateway(ctx context.Context, p program, retryToken string) (txn string, r *txnRecord) {
+	begin := object{"retryToken": retryToken}
 	if last := p.operations[len(p.operations)-1]; w.random.IntN(2) == 0 {
 		begin["primary"] = last.Key
 	}
 	invoked := getElapsedTime()
-	reply := w.callAnyNode(ctx, "Begin", begin)
-	var id primakv.TxnID
-	if reply.Code != "" || id.UnmarshalText([]byte(reply.Txn)) != nil {
-		return
+	workload, hasNoSnapshot := "gateway", retryToken == "" && w.nextTxn != "" && !p.hasReads()
+	if retryToken != "" {
+		workload = "gateway retry"
 	}
-	r := w.addRecord("gateway", p, id, invoked)
+	if hasNoSnapshot {
+		workload, txn, w.nextTxn = "gateway nextTxn", w.nextTxn, ""
+	} else if txn = w.callAnyNode(ctx, "Begin", begin).Txn; txn == "" {
+		return "", nil
+	}
+	r = w.addRecord(workload, p, primakv.TxnID{}, invoked)
+	r.HasNoSnapshot = hasNoSnapshot
+	// txn is opaque, but the checker needs its timestamp. It ends with the text of a TxnID.
+	if err := r.ID.UnmarshalText([]byte(txn[max(0, strings.Index(txn, "t2.")):])); err != nil {
+		r.addError("gateway Begin", err)
+	}
+	return txn, r
+}
+
+// runGatewayAttempt runs the reads of p and then its writes, each request on a random node.
+func (w *worker) runGatewayAttempt(ctx context.Context, p program, retryToken string) (nextRetryToken string) {
+	txn, r := w.beginOnGateway(ctx, p, retryToken)
+	if r == nil {
+		return ""
+	}
 	var readTokens []string
 	var writes []operation
 	for _, o := range p.operations {
@@ -49,29 +77,30 @@ func (w *worker) runGatewayTxn(ctx context.Context, p program) {
 			writes = append(writes, o)
 			continue
 		}
-		tokens, ok := w.readFromGateway(ctx, r, &o)
+		tokens, ok := w.readFromGateway(ctx, r, txn, &o)
 		if !ok {
-			return
+			return ""
 		}
 		r.Operations, r.Returned = append(r.Operations, o), getElapsedTime()
 		readTokens, writes = append(readTokens, tokens...), append(writes, listClaimDeletes(o)...)
 	}
-	commit := object{"txn": r.ID, "readTokens": readTokens, "noReads": len(readTokens) == 0}
-	if p.isolation == primakv.Snapshot {
-		commit = object{"txn": r.ID, "snapshotIsolation": true}
+	commit := object{"txn": txn, "readTokens": readTokens, "noReads": len(readTokens) == 0}
+	if p.isolation == primakv.Snapshot && !r.HasNoSnapshot {
+		commit = object{"txn": txn, "snapshotIsolation": true}
 	}
-	if len(writes) > 0 {
-		r.Operations = append(r.Operations, writes...)
-		w.commitOnGateway(ctx, r, commit, writes)
+	if len(writes) == 0 {
+		return ""
 	}
+	r.Operations = append(r.Operations, writes...)
+	return w.commitOnGateway(ctx, r, commit, writes)
 }
 
 // readFromGateway stores the result in o. It reads an unlimited scan in small pages.
-func (w *worker) readFromGateway(ctx context.Context, r *txnRecord, o *operation) (readTokens []string, ok bool) {
-	method, request := "Read", object{"txn": r.ID, "format": "BYTES", "keys": []string{o.Key}}
+func (w *worker) readFromGateway(ctx context.Context, r *txnRecord, txn string, o *operation) (readTokens []string, ok bool) {
+	method, request := "Read", object{"txn": txn, "format": "BYTES", "keys": []string{o.Key}}
 	if o.Kind == scanKind {
 		method, request = "Scan", object{
-			"txn": r.ID, "format": "BYTES", "prefix": o.Key, "limit": o.Options.Limit,
+			"txn": txn, "format": "BYTES", "prefix": o.Key, "limit": o.Options.Limit,
 			"reverse": o.Options.Reverse, "keysOnly": o.Options.KeysOnly, "skipLocked": o.Options.SkipLocked,
 		}
 		if o.Options.Limit == 0 {
@@ -99,15 +128,19 @@ func (w *worker) readFromGateway(ctx context.Context, r *txnRecord, o *operation
 }
 
 // commitOnGateway sends the same Commit to several nodes at once, disconnects early, and may race an Abort.
-func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit object, writes []operation) {
+func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit object, writes []operation) (retryToken string) {
 	var mutations []object
 	for _, o := range writes {
 		mutations = append(mutations, encodeMutation(o))
 	}
 	commit["mutations"] = mutations
+	if w.random.IntN(2) == 0 {
+		commit["nextPrimary"] = writes[0].Key
+	}
 	var group sync.WaitGroup
-	for _, method := range []string{"Commit", "Commit", "Commit", "GetOutcome", "Abort"}[:1+w.random.IntN(5)] {
-		request := object{"txn": r.ID}
+	var replies [5]gatewayReply
+	for index, method := range []string{"Commit", "Commit", "Commit", "GetOutcome", "Abort"}[:1+w.random.IntN(5)] {
+		request := object{"txn": commit["txn"]}
 		if method == "Commit" {
 			request = commit
 		}
@@ -115,10 +148,15 @@ func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit objec
 		group.Go(func() {
 			time.Sleep(delay)
 			invoked := getElapsedTime()
-			r.recordGatewayOutcome(method, invoked, w.cluster.callAnyNode(ctx, nodeIndex, firstTimeout, method, request))
+			replies[index] = w.cluster.callAnyNode(ctx, nodeIndex, firstTimeout, method, request)
+			r.recordGatewayOutcome(method, invoked, replies[index])
 		})
 	}
 	group.Wait()
+	for _, reply := range replies {
+		w.nextTxn, retryToken = cmp.Or(reply.NextTxn, w.nextTxn), cmp.Or(retryToken, reply.RetryToken)
+	}
+	return retryToken
 }
 
 func (r *txnRecord) recordGatewayOutcome(method string, invoked time.Duration, reply gatewayReply) {
@@ -128,6 +166,9 @@ func (r *txnRecord) recordGatewayOutcome(method string, invoked time.Duration, r
 		r.addReport("gateway "+method, invoked, primakv.Outcome{State: state, CommitTS: reply.CommitTS})
 	case method == "Commit" && reply.Code == "aborted":
 		r.setCannotCommit("gateway Commit: " + reply.Message)
+	case method == "Commit" && reply.Code == "failed_precondition":
+		key, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(reply.ConditionKey, "=")) // The checker rejects a wrong key.
+		r.addMismatch(key, invoked)
 	case method == "Abort" && reply.Code == "failed_precondition":
 		r.addReport("gateway Abort", invoked, primakv.Outcome{State: primakv.Committed})
 	default:

@@ -20,12 +20,13 @@ func (w *worker) runOutcomeRace(ctx context.Context, p program) {
 	if txn == nil {
 		return
 	}
+	invoked := getElapsedTime()
 	prepared, err := txn.Prepare(ctx)
 	if err == nil {
 		err = prepared.UnmarshalText([]byte(prepared.String()))
 	}
 	if err != nil {
-		r.recordCommit("Prepare", getElapsedTime(), err)
+		r.recordCommit("Prepare", invoked, err)
 		return
 	}
 	callCommit := func(ctx context.Context, client *primakv.Client) {

@@ -18,12 +18,13 @@ type worker struct {
 	clients []*primakv.Client
 	random  *rand.Rand
 	history []*txnRecord
+	nextTxn string // From the latest gateway Commit, or empty.
 }
 
 func (w *worker) runUntilDone(done context.Context) {
 	runners := []func(context.Context, program){
 		w.runUpdate, w.runUpdate, w.runUpdate, w.runCommit, w.runCommit, w.runInterruptedCommit,
-		w.runAbandonedCommit, w.runOutcomeRace, w.runGatewayTxn, w.runGatewayTxn,
+		w.runAbandonedCommit, w.runOutcomeRace, w.runGatewayTxn, w.runGatewayTxn, w.runGatewayTxn,
 	}
 	for done.Err() == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
@@ -60,7 +61,9 @@ func isRefusal(err error) bool {
 
 // executeProgram runs p in txn and records the operations that succeed.
 func executeProgram(ctx context.Context, txn *primakv.Txn, p program, r *txnRecord) error {
-	defer func() { r.ID, r.Returned = txn.ID(), getElapsedTime() }()
+	if !r.HasNoSnapshot {
+		defer func() { r.ID, r.Returned = txn.ID(), getElapsedTime() }()
+	}
 	for pending := p.operations; len(pending) > 0; {
 		o := pending[0]
 		if err := executeOperation(ctx, txn, &o); err != nil {
@@ -85,8 +88,14 @@ func executeOperation(ctx context.Context, txn *primakv.Txn, o *operation) (err 
 	key := []byte(o.Key)
 	switch o.Kind {
 	case putKind:
+		if o.IsConditional {
+			return txn.PutIf(key, o.Value, o.Expected)
+		}
 		return txn.Put(key, o.Value)
 	case deleteKind:
+		if o.IsConditional {
+			return txn.DeleteIf(key, o.Expected)
+		}
 		return txn.Delete(key)
 	case addKind:
 		return txn.Add(key, o.Delta)
