@@ -1,6 +1,8 @@
 package jobqueue_test
 
 import (
+	"errors"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +64,31 @@ func testLifeCycleWithoutReads(f fixture) {
 	require.ErrorIs(f, f.deleteIf(finished.Entry()), primakv.ErrConditionFailed)
 	require.Zero(f, f.readCounts())
 	require.Empty(f, f.listJobs())
+}
+
+// Some of the jobs have their lease on the shard of their index entry, where no other conflict precedes the condition.
+func testHeartbeatRacesWithLeaseChange(f fixture) {
+	for range 32 {
+		f.raceHeartbeats()
+	}
+}
+
+func (f fixture) raceHeartbeats() {
+	f.enqueue(jobqueue.Job{})
+	_, lease := f.requireClaim(epoch)
+	heartbeatDuring := func(change func() error) error {
+		changeOnce := sync.OnceValue(change)
+		return f.update(func(txn *primakv.Txn) error {
+			_, err := f.queue.Heartbeat(f.Context(), txn, lease, epoch.Add(time.Minute))
+			return errors.Join(err, changeOnce())
+		})
+	}
+	require.NoError(f, heartbeatDuring(func() error {
+		_, err := f.heartbeat(lease, epoch.Add(time.Second))
+		return err
+	}))
+	require.ErrorIs(f, heartbeatDuring(func() error {
+		_, err := f.complete(lease, epoch)
+		return err
+	}), jobqueue.ErrLeaseLost)
 }

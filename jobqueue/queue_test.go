@@ -169,6 +169,7 @@ func TestQueue(t *testing.T) {
 		{"enqueue order", jobqueue.Config{}, testEnqueueOrder},
 		{"retry order", jobqueue.Config{}, testRetryPrecedesLaterJobs},
 		{"life cycle without reads", jobqueue.Config{}, testLifeCycleWithoutReads},
+		{"heartbeat races with a lease change", jobqueue.Config{}, testHeartbeatRacesWithLeaseChange},
 		{"duplicate ID", jobqueue.Config{}, testDuplicateID},
 		{"concurrent duplicates", jobqueue.Config{}, testConcurrentDuplicates},
 		{"nested prefixes", jobqueue.Config{}, testNestedPrefixes},

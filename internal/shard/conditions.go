@@ -29,12 +29,28 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 		return false
 	}
 	for index, condition := range prewrite.Conditions {
-		if mismatch := l.describeMismatch(keys[index], condition); mismatch != "" {
+		switch mismatch := l.describeMismatch(keys[index], condition); {
+		case mismatch == "":
+			continue
+		case !prewrite.Mutations[condition.MutationIndex].Blind && l.isWrittenAfter(keys[index], prewrite.StartTs):
+			// The expected value may come from the snapshot, so a rerun may succeed.
+			l.refuse(r, newConflictError(prewrite.StartTs, keys[index], "was written after the transaction started"))
+		default:
 			l.failCondition(r, prewrite.StartTs, keys[index], mismatch)
-			return false
 		}
+		return false
 	}
 	return true
+}
+
+// isWrittenAfter includes the commits whose Finalize is not applied yet.
+func (l *leader) isWrittenAfter(key []byte, ts keyspace.Timestamp) bool {
+	for held := l.locks.getLocks(key); held != nil; held = held.next {
+		if held.txn.release.GetCommitTs() > ts {
+			return true
+		}
+	}
+	return l.store.ChangedSince(key, ts)
 }
 
 // describeMismatch returns how the latest value of key differs from expected, or "".
