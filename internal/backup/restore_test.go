@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
@@ -168,4 +169,19 @@ func TestUnfinishedRestoreRefusesApplications(t *testing.T) {
 	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrNotEmpty)
 	require.NoError(t, restorer.SetRestoreState(t.Context(), delayed))
 	require.NoError(t, writeEntries(t.Context(), application, newEntries("second")))
+}
+
+// On a large cluster, the shards' own requests for timestamps leave a restore a small share of them.
+func TestRestoreWithSmallLoadShareIsNotRefused(t *testing.T) {
+	endpoints := startNodes(t)
+	restorer, other := openClient(t, endpoints), openClient(t, endpoints)
+	other.IgnoreRestore()
+	options := Options{Concurrency: 1, Timeout: 20 * time.Second, OnProgress: func(int) {
+		for range 100 {
+			if txn, err := other.Begin(t.Context(), coordinator.Options{}); assert.NoError(t, err) {
+				txn.Release()
+			}
+		}
+	}}
+	require.NoError(t, openEntries(t, newEntries("restored")).Restore(t.Context(), restorer, options))
 }
