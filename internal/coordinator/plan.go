@@ -47,7 +47,9 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	hasSnapshot := !t.NeedsSnapshot() && !t.options.HasOldStartTS
 	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {
-			use.mutation.Blind = use.isOverwritten() && (!hasSnapshot || use.condition != nil && !use.isRead)
+			// Without validation, only the prewrite checks a key that a scan or another coordinator has read.
+			mayBeRead := use.isRead || t.options.SnapshotIsolation
+			use.mutation.Blind = use.isOverwritten() && (!hasSnapshot || use.condition != nil && !mayBeRead)
 			shard := t.coordinator.locateKey(use.mutation.Key)
 			slots, shards = append(slots, newShardSlot(shard, len(byKey))), append(shards, shard)
 			byKey, digest = append(byKey, use), extendDigest(digest, use)

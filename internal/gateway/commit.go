@@ -69,6 +69,7 @@ func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest
 	}
 	txn, err := cluster.Resume(ctx, handle.id, reads, coordinator.Options{
 		LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Retry: handle.retry, HasOldStartTS: handle.isWriteOnly,
+		SnapshotIsolation: request.SnapshotIsolation,
 	})
 	if err != nil {
 		return nil, err
