@@ -92,7 +92,7 @@ func (c *checker) checkConflicts(r *txnRecord) {
 			continue
 		}
 		afterTS := r.ID.StartTS
-		if r.HasNoSnapshot || o.IsConditional && !slices.ContainsFunc(r.Operations, func(other operation) bool {
+		if r.HasNoSnapshot || o.IsConditional && r.Isolation == primakv.Serializable && !slices.ContainsFunc(r.Operations, func(other operation) bool {
 			return other.Kind == getKind && other.Key == o.Key
 		}) {
 			afterTS = r.getCommitTS() - 1 // A blind write conflicts only with a version at its own timestamp.

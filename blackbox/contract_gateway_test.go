@@ -61,3 +61,16 @@ func testGatewayRetries(f fixture) {
 	f.expectCode(2, "Commit", request, "aborted")
 	f.expectValue("retry/text", []byte("text"))
 }
+
+// testConditionUnderSnapshotIsolation overwrites a read key with its own value, which no condition detects.
+func testConditionUnderSnapshotIsolation(f fixture) {
+	put := makePut("isolation/key", "value")
+	f.commit(put)
+	conditionalPut := operation{Kind: putKind, Key: put.Key, Value: []byte("new"), IsConditional: true, Expected: put.Value}
+	scanner := f.beginWith(primakv.Snapshot, operation{Kind: scanKind, Key: "isolation/"}, conditionalPut)
+	txn := f.expectCode(0, "Read", object{"keys": []string{put.Key}}, "").Txn
+	f.commit(put)
+	f.expectCode(0, "Commit", object{"txn": txn, "snapshotIsolation": true, "mutations": []object{encodeMutation(conditionalPut)}}, "aborted")
+	f.commit(put)
+	f.expectError("Commit", scanner.Commit(f.ctx), primakv.ErrConflict)
+}

@@ -35,6 +35,8 @@ func TestContracts(t *testing.T) {
 		{"InvalidCalls", testInvalidCalls},
 		{"GatewayErrors", testGatewayErrors},
 		{"GatewayRetries", testGatewayRetries},
+		{"OrderWithoutSnapshot", testOrderWithoutSnapshot},
+		{"ConditionUnderSnapshotIsolation", testConditionUnderSnapshotIsolation},
 		{"CommandExitCodes", testCommandExitCodes},
 		{"BackupRefusals", testBackupRefusals},
 	} {

@@ -7,7 +7,7 @@
 //	go test ./blackbox
 //	go test ./blackbox -run TestHistory -v -timeout 30m -duration 5m -seed 7 -workers 64 -max-outage 15s
 //
-// TestOracleFaultHistory and TestDeletionHistory take the same flags as TestHistory.
+// The other tests whose names end in History take the same flags as TestHistory.
 // The seed selects the transactions and the faults, but not their interleaving. A failed test keeps
 // the node logs and the history, and prints their directory.
 package blackbox

@@ -97,8 +97,10 @@ func (n *node) replaceDisk(path string) {
 func (n *node) checkLog() {
 	content, err := os.ReadFile(n.getLogPath())
 	requireNoError(n.t, err)
-	if count := strings.Count(string(content), "leadership of an overloaded replica"); count > 0 {
-		n.t.Logf("node %s transferred %d leaderships because of overload", n.address, count)
+	for _, message := range []string{"leadership of an overloaded replica", "this node is slow", "is_repair=true"} {
+		if count := strings.Count(string(content), message); count > 0 {
+			n.t.Logf("node %s logged %q %d times", n.address, message, count)
+		}
 	}
 	for line := range strings.Lines(string(content)) {
 		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") || strings.HasPrefix(line, "WARNING: DATA RACE") ||
