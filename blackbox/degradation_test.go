@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ func (f *faultInjector) listDegradations() []fault {
 		{"isolate one node", f.isolateNode},
 		{"restart a node while another is dead", f.restartBesideDeadNode},
 		{"revert a disk to a copy from the same process", f.revertDiskWithinProcess},
-		{"damage a table", f.damageTable},
+		{"damage the tables of one node", f.damageTables},
 	}
 }
 
@@ -92,24 +93,31 @@ func (f *faultInjector) revertDiskWithinProcess() {
 	current.start(f.getEndpoints())
 }
 
-// damageTable inverts one byte in a random table of a node, if it has any.
-func (f *faultInjector) damageTable() {
+// damageTables inverts the middle byte of each large table of a node. In a small one, it might not be data.
+func (f *faultInjector) damageTables() {
+	const minTableSize = 16 << 10
 	n := f.chooseNodes(1)[0]
 	n.stop(syscall.SIGTERM)
-	defer n.start(f.getEndpoints())
-	var paths []string
+	var damagedPaths []string
 	requireNoError(f.t, filepath.WalkDir(n.dataDirectory, func(path string, _ fs.DirEntry, err error) error {
-		if filepath.Ext(path) == ".sst" {
-			paths = append(paths, path)
+		if filepath.Ext(path) != ".sst" {
+			return err
 		}
-		return err
+		content, err := os.ReadFile(path)
+		if len(content) < minTableSize {
+			return err
+		}
+		content[len(content)/2] ^= 0xff
+		damagedPaths = append(damagedPaths, path)
+		return os.WriteFile(path, content, 0o600)
 	}))
-	if f.t.Logf("node %s has %d tables", n.address, len(paths)); len(paths) == 0 {
-		return
+	n.start(f.getEndpoints())
+	for _, path := range damagedPaths {
+		waitUntil(f.t, "the node has replaced its damaged table", func() error {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("%s still exists", path)
+			}
+			return nil
+		})
 	}
-	path := paths[f.random.IntN(len(paths))]
-	content, err := os.ReadFile(path)
-	requireNoError(f.t, err)
-	content[f.random.IntN(len(content))] ^= 0xff
-	requireNoError(f.t, os.WriteFile(path, content, 0o600))
 }
