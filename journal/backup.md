@@ -37,3 +37,14 @@ profiled, and the batch size (512 KiB or 4,096 keys) was not tuned.
 
 A pin lasts one hour at most. At the measured 0.9 to 1.2 million keys per second, 2 billion keys would
 take 28 to 38 minutes, which leaves little margin.
+
+## Speed of the first version
+
+Three nodes and the client shared 16 CPUs of an AMD EPYC machine that other work had overloaded (load
+average up to 150), so expect more from dedicated machines. The data came from `primakv bench load
+--keys N` on 32 shards, and was restored to 12. Each cell is the range of three runs with the default flags.
+
+| keys | file size | `backup` | `restore`, with verification |
+| --- | --- | --- | --- |
+| 1 million | 81 MB | 0.4 to 0.5 s | 1.2 to 3.3 s |
+| 10 million | 814 MB | 8.2 to 11.3 s | 51 to 58 s |
