@@ -13,6 +13,9 @@ const (
 	minLinger = 50 * time.Microsecond
 	// maxLinger keeps a linger far below every timeout of the protocol.
 	maxLinger = 20 * time.Millisecond
+	// lingerPercent is the linger in terms of the queueing delay. It exceeds 100 because a connection's
+	// packets also delay those of other connections.
+	lingerPercent = 150
 	// A sample changes the linger by 1/lingerStepDivisor.
 	lingerStepDivisor = 16
 	// minRoundTripLifetime lets the lowest round trip rise after a change of the network path.
@@ -84,7 +87,7 @@ func (p *pacer) adjustLinger(roundTrip, now time.Duration) {
 		p.minRoundTrip, p.minRoundTripExpiry = roundTrip, now+minRoundTripLifetime
 	}
 	step := max(p.linger, minLinger) / lingerStepDivisor
-	if roundTrip-p.minRoundTrip > p.linger {
+	if (roundTrip-p.minRoundTrip)*lingerPercent/100 > p.linger {
 		p.linger = min(p.linger+step, maxLinger)
 	} else {
 		p.linger = max(p.linger-step, 0)

@@ -40,7 +40,7 @@ func TestLingerFollowsTheQueueingDelayAtAnyDistance(t *testing.T) {
 		require.Zero(t, link.local.linger, "neither distance nor a late response is a queueing delay")
 
 		link.exchangeFrames(100, distance+queueingDelay, 0)
-		require.InEpsilon(t, queueingDelay, link.local.linger, 0.1)
+		require.InEpsilon(t, queueingDelay*lingerPercent/100, link.local.linger, 0.1)
 
 		link.exchangeFrames(100, distance, 0)
 		require.Zero(t, link.local.linger)
