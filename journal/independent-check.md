@@ -358,3 +358,80 @@ All passed at their first run, with `-duration` 45s or 60s, each on 4 or 8 CPUs 
 
 Not checked: power loss, an old copy of the only voter under load, two overlapping losses under load, and TLS in a checked history. No
 metric shows that a follower held an acknowledgement, so it is not known which runs reached that path. The changes were not reviewed line by line.
+
+## Seventh check
+
+After conditional writes, delegation, watches, restart markers and joint consensus. **No history violated P1 to P7. The review found two
+wrong answers, which are fixed** (findings 15 and 16). The checker wrote those fixes, so they had no independent review.
+
+The earlier histories reached few of the new paths. They called `Txn.ID` in every attempt, which takes a snapshot. The new rules come from the
+documentation, but part of the commit path had been read by then. One detail is undocumented: the timestamp is parsed from the gateway's opaque `txn`.
+
+| new promise | check |
+| --- | --- |
+| A condition holds at the commit, and fails only if it did not hold during the call | every history, through `Update`, `Begin`, `Prepare` and the gateway |
+| A commit without a snapshot keeps real-time order, and its ID is unique | every history; `OrderWithoutSnapshot` on the direct, delegated and gateway paths |
+| `nextTxn` and retry tokens are safe to repeat | every history, with up to three concurrent commits and an abort |
+| A watch misses nothing | every history has 16 watchers, each on a range that gets one write: three calls of the client and two kinds of `Wait` |
+| Slow nodes, blocked links and damaged tables cost no answer | `TestDegradationHistory` |
+| A shard resumes after a restart beside a dead node, but not on a disk snapshot from the same process | `TestDegradationHistory` |
+| A refusal by the load control never commits; moves survive a lost disk | the existing histories |
+
+| seed | test | setup | faults | attempts | committed |
+| --- | --- | --- | --- | --- | --- |
+| 7001 | disk loss | the previous checker | 10 | 276,650 | 196,358 |
+| 7002 | oracle | the previous checker | 25 | 1,614,027 | 162,882 |
+| 7004 | growth | the previous checker | 9 | 257,740 | 182,059 |
+| 7005 | history | | 9 | 55,022 | 38,140 |
+| 7007 | degradation | | 10 | 43,083 | 26,994 |
+| 7008 | degradation | 60,000 values, 128 MiB | 9 | 54,504 | 32,626 |
+| 7011 | degradation | 64 workers | 9 | 20,327 | 8,608 |
+| 7012 | degradation | 48 workers, 60,000 values, 128 MiB | 11 | 23,865 | 11,233 |
+| 7013 | history | 48 workers, outages up to 15 s | 9 | 67,013 | 34,292 |
+| 7014 | disk loss | | 10 | 65,018 | 43,712 |
+| 7021 | degradation | 48 workers | 10 | 28,534 | 12,763 |
+| 7022 | degradation | 48 workers | 10 | 25,067 | 11,620 |
+| 7023 | oracle | | 8 | 234,552 | 23,697 |
+| 7025 | history | 3,000 updaters; 26,550 calls refused | 4 | 247,574 | 76,495 |
+| 7027 | degradation | 40,000 values, 128 MiB; 8 replicas repaired | 6 | 9,253 | 5,652 |
+
+All passed at their first run, with their data in memory and load averages of up to 137. Seeds up to 7008 ran at `0184069`, those up to 7014 at
+`2b69b14` with both fixes, and the rest at `ec3ccd7` with both. Seed 7012 had 4,290 failed conditions, 1,610 commits with an ID from before they
+began, 10 reports of a slow node and one repaired replica. With the default 1,000 values, the damage of tables caused no repair, so that
+fault needs `-cold-keys 40000 -memory-limit 128MiB`.
+
+| injected bug | a degradation history of 8 s | `OrderWithoutSnapshot` |
+| --- | --- | --- |
+| a condition ignores proposed one-phase commits | detected | not run |
+| the fresh timestamp does not bound the commit | **missed** (injected in the nodes only) | detected on all three paths |
+| a delegate ignores that the ID is old | **missed** | detected |
+
+The two misses led to that test. Their likely cause is that other reads on a participant raise the commit timestamp in any case.
+
+15. **`jobqueue.Heartbeat` returned `ErrConditionFailed` if the lease changed after its read.** It must succeed or return `ErrLeaseLost`.
+    A leader compared conditions before it looked for conflicts, so `Update` did not rerun a `Get` and a `PutIf` of one key. A conflict now
+    takes precedence. The first reproduction passed, probably because the index entry's shard reported its conflict first. With 32 jobs it failed.
+16. **Under snapshot isolation, a conditional write overwrote a version above the snapshot of a key that the gateway or a scan had read.**
+    The write counted as blind, and nothing validates such reads. Its condition was still checked. See `ConditionUnderSnapshotIsolation`.
+17. A restore with a small share of the timestamps would delegate, and the oracle refuses a delegate during a restore. `570fe21` had just fixed
+    that. `TestRestoreWithSmallLoadShareIsNotRefused` was added, and was not run without the fix.
+18. `TestWaitAndClaim/one_wake-up` **failed once** at a load average of about 130, with 4 claim attempts against a limit of 3. The cause is not known.
+
+A condition whose expected value comes from another key, or from a serializable scan, can still fail where a rerun would succeed. That is as documented.
+
+### Changed tests
+
+| change | judgement |
+| --- | --- |
+| `0088c44` checks two states after every event | As strict. The conditions and timeouts are the same. |
+| `27f7dab` removes the tests of growth from one node | The feature is gone. New tests cover the refusal and stale copies of format 1, and the simulator lost its exemption for an only copy. |
+| `internal/history` lets blind writes overwrite unseen versions | As documented. It now also orders commits in real time. It does not detect finding 16; `blackbox` does. |
+| `blackbox` skips an attempt whose `StartTS` is 0 | Only if no call in it succeeded. |
+| The simulator's retention is shorter without a snapshot | By the age that such an ID may have, and the run's clock jumps. The 10 s of version retention cover that age. |
+| `TestRecover` and three cases of `disk-loss` delete the marker | Needed, since a restart now resumes. That scenario has no torn log or damaged table with a marker beside a dead node. |
+| The gateway's contracts set `lockTtlMs` to 2000 | The earlier default. The histories use the new one. |
+
+The removed tests of `multiraft` were compared with their successors by name only.
+
+Not checked: `WaitAndClaim` in a history, a hung sync or a power loss, a marker on a former host, gRPC and TLS. No counter was read to show that
+a relay was used. The changes to Raft, recovery and the router were not reviewed.
