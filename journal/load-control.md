@@ -107,3 +107,8 @@ requests there is no limit. The rate never lets a request wait for more than 3 s
 
 The rate's two constants are estimates that give 10 MiB/s per node at 10,000 small requests per second. No other values were tried.
 The readers are now at the rate that the 3 s force, so a higher cost would not slow them further.
+
+## Predicted overloads, removed
+
+The rule that refuses once the backlog equals half of the timeout at the recent peak rate gained nothing in the table above. On a
+fleet at half of its capacity, it refused 10,689 transactions in the first seconds of one generator, which had no peak rate yet.

@@ -14,8 +14,6 @@ const (
 	minSlowLatency = 50 * time.Millisecond
 	growthFactor   = 1.0625
 	checkInterval  = time.Second
-	// peakRateLifetime is the time constant of its decay, which outlasts a slow node.
-	peakRateLifetime = 20 * time.Second
 	// maxTimestampGap is below the range that a new leader of the oracle skips.
 	maxTimestampGap = 1 << 20
 )
@@ -32,9 +30,6 @@ type ClientWindow struct {
 	// The coordinator's share of the cluster's load is the ratio of these recent counts of timestamps.
 	ownCount, issuedCount float64
 
-	txnCount              int     // In round.
-	averageRate, peakRate float64 // Transactions per second.
-
 	lowestLatency                   time.Duration
 	round                           round
 	stepCount, slowCount, fastCount int // In round.
@@ -49,7 +44,7 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 
 // RecordTimestamp counts a timestamp of this coordinator, which is issuedCount timestamps above its previous one.
 func (w *ClientWindow) RecordTimestamp(issuedCount uint64) {
-	if w.txnCount++; issuedCount > maxTimestampGap {
+	if issuedCount > maxTimestampGap {
 		return
 	}
 	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+float64(issuedCount)
@@ -73,7 +68,6 @@ func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
 	// Without a limit, there is no earlier change whose effect must be awaited.
 	if w.round.recordEnd(startedAt, now, w.inFlightCount) || math.IsInf(w.limit, 1) && now-w.round.start >= minRoundDuration {
 		w.setLimit(w.computeLimit())
-		w.predictOverload(now - w.round.start)
 		w.round, w.stepCount, w.slowCount, w.fastCount = round{start: now}, 0, 0, 0
 		w.scheduleCheck()
 	}
@@ -89,16 +83,6 @@ func (w *ClientWindow) computeLimit() float64 {
 		return max(limit, w.limit)
 	}
 	return limit
-}
-
-// predictOverload counts a growing backlog as an overload that has lasted as long as it would take at the
-// recent peak rate. That refuses a sudden excess before its blocked callers have slowed the process.
-func (w *ClientWindow) predictOverload(roundDuration time.Duration) {
-	w.averageRate = (w.averageRate*minTrendInterval.Seconds() + float64(w.txnCount)) / (minTrendInterval + roundDuration).Seconds()
-	w.peakRate, w.txnCount = max(w.peakRate*math.Exp(-roundDuration.Seconds()/peakRateLifetime.Seconds()), w.averageRate, 1), 0
-	if measured := w.trend.overloadDuration.Load(); measured > 0 {
-		w.trend.overloadDuration.Store(max(measured, int64(float64(len(w.waiters))/w.peakRate*float64(time.Second))))
-	}
 }
 
 func (w *ClientWindow) scheduleCheck() {
