@@ -294,7 +294,7 @@ func (r *replica) completeReadRounds(states []raft.ReadState) {
 			callbacks := l.readRounds[0].callbacks
 			l.readRounds = slices.Delete(l.readRounds, 0, 1)
 			for _, callback := range callbacks {
-				r.getMachineLoop().Run(callback)
+				r.machine.run(callback) // Damage may have called StopLeading during this leadership.
 			}
 		}
 	}

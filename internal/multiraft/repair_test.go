@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
 )
 
 // corrupt makes the stored values of a node's replica unreadable, without telling the node.
@@ -151,4 +152,17 @@ func TestOnlyCopyKeepsServing(t *testing.T) {
 	require.False(t, r.isServing())
 	c.write(0, 1)
 	require.Len(t, c.histories[0], 51)
+}
+
+// The replica still leads in Raft when the heartbeat responses arrive. listMachine fails the test if it gets the callback.
+func TestDamagedLeaderDropsPendingConfirmations(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 50)
+	leader := c.getReplica(1, 0)
+	response := c.call(1, &wire.Request{})
+	c.Advance(0)
+	require.NotEmpty(t, leader.leadership.readRounds)
+	leader.getMachineLoop().Run(func() { panic(&engine.DamageError{Space: leader.store.space}) })
+	c.write(0, 1)
+	require.Nil(t, *response)
 }
