@@ -191,3 +191,20 @@ func TestRebootedReplicaRejoinsADamagedLeaderThatCannotCommit(t *testing.T) {
 	c.start(3)
 	c.write(0, 1)
 }
+
+// The snapshot is durable before the replica's loop learns of that.
+func TestReplicaResumesAfterAKillDuringSnapshotInstallation(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startCluster(t, seed, smallTiming, 3, threeNodes)
+		c.killProcess(2)
+		c.write(0, 1000)
+		c.crash(3)
+		c.start(2)
+		c.Advance(0)
+		c.waitUntil(time.Minute, func() bool { return c.getReplica(2, 0).isInstallingSnapshot() || c.getReplica(2, 0).store.lastIndex() > 100 })
+		c.Advance(c.drawDelay(5 * time.Millisecond))
+		c.killProcess(2)
+		c.start(2)
+		c.write(0, 1)
+	}
+}

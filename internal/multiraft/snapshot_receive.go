@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // incomingSnapshot writes a transfer into a fresh space, which takes effect once it has a stateKey.
@@ -167,6 +168,9 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 
 func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.ReplicaState) {
 	w, transfer := r.worker, r.incoming
+	if state.LogSpace == 0 { // The snapshot replaces the log.
+		r.recovery.RecordWrite(recovery.Position{Term: state.AppliedTerm, Index: state.AppliedIndex})
+	}
 	r.writeIncomingSpace(func(space engine.Space) {
 		commitState(space.NewBatch(), state)
 		w.config.Engine.Flush()
