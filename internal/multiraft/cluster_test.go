@@ -51,6 +51,7 @@ type testNode struct {
 	marker     recovery.Marker
 	isIsolated bool
 	isSyncHung bool
+	syncDelay  time.Duration
 	syncCount  int
 }
 
@@ -153,7 +154,7 @@ func (c *testCluster) makeSyncScheduler(node *testNode) func(func()) {
 	return func(complete func()) {
 		node.syncCount++
 		if !node.isSyncHung {
-			node.process.After(c.drawDelay(time.Millisecond), complete)
+			node.process.After(node.syncDelay+c.drawDelay(time.Millisecond), complete)
 		}
 	}
 }

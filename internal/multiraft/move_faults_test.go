@@ -31,6 +31,7 @@ func runMoveFaults(t *testing.T, injectFault func(*moveFaults)) {
 			c := startCluster(t, seed, smallTiming, 5, threeNodes)
 			faults := &moveFaults{testCluster: c, restores: []func(){func() { c.wipe(1) }}}
 			c.filter = func(message *wire.RaftMessage) bool {
+				faults.checkConfirmations(message)
 				return faults.cutLinks>>(keyspace.GetNodeID(message.From)*8+keyspace.GetNodeID(message.To))&1 == 0
 			}
 			for range 150 {
@@ -39,6 +40,7 @@ func runMoveFaults(t *testing.T, injectFault func(*moveFaults)) {
 				c.Advance(c.drawDelay(time.Second >> c.Rand().IntN(8)))
 			}
 			c.filter = nil
+			c.resetSyncDelays()
 			faults.startStoppedNodes()
 			c.write(0, 1)
 			c.waitUntilConverged()
@@ -53,6 +55,31 @@ type moveFaults struct {
 
 	copies     []func() // Each returns a node to its state when a node was last stopped. Indexed by node ID - 1.
 	lostNodeID uint32   // The last node that lost state, or 0.
+
+	leaderTerm uint64 // The highest term in which a leader has sent a message.
+}
+
+// checkConfirmations fails the test if a client could confirm a leader by its voters' terms after the election of a later one.
+func (f *moveFaults) checkConfirmations(sent *wire.RaftMessage) {
+	if !isFromLeader(sent) {
+		return
+	}
+	f.leaderTerm = max(f.leaderTerm, sent.Term)
+	for _, node := range f.nodes {
+		deposed := f.getReplica(node.id, 0)
+		if deposed == nil || !deposed.isServing() || deposed.store.term >= f.leaderTerm {
+			continue
+		}
+		reported, confirmationCount := deposed.GetTerm(), 0
+		for _, id := range reported.Voters {
+			if r := f.getReplica(keyspace.GetNodeID(id), 0); r != nil && r.id == id && r.recovery.IsTrusted() && r.store.term == reported.Term {
+				confirmationCount++
+			}
+		}
+		if confirmationCount > len(reported.Voters)/2 {
+			f.t.Fatalf("%d voters confirm %v, but term %d has a leader", confirmationCount, reported, f.leaderTerm)
+		}
+	}
 }
 
 // injectSequentialLoss keeps one node stopped, so that it misses moves, until another gets a stale copy.

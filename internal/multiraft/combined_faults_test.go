@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+)
+
+var killSeedCount = flag.Uint64("kill-seeds", 8, "the number of seeds of TestKillsNeedNoOperatorWhileANodeIsDead")
+
+// Only node 1 is damaged, since it also loses state and the fault model allows one lost disk.
+func TestMovesUnderSlowSyncsAndDiskLosses(t *testing.T) {
+	runMoveFaults(t, func(f *moveFaults) {
+		f.injectStorageFault(1)
+		f.runLoad(f.drawDelay(100 * time.Millisecond))
+		f.injectFault()
+	})
+}
+
+func TestMovesUnderSlowSyncsAndDamage(t *testing.T) {
+	runMoveFaults(t, func(f *moveFaults) {
+		f.injectStorageFault(f.drawNode().id)
+		f.runLoad(f.drawDelay(100 * time.Millisecond))
+		f.restores = []func(){func() { f.crash(1) }} // Node 1 loses no state.
+		f.injectFault()
+	})
+}
+
+// TestKillsNeedNoOperatorWhileANodeIsDead kills processes during snapshots, repairs and slow syncs. No marker may become void.
+func TestKillsNeedNoOperatorWhileANodeIsDead(t *testing.T) {
+	for seed := range *killSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, smallTiming, 3, threeNodes)
+			c.lossRate = c.Rand().Float64() / 20
+			c.filter = func(message *wire.RaftMessage) bool {
+				if message.Trust == wire.ReplicaTrust_TRUST_RECOVERING {
+					t.Fatalf("replica %d is recovering, expected a valid marker", message.From)
+				}
+				return true
+			}
+			for range 100 {
+				c.injectStorageFault(c.drawNode().id)
+				c.runLoad(c.drawDelay(2 * time.Second >> c.Rand().IntN(8)))
+				if node := c.drawNode(); c.Rand().IntN(3) > 0 {
+					c.killProcess(node.id)
+					c.start(node.id)
+				} else {
+					for _, other := range c.nodes {
+						other.isIsolated = other == node && !node.isIsolated
+					}
+				}
+			}
+			for _, node := range c.nodes {
+				node.isIsolated = false
+			}
+			c.resetSyncDelays()
+			c.waitUntil(time.Minute, func() bool { return !c.hasDamagedReplica() })
+			c.crash(c.drawNode().id)
+			c.write(0, 1)
+		})
+	}
+}
+
+// injectStorageFault may change the sync delay of any node, or interrupt the state machine on damagedNodeID if no other is damaged.
+func (c *testCluster) injectStorageFault(damagedNodeID uint32) {
+	node := c.drawNode()
+	switch r, choice := c.getReplica(damagedNodeID, 0), c.Rand().IntN(8); {
+	case choice == 0:
+		node.syncDelay = c.drawDelay(2 * time.Second >> c.Rand().IntN(6))
+	case choice < 4:
+		node.syncDelay = 0
+	case choice == 4 && r != nil && r.machine != nil && !c.hasDamagedReplica():
+		r.getMachineLoop().Run(func() { panic(&engine.DamageError{Space: r.store.space}) })
+	}
+}
+
+func (c *testCluster) resetSyncDelays() {
+	for _, node := range c.nodes {
+		node.syncDelay = 0
+	}
+}
+
+func (c *testCluster) hasDamagedReplica() bool {
+	return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+		r := c.getReplica(node.id, 0)
+		return r != nil && r.needsRepair()
+	})
+}
