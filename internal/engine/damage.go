@@ -2,6 +2,8 @@ package engine
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -46,10 +48,10 @@ func (d *damageSet) GetDamage(id SpaceID) error {
 	return d.errors[id]
 }
 
-func (d *damageSet) hasDamage() bool {
+func (d *damageSet) listDamagedSpaces() []SpaceID {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return len(d.errors) > 0
+	return slices.Collect(maps.Keys(d.errors))
 }
 
 func (d *damageSet) addDamage(damage *DamageError) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -41,6 +42,16 @@ func (p *Pebble) handleDamagedTable(firstStoredKey []byte, cause error) {
 	} else {
 		p.addDamage(&DamageError{Space: decodeSpaceID(firstStoredKey), Cause: cause})
 	}
+}
+
+// hasDamage ignores dropped spaces, whose damage a reader that began before DropSpace may report afterward.
+func (p *Pebble) hasDamage() bool {
+	return slices.ContainsFunc(p.listDamagedSpaces(), func(id SpaceID) bool {
+		space := getSpaceRegion(id)
+		tables, err := p.listTables(pebble.WithKeyRangeFilter(space.start, space.end))
+		p.check(err)
+		return len(tables) > 0
+	})
 }
 
 // handleBackgroundError receives each failed flush or compaction, which Pebble retries without limit.

@@ -202,3 +202,17 @@ func TestDropSpaceDuringFlushesLosesNothing(t *testing.T) {
 	}
 	require.NoError(t, engine.Close())
 }
+
+// An iterator, a compaction or the scrub can read a table after its space was dropped.
+func TestDamageInDroppedSpaceKeepsWriteStallEnabled(t *testing.T) {
+	fixture := newDamageFixture(t)
+	engine := openEngine(t, fixture.damageCopy(t, flipBitAt(10), fixture.findTable(t, encodeKey(1, []byte("key")))))
+	engine.scrubTables(t.Context())
+	require.True(t, engine.hasDamage())
+	iterator := engine.Space(1).NewIterator([]byte("key"), nil)
+	engine.DropSpace(1)
+	require.Error(t, CatchDamage(func() { iterator.First() }))
+	iterator.Close()
+	require.False(t, engine.hasDamage())
+	require.NoError(t, engine.Close())
+}
