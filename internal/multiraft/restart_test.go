@@ -201,7 +201,9 @@ func TestReplicaResumesAfterAKillDuringSnapshotInstallation(t *testing.T) {
 		c.crash(3)
 		c.start(2)
 		c.Advance(0)
-		c.waitUntil(time.Minute, func() bool { return c.getReplica(2, 0).isInstallingSnapshot() || c.getReplica(2, 0).store.lastIndex() > 100 })
+		c.waitUntil(time.Minute, func() bool {
+			return c.getReplica(2, 0).isInstallingSnapshot() || c.getReplica(2, 0).store.lastIndex() > 100
+		})
 		c.Advance(c.drawDelay(5 * time.Millisecond))
 		c.killProcess(2)
 		c.start(2)
