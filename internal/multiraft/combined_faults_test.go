@@ -11,7 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 )
 
-var killSeedCount = flag.Uint64("kill-seeds", 8, "the number of seeds of TestKillsNeedNoOperatorWhileANodeIsDead")
+var killSeedCount = flag.Uint64("kill-seeds", 8, "the number of seeds of the TestKillsNeedNoOperator tests")
 
 // Only node 1 is damaged, since it also loses state and the fault model allows one lost disk.
 func TestMovesUnderSlowSyncsAndDiskLosses(t *testing.T) {
@@ -63,6 +63,33 @@ func TestKillsNeedNoOperatorWhileANodeIsDead(t *testing.T) {
 			c.waitUntil(time.Minute, func() bool { return !c.hasDamagedReplica() })
 			c.crash(c.drawNode().id)
 			c.write(0, 1)
+		})
+	}
+}
+
+// TestKillsNeedNoOperatorDuringAReplacement kills processes at each step of replacing the dead node 3 with node 4.
+func TestKillsNeedNoOperatorDuringAReplacement(t *testing.T) {
+	for seed := range *killSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, smallTiming, 4, threeNodes)
+			liveIDs := []uint32{1, 2, 4}
+			c.crash(3)
+			c.setPlacement(0, liveIDs...)
+			c.lossRate = c.Rand().Float64() / 20
+			for range 60 {
+				id := liveIDs[c.Rand().IntN(len(liveIDs))]
+				c.injectStorageFault(id)
+				c.call(id, c.makeWrite(0, 0))
+				appendCount := c.sentCounts[wire.RaftMessageType_RAFT_APPEND] + c.Rand().IntN(16)
+				c.advanceUntil(5*time.Second, func() bool { return c.sentCounts[wire.RaftMessageType_RAFT_APPEND] > appendCount })
+				c.killProcess(id)
+				c.start(id)
+			}
+			c.lossRate = 0
+			c.resetSyncDelays()
+			c.write(0, 1)
+			c.waitUntilConverged()
 		})
 	}
 }
