@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/testcluster"
+	"github.com/primakv/primakv/test/testcluster"
 )
 
 // The tests and the examples share one cluster, and use distinct keys.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/testcluster"
+	"github.com/primakv/primakv/test/testcluster"
 )
 
 // StartCluster starts three nodes with eight shards inside the test process, on free loopback ports

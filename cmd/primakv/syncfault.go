@@ -2,7 +2,7 @@
 
 package main
 
-import "github.com/primakv/primakv/internal/chaos/syncfault"
+import "github.com/primakv/primakv/test/chaos/syncfault"
 
-// Only cmd/chaos builds this file.
+// Only test/cmd/chaos builds this file.
 func init() { syncfault.Listen() }

@@ -18,8 +18,8 @@ import (
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/testcluster"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/test/testcluster"
 )
 
 func startCluster(t *testing.T) *client.Client { return openClient(t, startNodes(t)) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/bench/gatewayclient"
-	"github.com/primakv/primakv/internal/testcluster"
+	"github.com/primakv/primakv/test/testcluster"
 )
 
 func TestJobQueueVerifiesThroughTheGateway(t *testing.T) {

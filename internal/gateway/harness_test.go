@@ -16,7 +16,7 @@ import (
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/gateway"
-	"github.com/primakv/primakv/internal/testcluster"
+	"github.com/primakv/primakv/test/testcluster"
 )
 
 // harness is an in-process cluster with a client for each node: gRPC, Connect JSON and gRPC again.

@@ -1,0 +1,168 @@
+package chaos
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/primakv/primakv/test/history"
+)
+
+// ChildArgument is the only command-line argument of a process that must call RunChild.
+const ChildArgument = "child"
+
+// childConfig is a child's input. Exactly one of Workload and Stall is set.
+type childConfig struct {
+	Endpoints []string
+	Workload  *workloadConfig
+	Stall     *stallConfig
+}
+
+// childEvent is an element of a child's output. Exactly one field is set.
+type childEvent struct {
+	Txn       *history.Txn
+	Report    *history.Report
+	Violation string
+	Withheld  []byte // An encoded wire.Request that the child did not send.
+	IsReady   bool
+}
+
+// eventWriter does not buffer, so an event survives a SIGKILL that follows it.
+type eventWriter struct {
+	mutex   sync.Mutex
+	encoder *gob.Encoder
+}
+
+func (w *eventWriter) writeEvent(event childEvent) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.encoder.Encode(event); err != nil {
+		panic(fmt.Errorf("send an event to the runner: %w", err))
+	}
+}
+
+// RecordTxn implements recorder.
+func (w *eventWriter) RecordTxn(txn history.Txn) { w.writeEvent(childEvent{Txn: &txn}) }
+
+// RecordReport implements recorder.
+func (w *eventWriter) RecordReport(report history.Report) { w.writeEvent(childEvent{Report: &report}) }
+
+// RunChild runs a client process that the runner can pause and kill. It returns at the end of input.
+func RunChild(input io.Reader, output io.Writer) error {
+	var config childConfig
+	if err := gob.NewDecoder(input).Decode(&config); err != nil {
+		return fmt.Errorf("read the child's configuration: %w", err)
+	}
+	events := &eventWriter{encoder: gob.NewEncoder(output)}
+	if config.Stall != nil {
+		go stallCommits(config.Endpoints, *config.Stall, events)
+	} else {
+		go runChildWorkload(config.Endpoints, *config.Workload, events)
+	}
+	_, err := io.Copy(io.Discard, input)
+	return err
+}
+
+func runChildWorkload(endpoints []string, config workloadConfig, events *eventWriter) {
+	for ctx := context.Background(); ; _ = sleep(ctx, pollInterval) {
+		if client, err := openClient(ctx, endpoints, childClientName); err == nil {
+			startWorkload(ctx, config, session{client: client, recorder: events}, func(err error) {
+				events.writeEvent(childEvent{Violation: err.Error()})
+			})
+			events.writeEvent(childEvent{IsReady: true})
+			return
+		}
+	}
+}
+
+// child is a client process whose events enter the run's history.
+type child struct {
+	command  *exec.Cmd
+	ready    chan struct{}
+	exited   chan struct{}
+	txnCount atomic.Int64
+	withheld [][]byte // Complete once exited is closed.
+}
+
+// startChild starts a process that the caller must kill.
+func (r *run) startChild(config childConfig) (*child, error) {
+	executable, err := r.Builder.getExecutable(r.ctx, runnerPackage, r.scenario.variant)
+	if err != nil {
+		return nil, err
+	}
+	c := &child{command: exec.Command(executable, ChildArgument), ready: make(chan struct{}), exited: make(chan struct{})}
+	c.command.Stderr = os.Stderr
+	input, inputErr := c.command.StdinPipe()
+	output, outputErr := c.command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, c.command.Start()); err != nil {
+		return nil, fmt.Errorf("start a client process: %w", err)
+	}
+	go func() {
+		defer close(c.exited)
+		r.receiveEvents(c, output)
+		_ = c.command.Wait() // ProcessState holds the result.
+		if state := c.command.ProcessState; state.Exited() {
+			r.addViolation(fmt.Errorf("a client process ended with %v", state))
+		}
+	}()
+	config.Endpoints = r.Endpoints
+	if err := gob.NewEncoder(input).Encode(config); err != nil {
+		c.kill()
+		return nil, fmt.Errorf("configure a client process: %w", err)
+	}
+	return c, nil
+}
+
+func (r *run) receiveEvents(c *child, output io.Reader) {
+	for decoder := gob.NewDecoder(output); ; {
+		var event childEvent
+		switch err := decoder.Decode(&event); {
+		case err != nil:
+			return
+		case event.Txn != nil:
+			r.history.RecordTxn(*event.Txn)
+			c.txnCount.Add(1)
+		case event.Report != nil:
+			r.history.RecordReport(*event.Report)
+		case event.Withheld != nil:
+			c.withheld = append(c.withheld, event.Withheld)
+		case event.IsReady:
+			close(c.ready)
+		default:
+			r.addViolation(errors.New(event.Violation))
+		}
+	}
+}
+
+// waitUntilReady fails once the process has started no transaction for recoveryTimeout.
+func (c *child) waitUntilReady(ctx context.Context) error {
+	for {
+		txnCount := c.txnCount.Load()
+		select {
+		case <-c.ready:
+			return nil
+		case <-c.exited:
+			return errors.New("a client process ended before it was ready")
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(recoveryTimeout):
+			if c.txnCount.Load() == txnCount {
+				return fmt.Errorf("a client process made no progress for %v after %d transactions", recoveryTimeout, txnCount)
+			}
+		}
+	}
+}
+
+// kill returns once all the process's events are recorded. It may be repeated.
+func (c *child) kill() {
+	_ = c.command.Process.Signal(syscall.SIGKILL) // It fails only if the process has exited.
+	<-c.exited
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/test/history"
+)
+
+// TestRoundTrips counts the sequential round trips of each kind of transaction, in virtual time, with a
+// constant network delay and instant syncs.
+func TestRoundTrips(t *testing.T) {
+	const roundTrip = 3 * time.Millisecond
+	s := newSimulation(1, nil)
+	s.settings = settings{
+		nodeCount: 3, shardCount: 16, loopCount: 1, memoryLimit: 64 << 20,
+		versionRetention: time.Minute, outcomeRetention: time.Hour, reportInterval: time.Second, replaceAfter: time.Hour,
+	}
+	s.network.minLatency, s.network.latency = roundTrip/2, roundTrip/2
+	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
+	require.NoError(t, s.createCluster())
+	require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
+	s.operator.coordinator = coordinator.New(coordinator.Config{
+		Loop: s.operator.process, Router: s.operator.router, ShardCount: s.settings.shardCount, LoadShare: coordinator.NewLoadShare(s.settings.nodeCount),
+	})
+
+	for _, test := range []struct {
+		name     string
+		expected float64
+		getBody  func(key string) []step
+	}{
+		{"one shard", 3, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
+		{"conditional writes", 4, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
+		{"one read", 6, func(key string) []step { return addWrites(newAppendStep(key)) }},
+		{"scan and read", 7, func(key string) []step {
+			return addWrites(newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1, SkipLocked: true}), newAppendStep(key))
+		}},
+	} {
+		var latencies []time.Duration
+		for index := range 21 {
+			latencies = append(latencies, s.measureTxn(t, test.getBody(fmt.Sprint(test.name, index))))
+		}
+		slices.Sort(latencies)
+		require.InDelta(t, test.expected, float64(latencies[len(latencies)/2])/float64(roundTrip), 0.01, test.name)
+	}
+}
+
+// addWrites extends body by writes on several shards.
+func addWrites(body ...step) []step {
+	for index := range 4 {
+		body = append(body, newWriteStep(history.Add, fmt.Sprint(counterPrefix, index)))
+	}
+	return body
+}
+
+func (s *simulation) measureTxn(t *testing.T, body []step) (latency time.Duration) {
+	s.scheduler.Advance(50 * time.Millisecond) // An entry with the previous Finalize would delay the next one.
+	s.runUntilDone(func(done func()) {
+		a := s.operator.newAttempt(body, false)
+		a.onEnd = func(err error) {
+			require.NoError(t, err)
+			latency = s.scheduler.Now() - a.record.Invoked
+			done()
+		}
+		var err error
+		a.txn, err = s.operator.coordinator.BeginLazily(coordinator.Options{})
+		a.start(err)
+	})
+	return latency
+}
