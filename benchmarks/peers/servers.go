@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 const (
@@ -31,8 +33,7 @@ type serverGroup struct {
 
 type server struct {
 	name    string
-	process *os.Process
-	exited  chan struct{}
+	process *subprocess.Process
 }
 
 // newServerGroup refuses a port that is in use, so that no other program's server is written to.
@@ -73,23 +74,12 @@ func (g *serverGroup) runCommand(ctx context.Context, arguments ...string) error
 
 // startServer starts a program in the group's directory, with its output in name.log.
 func (g *serverGroup) startServer(name string, arguments ...string) error {
-	logFile, err := os.Create(filepath.Join(g.directory, name+".log"))
+	process, err := subprocess.StartWithLog(g.newCommand(context.Background(), arguments...), filepath.Join(g.directory, name+".log"))
 	if err != nil {
 		return err
 	}
-	defer logFile.Close()
-	command := g.newCommand(context.Background(), arguments...)
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		return err
-	}
-	started := &server{name, command.Process, make(chan struct{})}
-	g.servers = append(g.servers, started)
-	go func() {
-		_ = command.Wait() // The log has the reason.
-		close(started.exited)
-	}()
-	return g.appendToFile(pidFileName, fmt.Sprintln(command.Process.Pid))
+	g.servers = append(g.servers, &server{name, process})
+	return g.appendToFile(pidFileName, fmt.Sprintln(process.PID()))
 }
 
 func (g *serverGroup) appendToFile(name, text string) error {
@@ -108,10 +98,8 @@ func (g *serverGroup) waitUntilReady(ctx context.Context, probe func(context.Con
 		err := probe(probeCtx)
 		cancel()
 		for _, server := range g.servers {
-			select {
-			case <-server.exited:
+			if !server.process.IsRunning() {
 				return fmt.Errorf("server %s exited", server.name)
-			default:
 			}
 		}
 		if err == nil {
@@ -125,17 +113,11 @@ func (g *serverGroup) waitUntilReady(ctx context.Context, probe func(context.Con
 
 // stopAll sends SIGINT, and SIGKILL after stopTimeout. A signal fails only if its server has exited.
 func (g *serverGroup) stopAll() {
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancel()
+	deadline := time.Now().Add(stopTimeout)
 	for _, server := range g.servers {
-		_ = server.process.Signal(os.Interrupt)
+		_ = server.process.Signal(syscall.SIGINT)
 	}
 	for _, server := range g.servers {
-		select {
-		case <-server.exited:
-		case <-ctx.Done():
-			_ = server.process.Kill()
-			<-server.exited
-		}
+		server.process.WaitOrKill(time.Until(deadline))
 	}
 }

@@ -2,7 +2,7 @@
 
 package main
 
-import "github.com/primakv/primakv/test/chaos/syncfault"
+import "github.com/primakv/primakv/test/diskfault/syncfault"
 
 // Only test/cmd/chaos builds this file.
 func init() { syncfault.Listen() }

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // The size of a new cluster whose Config gives none.
@@ -64,7 +65,7 @@ type Cluster struct {
 	mutex     sync.Mutex
 	manifest  manifest
 	ports     PortReservations
-	processes []*process // The latest process of each node; nil before the node's first start.
+	processes []*subprocess.Process // The latest process of each node; nil before the node's first start.
 	stopped   bool
 }
 
@@ -97,7 +98,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	for index, process := range c.processes {
 		go func() {
 			select {
-			case <-process.exited:
+			case <-process.Exited():
 				cancel(c.describeExit(index, process))
 			case <-ctx.Done():
 			}
@@ -115,7 +116,7 @@ func (c *Cluster) start(ctx context.Context) error {
 func (c *Cluster) startAllNodes() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.processes = make([]*process, len(c.manifest.Nodes))
+	c.processes = make([]*subprocess.Process, len(c.manifest.Nodes))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentStarts)
 	for index := range c.processes {
@@ -179,7 +180,7 @@ func (c *Cluster) Stop() error {
 	if alreadyStopped {
 		return nil
 	}
-	c.endAllProcesses((*process).terminate)
+	c.endAllProcesses((*subprocess.Process).Terminate)
 	c.mutex.Lock()
 	c.ports.Release()
 	c.mutex.Unlock()
@@ -191,9 +192,9 @@ func (c *Cluster) Stop() error {
 }
 
 // KillAll sends SIGKILL to all nodes at once and waits until they have exited.
-func (c *Cluster) KillAll() { c.endAllProcesses((*process).kill) }
+func (c *Cluster) KillAll() { c.endAllProcesses((*subprocess.Process).Kill) }
 
-func (c *Cluster) endAllProcesses(end func(*process)) {
+func (c *Cluster) endAllProcesses(end func(*subprocess.Process)) {
 	var group sync.WaitGroup
 	c.mutex.Lock()
 	for _, process := range c.processes {

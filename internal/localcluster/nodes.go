@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/primakv/primakv/internal/durable"
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // maxJoinAddresses keeps the join list, and so the connections of a starting node, independent of
@@ -30,16 +32,16 @@ func (c *Cluster) NodeDirectory(index int) string {
 func (c *Cluster) LogPath(index int) string { return c.NodeDirectory(index) + ".log" }
 
 // PID returns the ID of a node's latest process, which may have exited.
-func (c *Cluster) PID(index int) int { return c.getProcess(index).pid() }
+func (c *Cluster) PID(index int) int { return c.getProcess(index).PID() }
 
 // IsRunning reports whether a node has a process, paused or not.
-func (c *Cluster) IsRunning(index int) bool { return c.getProcess(index).isRunning() }
+func (c *Cluster) IsRunning(index int) bool { return c.getProcess(index).IsRunning() }
 
 // Kill sends SIGKILL to a node and waits until it has exited. It fails if the node was not running.
-func (c *Cluster) Kill(index int) error { return c.endNode(index, (*process).kill) }
+func (c *Cluster) Kill(index int) error { return c.endNode(index, (*subprocess.Process).Kill) }
 
 // StopNode stops a node gracefully and waits until it has exited. It fails if the node was not running.
-func (c *Cluster) StopNode(index int) error { return c.endNode(index, (*process).terminate) }
+func (c *Cluster) StopNode(index int) error { return c.endNode(index, (*subprocess.Process).Terminate) }
 
 // Pause freezes a node with SIGSTOP.
 func (c *Cluster) Pause(index int) error { return c.signalNode(index, syscall.SIGSTOP) }
@@ -50,10 +52,10 @@ func (c *Cluster) Resume(index int) error { return c.signalNode(index, syscall.S
 // Restart starts a new process for a node, after a graceful stop if it still runs. It does not wait
 // until the node serves.
 func (c *Cluster) Restart(index int) error {
-	c.getProcess(index).terminate()
+	c.getProcess(index).Terminate()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.processes[index].isRunning() {
+	if c.processes[index].IsRunning() {
 		return fmt.Errorf("node %d was restarted concurrently", index+1)
 	}
 	process, err := c.startNode(index)
@@ -82,15 +84,15 @@ func (c *Cluster) AddNode() (int, error) {
 	return index, errors.Join(c.manifest.save(c.config.DataDirectory), c.writePIDs())
 }
 
-func (c *Cluster) getProcess(index int) *process {
+func (c *Cluster) getProcess(index int) *subprocess.Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.processes[index]
 }
 
-func (c *Cluster) endNode(index int, end func(*process)) error {
+func (c *Cluster) endNode(index int, end func(*subprocess.Process)) error {
 	process := c.getProcess(index)
-	if !process.isRunning() {
+	if !process.IsRunning() {
 		return c.describeExit(index, process)
 	}
 	end(process)
@@ -98,14 +100,14 @@ func (c *Cluster) endNode(index int, end func(*process)) error {
 }
 
 func (c *Cluster) signalNode(index int, signal syscall.Signal) error {
-	if err := c.getProcess(index).signal(signal); err != nil {
+	if err := c.getProcess(index).Signal(signal); err != nil {
 		return fmt.Errorf("send signal %q to node %d: %w", signal, index+1, err)
 	}
 	return nil
 }
 
 // startNode requires c.mutex.
-func (c *Cluster) startNode(index int) (*process, error) {
+func (c *Cluster) startNode(index int) (*subprocess.Process, error) {
 	if c.stopped {
 		return nil, errStopped
 	}
@@ -117,14 +119,16 @@ func (c *Cluster) startNode(index int) (*process, error) {
 		"--advertise", endpoints[index],
 		"--join", strings.Join(endpoints[:min(len(endpoints), maxJoinAddresses)], ","),
 	}, c.config.ServerArguments...)
-	process, err := startProcess(c.config.Executable, arguments, buildEnvironment(len(endpoints)), c.LogPath(index))
+	command := exec.Command(c.config.Executable, arguments...)
+	command.Env = buildEnvironment(len(endpoints))
+	process, err := subprocess.StartWithLog(command, c.LogPath(index))
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", index+1, err)
 	}
 	if c.config.OnExit != nil {
 		go func() {
-			<-process.exited
-			if !process.exitRequested.Load() {
+			<-process.Exited()
+			if !process.IsExitRequested() {
 				c.config.OnExit(index, c.describeExit(index, process))
 			}
 		}()
@@ -146,9 +150,9 @@ func buildEnvironment(nodeCount int) []string {
 }
 
 // describeExit requires that process has exited.
-func (c *Cluster) describeExit(index int, process *process) error {
-	description := fmt.Sprintf("node %d (pid %d) exited with %s; its log is %s", index+1, process.pid(), process.command.ProcessState, c.LogPath(index))
-	if process.command.ProcessState.ExitCode() > 0 {
+func (c *Cluster) describeExit(index int, process *subprocess.Process) error {
+	description := fmt.Sprintf("node %d (pid %d) exited with %s; its log is %s", index+1, process.PID(), process.Command.ProcessState, c.LogPath(index))
+	if process.Command.ProcessState.ExitCode() > 0 {
 		description += ", which ends with: " + readLastLine(c.LogPath(index))
 	}
 	return errors.New(description)
@@ -160,7 +164,7 @@ func (c *Cluster) pidsPath() string { return filepath.Join(c.config.DataDirector
 func (c *Cluster) writePIDs() error {
 	var content []byte
 	for _, process := range c.processes {
-		content = fmt.Appendln(content, process.pid())
+		content = fmt.Appendln(content, process.PID())
 	}
 	return durable.WriteFile(vfs.Default, c.pidsPath(), content)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
-	"github.com/primakv/primakv/test/chaos/partition"
+	"github.com/primakv/primakv/test/partition"
 )
 
 // connectThroughProxy returns a client that has an open connection to a proxy at address.

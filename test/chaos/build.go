@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/test/chaos/clockskew"
-	"github.com/primakv/primakv/test/chaos/syncfault"
+	"github.com/primakv/primakv/test/diskfault/syncfault"
 )
 
 const (

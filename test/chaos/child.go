@@ -10,9 +10,9 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/primakv/primakv/internal/subprocess"
 	"github.com/primakv/primakv/test/history"
 )
 
@@ -85,9 +85,9 @@ func runChildWorkload(endpoints []string, config workloadConfig, events *eventWr
 
 // child is a client process whose events enter the run's history.
 type child struct {
-	command  *exec.Cmd
+	process  *subprocess.Process
 	ready    chan struct{}
-	exited   chan struct{}
+	exited   chan struct{} // Closed once the process has exited and all its events are recorded.
 	txnCount atomic.Int64
 	withheld [][]byte // Complete once exited is closed.
 }
@@ -98,18 +98,25 @@ func (r *run) startChild(config childConfig) (*child, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &child{command: exec.Command(executable, ChildArgument), ready: make(chan struct{}), exited: make(chan struct{})}
-	c.command.Stderr = os.Stderr
-	input, inputErr := c.command.StdinPipe()
-	output, outputErr := c.command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, c.command.Start()); err != nil {
+	command := exec.Command(executable, ChildArgument)
+	outputReader, outputWriter := io.Pipe()
+	command.Stdout, command.Stderr = outputWriter, os.Stderr
+	input, inputErr := command.StdinPipe()
+	process, startErr := subprocess.Start(command)
+	if err := errors.Join(inputErr, startErr); err != nil {
 		return nil, fmt.Errorf("start a client process: %w", err)
 	}
+	c := &child{process: process, ready: make(chan struct{}), exited: make(chan struct{})}
+	go func() {
+		<-process.Exited()
+		outputWriter.Close()
+	}()
 	go func() {
 		defer close(c.exited)
-		r.receiveEvents(c, output)
-		_ = c.command.Wait() // ProcessState holds the result.
-		if state := c.command.ProcessState; state.Exited() {
+		r.receiveEvents(c, outputReader)
+		outputReader.Close()
+		<-process.Exited()
+		if state := command.ProcessState; state.Exited() {
 			r.addViolation(fmt.Errorf("a client process ended with %v", state))
 		}
 	}()
@@ -163,6 +170,6 @@ func (c *child) waitUntilReady(ctx context.Context) error {
 
 // kill returns once all the process's events are recorded. It may be repeated.
 func (c *child) kill() {
-	_ = c.command.Process.Signal(syscall.SIGKILL) // It fails only if the process has exited.
+	c.process.Kill()
 	<-c.exited
 }

@@ -37,7 +37,7 @@ func runClockSkew(r *run) error {
 	shift := func(process int, wallJump, monotonicJump time.Duration) error {
 		r.logger.Printf("move the clocks of process %d: wall %v, monotonic %v", process+1, wallJump, monotonicJump)
 		if process == r.NodeCount {
-			return clockskew.Shift(client.command.Path, client.command.Process.Pid, wallJump, monotonicJump)
+			return clockskew.Shift(client.process.Command.Path, client.process.PID(), wallJump, monotonicJump)
 		}
 		return clockskew.Shift(r.nodeExecutable, r.cluster.PID(process), wallJump, monotonicJump)
 	}

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/primakv/primakv/test/chaos/syncfault"
+	"github.com/primakv/primakv/test/diskfault/syncfault"
 )
 
 // This file holds the cases of disk-loss in which the disk of a running node fails.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/test/diskfault"
 )
 
 const (
@@ -180,7 +181,7 @@ func (d *diskLoss) restartDamaged(damage diskDamage) error {
 	if err := damage.apply(directory, d.random); err != nil {
 		return err
 	}
-	d.damagedTables = slices.DeleteFunc(statSSTables(directory), func(table os.FileInfo) bool { return table.Size() <= 2*corruptionStride })
+	d.damagedTables = slices.DeleteFunc(statSSTables(directory), func(table os.FileInfo) bool { return table.Size() <= 2*diskfault.CorruptionStride })
 	return d.restartNode(d.target)
 }
 

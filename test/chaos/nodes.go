@@ -10,7 +10,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/chaos/partition"
+	"github.com/primakv/primakv/test/partition"
 )
 
 // This file finds and isolates nodes. A node is identified by its index in Endpoints.

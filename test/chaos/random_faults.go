@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/chaos/partition"
+	"github.com/primakv/primakv/test/partition"
 )
 
 // injector is one of several goroutines whose faults overlap. Each fault ends before its method returns.
@@ -145,7 +145,7 @@ func (i *injector) interruptClient(config workloadConfig) error {
 	if err := sleep(i.ctx, 500*time.Millisecond); err != nil {
 		return err
 	}
-	if process := client.command.Process; i.random.IntN(2) == 0 {
+	if process := client.process; i.random.IntN(2) == 0 {
 		i.addFigure("client_pauses", 1)
 		err = errors.Join(process.Signal(syscall.SIGSTOP), sleep(i.ctx, i.drawFaultDuration()), process.Signal(syscall.SIGCONT))
 	} else {

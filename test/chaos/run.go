@@ -17,8 +17,8 @@ import (
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/internal/transport"
-	"github.com/primakv/primakv/test/chaos/partition"
 	"github.com/primakv/primakv/test/history"
+	"github.com/primakv/primakv/test/partition"
 )
 
 const (

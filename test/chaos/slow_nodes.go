@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/bench"
-	"github.com/primakv/primakv/test/chaos/partition"
-	"github.com/primakv/primakv/test/chaos/syncfault"
+	"github.com/primakv/primakv/test/diskfault/syncfault"
+	"github.com/primakv/primakv/test/partition"
 )
 
 const slowSyncDelay = 300 * time.Millisecond

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // browser is one page of a headless Chromium, controlled by the DevTools protocol on two pipes.
@@ -51,14 +53,13 @@ func openBrowser(t *testing.T, executable, url string) *browser {
 	replyReader, replyWriter, err := os.Pipe()
 	require.NoError(t, err)
 	command.ExtraFiles = []*os.File{commandReader, replyWriter}
-	require.NoError(t, command.Start())
+	chromium, err := subprocess.Start(command)
+	require.NoError(t, err)
 	commandReader.Close()
 	replyWriter.Close()
 	t.Cleanup(func() {
 		commandWriter.Close() // Chromium exits at the end of its input.
-		timer := time.AfterFunc(hangTimeout, func() { _ = command.Process.Kill() })
-		_ = command.Wait()
-		timer.Stop()
+		chromium.WaitOrKill(hangTimeout)
 		replyReader.Close()
 		_ = os.RemoveAll(profileDirectory)
 	})

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"context"
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"os"
@@ -10,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/test/diskfault"
 )
 
 var (
@@ -30,35 +28,10 @@ func startLoadedCluster(t *testing.T, nodeCount int) (*localcluster.Cluster, cli
 	return cluster, cli
 }
 
-// readTableSpace returns the engine space of a table's keys. It is 0 for a table without keys of a replica.
-func readTableSpace(t *testing.T, table []byte) uint32 {
-	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
-	require.NoError(t, err)
-	defer reader.Close()
-	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
-	require.NoError(t, err)
-	defer iterator.Close()
-	if entry := iterator.First(); entry != nil && len(entry.K.UserKey) >= 4 {
-		return binary.BigEndian.Uint32(entry.K.UserKey)
-	}
-	return 0
-}
-
 // flipTableBit damages the largest table of a shard's first replica on a stopped node, and returns its path.
-func flipTableBit(t *testing.T, nodeDirectory string, shard int) (damagedPath string) {
-	paths, err := filepath.Glob(filepath.Join(nodeDirectory, "store", "engine", "*.sst"))
+func flipTableBit(t *testing.T, nodeDirectory string, shard int) string {
+	damagedPath, err := diskfault.CorruptLargestSSTable(nodeDirectory, uint32(shard+1))
 	require.NoError(t, err)
-	var largest []byte
-	for _, path := range paths {
-		table, err := os.ReadFile(path)
-		require.NoError(t, err)
-		if len(table) > len(largest) && int(readTableSpace(t, table)) == shard+1 {
-			damagedPath, largest = path, table
-		}
-	}
-	require.NotEmpty(t, largest, "%s has no table of shard %d", nodeDirectory, shard)
-	largest[len(largest)/2] ^= 1
-	require.NoError(t, os.WriteFile(damagedPath, largest, 0o600))
 	return damagedPath
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // The documented exit codes.
@@ -106,16 +107,14 @@ func (c cli) start(arguments ...string) *process {
 // startProgram is like start for any program.
 func (c cli) startProgram(program string, arguments ...string) *process {
 	c.t.Helper()
-	p := &process{t: c.t, command: exec.Command(program, arguments...), exited: make(chan struct{})}
-	p.command.Env, p.command.Stdin = c.environment, strings.NewReader(c.input)
-	p.command.Stdout, p.command.Stderr = &p.stdout, &p.stderr
-	require.NoError(c.t, p.command.Start())
-	go func() {
-		_ = p.command.Wait() // ProcessState holds the result.
-		close(p.exited)
-	}()
+	p, command := &process{t: c.t}, exec.Command(program, arguments...)
+	command.Env, command.Stdin = c.environment, strings.NewReader(c.input)
+	command.Stdout, command.Stderr = &p.stdout, &p.stderr
+	var err error
+	p.Process, err = subprocess.Start(command)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
-		_ = p.command.Process.Signal(syscall.SIGTERM) // Fails only if the process has exited.
+		_ = p.Signal(syscall.SIGTERM) // Fails only if the process has exited.
 		p.wait()
 	})
 	return p
@@ -155,28 +154,23 @@ func (r result) String() string {
 
 // process is a running or finished command.
 type process struct {
+	*subprocess.Process
 	t              *testing.T
-	command        *exec.Cmd
 	stdout, stderr lockedBuffer
-	exited         chan struct{}
 }
 
 func (p *process) wait() result {
 	p.t.Helper()
-	select {
-	case <-p.exited:
-	case <-time.After(hangTimeout):
-		_ = p.command.Process.Kill()
-		<-p.exited
-		p.t.Errorf("primakv %.80q did not exit within %v", p.command.Args[1:], hangTimeout)
+	if p.WaitOrKill(hangTimeout) {
+		p.t.Errorf("primakv %.80q did not exit within %v", p.Command.Args[1:], hangTimeout)
 	}
-	return result{p.command.Args[1:], p.command.ProcessState.ExitCode(), p.stdout.String(), p.stderr.String()}
+	return result{p.Command.Args[1:], p.Command.ProcessState.ExitCode(), p.stdout.String(), p.stderr.String()}
 }
 
 // stop sends signal and waits for the exit.
 func (p *process) stop(signal syscall.Signal) result {
 	p.t.Helper()
-	require.NoError(p.t, p.command.Process.Signal(signal), "stderr: %s", &p.stderr)
+	require.NoError(p.t, p.Signal(signal), "stderr: %s", &p.stderr)
 	return p.wait()
 }
 
@@ -184,12 +178,7 @@ func (p *process) stop(signal syscall.Signal) result {
 func (p *process) waitForOutput(text string) {
 	p.t.Helper()
 	waitUntil(p.t, fmt.Sprintf("the output contains %q", text), func() bool {
-		hasExited := false
-		select {
-		case <-p.exited:
-			hasExited = true
-		default:
-		}
+		hasExited := !p.IsRunning()
 		found := strings.Contains(p.stdout.String(), text) || strings.Contains(p.stderr.String(), text)
 		if !found && hasExited {
 			p.t.Fatalf("exited before it printed %q: %s", text, p.wait())

@@ -106,7 +106,7 @@ func TestAcknowledgedWritesSurviveKillOfEveryProcess(t *testing.T) {
 		client := openClient(t, local.endpoints)
 		requirePairs(t, client, acknowledged)
 		acknowledged = append(acknowledged, writePairsUntilFault(t, client, round, func() {
-			for _, pid := range append(local.pids, local.command.Process.Pid) {
+			for _, pid := range append(local.pids, local.PID()) {
 				require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 			}
 		})...)

@@ -77,7 +77,7 @@ func TestSIGHUPReloadsTheCertificate(t *testing.T) {
 	require.NoError(t, err)
 	installAndReload := func(fileName, expectedLog string, expectedNames []string) {
 		require.NoError(t, os.Rename(filepath.Join(renewed, fileName), filepath.Join(directory, fileName)))
-		require.NoError(t, server.command.Process.Signal(syscall.SIGHUP))
+		require.NoError(t, server.Signal(syscall.SIGHUP))
 		server.waitForOutput(expectedLog)
 		connection, err := tls.Dial("tcp", address, adminTLS)
 		require.NoError(t, err)

@@ -185,7 +185,7 @@ func TestExampleWorkersStopJobWhoseLeaseIsRevoked(t *testing.T) {
 		job := queue.enqueueJob(jobqueue.Job{Payload: []byte(`["started"` + strings.Repeat(",0", 100_000) + "]"), MaxAttempts: 1})
 		worker := startWorker()
 		worker.waitForOutput("started\n0\n")
-		require.NoError(t, worker.command.Process.Signal(syscall.SIGSTOP))
+		require.NoError(t, worker.Signal(syscall.SIGSTOP))
 		partition := queue.LocateEntry(jobqueue.Entry{State: jobqueue.Running, JobID: job.ID})
 		waitUntil(t, "the lease is revoked", func() bool {
 			return queue.client.Update(t.Context(), func(txn *primakv.Txn) error {
@@ -193,7 +193,7 @@ func TestExampleWorkersStopJobWhoseLeaseIsRevoked(t *testing.T) {
 				return err
 			}) == nil
 		})
-		require.NoError(t, worker.command.Process.Signal(syscall.SIGCONT))
+		require.NoError(t, worker.Signal(syscall.SIGCONT))
 
 		worker.waitForOutput(fmt.Sprintf("the lease of job %v was revoked", job.ID))
 		waitUntil(t, "the worker waits on a watch", worker.proxy.isClientWaiting)

@@ -13,9 +13,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -27,6 +29,10 @@ func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
 
 // Network is a set of proxies. It is safe for concurrent use.
 type Network struct {
+	// DiscardResponsesAfter, if set before AddProxy, selects requests. Once a connection has sent one,
+	// its requests still arrive and all its responses are lost.
+	DiscardResponsesAfter func(*wire.Request) bool
+
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -37,9 +43,9 @@ type Network struct {
 }
 
 type connection struct {
-	link         Link // From the process that dialed.
-	reset        context.CancelFunc
-	isDiscarding atomic.Bool
+	link                                Link // From the process that dialed.
+	reset                               context.CancelFunc
+	discardsRequests, discardsResponses atomic.Bool
 }
 
 // NewNetwork returns a network without proxies. The caller must call Close.
@@ -78,7 +84,7 @@ func (n *Network) Block(links []Link) (unblock func()) {
 	return func() { n.addBlocks(links, -1) }
 }
 
-// Reset closes the connections that carry any of links, and so drops their blocked bytes.
+// Reset closes the connections that use any of links, and so drops their blocked bytes.
 func (n *Network) Reset(links []Link) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -98,19 +104,20 @@ func (n *Network) DiscardOpenConnections(name string) {
 	defer n.mutex.Unlock()
 	for open := range n.connections {
 		if open.link.From == name || open.link.To == name {
-			open.isDiscarding.Store(true)
+			open.discardsRequests.Store(true)
+			open.discardsResponses.Store(true)
 		}
 	}
 }
 
-// discardingWriter writes to socket until its connection discards data.
+// discardingWriter writes to socket until isDiscarding is set.
 type discardingWriter struct {
-	open   *connection
-	socket io.Writer
+	isDiscarding *atomic.Bool
+	socket       io.Writer
 }
 
 func (w discardingWriter) Write(data []byte) (int, error) {
-	if w.open.isDiscarding.Load() {
+	if w.isDiscarding.Load() {
 		return len(data), nil
 	}
 	return w.socket.Write(data)
@@ -130,7 +137,8 @@ func (n *Network) serveConnection(accepted net.Conn, name, target string) {
 	defer reset()
 	context.AfterFunc(ctx, func() { accepted.Close() })
 	var consumed bytes.Buffer
-	request, err := http.ReadRequest(bufio.NewReader(io.TeeReader(accepted, &consumed)))
+	headerReader := bufio.NewReader(io.TeeReader(accepted, &consumed))
+	request, err := http.ReadRequest(headerReader)
 	if err != nil {
 		return
 	}
@@ -151,9 +159,17 @@ func (n *Network) serveConnection(accepted net.Conn, name, target string) {
 	})
 	go func() {
 		defer reset()
-		n.forward(ctx, open.link.Reverse(), dialed, discardingWriter{open, accepted})
+		n.forward(ctx, open.link.Reverse(), dialed, discardingWriter{&open.discardsResponses, accepted})
 	}()
-	n.forward(ctx, open.link, io.MultiReader(&consumed, accepted), discardingWriter{open, dialed})
+	header, body := bytes.NewReader(consumed.Next(consumed.Len()-headerReader.Buffered())), io.MultiReader(&consumed, accepted)
+	if n.DiscardResponsesAfter != nil && request.Header.Get("Upgrade") != "" {
+		body = &frameReader{source: body, onFrame: func(frame *wire.Frame) {
+			if slices.ContainsFunc(frame.Requests, n.DiscardResponsesAfter) {
+				open.discardsResponses.Store(true)
+			}
+		}}
+	}
+	n.forward(ctx, open.link, io.MultiReader(header, body), discardingWriter{&open.discardsRequests, dialed})
 }
 
 // forward copies source to destination. A blocked link also delays the end of the stream.

@@ -1,9 +1,0 @@
-package localcluster
-
-import "syscall"
-
-// newProcessAttributes makes a node die with its parent, even if that gets SIGKILL. The separate
-// process group leaves a terminal's Ctrl-C to the parent, which then stops the nodes.
-func newProcessAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-}

@@ -1,0 +1,83 @@
+package diskfault
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// ListSSTables returns the paths of the engine's tables in a data directory.
+func ListSSTables(directory string) []string {
+	paths, _ := filepath.Glob(filepath.Join(directory, "store", "engine", "*.sst")) // The pattern is valid.
+	return paths
+}
+
+// CorruptionStride is the distance in bytes between the bits that CorruptSSTables flips.
+const CorruptionStride = 1024
+
+// CorruptSSTables flips a bit in each data block of the first half of every table, so that a read of
+// all keys must meet one.
+func CorruptSSTables(directory string, random *rand.Rand) error {
+	for _, path := range ListSSTables(directory) {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for offset := random.IntN(CorruptionStride); offset < len(data)/2; offset += CorruptionStride {
+			data[offset] ^= 1 << random.IntN(8)
+		}
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CorruptLargestSSTable flips one bit in the largest table of an engine space, and returns the table's path.
+func CorruptLargestSSTable(directory string, space uint32) (damagedPath string, err error) {
+	var largest []byte
+	for _, path := range ListSSTables(directory) {
+		table, err := os.ReadFile(path)
+		if err != nil {
+			return "", err
+		}
+		if len(table) <= len(largest) {
+			continue
+		}
+		tableSpace, err := readTableSpace(table)
+		if err != nil {
+			return "", fmt.Errorf("read %s: %w", path, err)
+		}
+		if tableSpace == space {
+			damagedPath, largest = path, table
+		}
+	}
+	if largest == nil {
+		return "", fmt.Errorf("%s has no table of space %d", directory, space)
+	}
+	largest[len(largest)/2] ^= 1
+	return damagedPath, os.WriteFile(damagedPath, largest, 0o600)
+}
+
+// readTableSpace returns the engine space of a table's keys. It is 0 for a table without keys of a replica.
+func readTableSpace(table []byte) (uint32, error) {
+	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
+	if err != nil {
+		return 0, err
+	}
+	defer iterator.Close()
+	if entry := iterator.First(); entry != nil && len(entry.K.UserKey) >= 4 {
+		return binary.BigEndian.Uint32(entry.K.UserKey), nil
+	}
+	return 0, iterator.Error()
+}
