@@ -126,7 +126,7 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_wire_frame_proto_rawDescGZIP(), []int{0}
 }
 
-// Frame is the unit of transmission. It carries the messages of any number of groups.
+// Frame is the unit of transmission. It contains the messages of any number of groups.
 type Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`

@@ -1123,7 +1123,7 @@ func (x *GetStatusRequest) GetPrimary() []byte {
 	return nil
 }
 
-// FinalizeRequest carries the primary record's outcome to a secondary shard.
+// FinalizeRequest sends the primary record's outcome to a secondary shard.
 type FinalizeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1297,7 +1297,7 @@ type AcquireTurnRequest struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The start timestamp of the sender's first attempt. The lowest ticket is served first.
 	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// The sender only adds to the key. It is admitted in order, but excludes nobody.
+	// The sender only adds to the key. It gets its turn in order, but excludes nobody.
 	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

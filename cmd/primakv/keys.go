@@ -10,7 +10,7 @@ import (
 	"github.com/primakv/primakv"
 )
 
-// maxEncodedValueSize admits the largest value in any encoding, with line breaks.
+// maxEncodedValueSize allows the largest value in any encoding, with line breaks.
 const maxEncodedValueSize = 3 * primakv.MaxValueSize
 
 func newGetCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/primakv/primakv"
 )
 
-// maxScriptSize admits the largest transaction with every byte written as \xNN.
+// maxScriptSize allows the largest transaction with every byte written as \xNN.
 const maxScriptSize = 5 * primakv.MaxTxnSize
 
 func newTxnCommand() *cobra.Command {

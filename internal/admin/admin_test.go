@@ -166,13 +166,13 @@ func TestErrorNamesTheNodeOnce(t *testing.T) {
 	t.Parallel()
 	uninitialized, stopped := startNode(t), startNode(t)
 	stopped.stop()
-	silent := httptest.NewUnstartedServer(nil)
-	defer silent.Close()
+	unresponsive := httptest.NewUnstartedServer(nil)
+	defer unresponsive.Close()
 	ctx, client := dial(t, uninitialized)
 	for address, cause := range map[string]string{
-		uninitialized.address:           "the node is not initialized",
-		stopped.address:                 "connection refused",
-		silent.Listener.Addr().String(): "no response within",
+		uninitialized.address:                 "the node is not initialized",
+		stopped.address:                       "connection refused",
+		unresponsive.Listener.Addr().String(): "no response within",
 	} {
 		_, err := client.GetNodeReport(ctx, address)
 		require.ErrorIs(t, err, admin.ErrUnavailable)

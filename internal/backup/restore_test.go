@@ -112,7 +112,7 @@ func TestBackupIgnoresWritesAfterItsStart(t *testing.T) {
 	require.Equal(t, newEntries("old"), entries)
 }
 
-func TestInterruptedRestoreAdmitsOnlyItsRerun(t *testing.T) {
+func TestInterruptedRestoreAcceptsOnlyItsRerun(t *testing.T) {
 	cluster := startCluster(t)
 	file, options := openEntries(t, newEntries("value")), newOptions(func() {})
 	ctx, cancel := context.WithCancel(t.Context())

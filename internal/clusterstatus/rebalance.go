@@ -13,7 +13,7 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	health := make(map[uint32]placement.Health, len(status.Nodes))
 	for _, node := range status.Nodes {
 		if !node.Live {
-			health[node.Id] = placement.Silent
+			health[node.Id] = placement.Suspect
 		}
 	}
 	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}

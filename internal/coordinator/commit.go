@@ -104,7 +104,7 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 }
 
 // prewrite locks all participants in parallel. A shared commit first locks the primary alone, whose
-// record admits one digest, so that a mismatching commit leaves no trace on any other shard.
+// record accepts one digest, so that a mismatching commit leaves no trace on any other shard.
 func (m *commit) prewrite() {
 	count, offset := len(m.participants), 0
 	switch {

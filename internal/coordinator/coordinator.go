@@ -21,7 +21,7 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// RequestTimeout is how long a group may be silent before a request fails with ErrUnavailable. It
+// RequestTimeout is how long a group may be unresponsive before a request fails with ErrUnavailable. It
 // exceeds a leader election.
 const RequestTimeout = 5 * time.Second
 

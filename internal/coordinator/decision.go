@@ -56,7 +56,7 @@ type finalizeMessage struct {
 	finalize wire.FinalizeRequest
 }
 
-// set makes the message carry decided, and returns its request, which still needs a Group.
+// set stores decided in the message, and returns its request, which still needs a Group.
 func (f *finalizeMessage) set(decided decision) *wire.Request {
 	f.finalize = wire.FinalizeRequest{StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED}
 	if decided.outcome.State == Committed {

@@ -15,7 +15,7 @@ import (
 // tryDelegate reports whether it has sent the commit to a delegate. A one-phase commit is one request
 // already, and the holder of a turn must release it at the moment when Commit is sent.
 func (m *commit) tryDelegate() bool {
-	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.turn.isAdmitted ||
+	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.turn.isGranted ||
 		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
 		return false
 	}

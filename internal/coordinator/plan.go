@@ -78,7 +78,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 			Mutations: byShard[start:], Conditions: conditions, Digest: digest,
 			FailFast: t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
-		if t.turn.isAdmitted {
+		if t.turn.isGranted {
 			p.prewrite.TurnTicket = t.options.Retry.Ticket
 		}
 	}

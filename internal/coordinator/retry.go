@@ -32,15 +32,15 @@ type RetryState struct {
 // getTurn returns the turn of an attempt that has left its queue.
 func (s RetryState) getTurn() turn {
 	if s.IsShared {
-		return turn{isAdmitted: true}
+		return turn{isGranted: true}
 	}
-	return turn{isAdmitted: s.QueueKey != nil, heldKey: s.QueueKey}
+	return turn{isGranted: s.QueueKey != nil, heldKey: s.QueueKey}
 }
 
-// turn is a transaction's admission from the retry queue of a contended key.
+// turn is the permission to run that a contended key's retry queue grants to a transaction.
 type turn struct {
-	isAdmitted bool
-	heldKey    []byte // The key whose other writers wait for the release. Nil for a shared turn.
+	isGranted bool
+	heldKey   []byte // The key whose other writers wait for the release. Nil for a shared turn.
 }
 
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
@@ -142,7 +142,7 @@ func (t *Txn) predictConflict() error {
 	if t.isResumed {
 		return nil
 	}
-	needsTurn := t.options.UsesRetry && !t.turn.isAdmitted
+	needsTurn := t.options.UsesRetry && !t.turn.isGranted
 	var conflict error
 	if scanned := t.findDeletedHead(); needsTurn && scanned != nil && scanned.isQueued {
 		conflict = &conflictError{key: scanned.firstKey, detail: "other transactions are queued to delete the first entry of its range"}

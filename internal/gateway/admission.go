@@ -23,7 +23,7 @@ const (
 	// budgetTimeout is long enough for the budget to abort stalled transfers.
 	budgetTimeout = time.Second
 
-	// callTimeout exceeds coordinator.RequestTimeout, whose error names the shard that is silent.
+	// callTimeout exceeds coordinator.RequestTimeout, whose error names the shard that is unresponsive.
 	callTimeout = 15 * time.Second
 	// transferTimeout ends a stalled transfer whose memory no other request needs.
 	transferTimeout = time.Minute

@@ -26,11 +26,11 @@ type harness struct {
 	config    Config
 	group     *Group
 
-	hasNoQuorum  bool
-	clusterMap   *wire.ClusterMap
-	silentNodes  map[uint32]bool
-	recordFloors map[keyspace.GroupID]keyspace.Timestamp // Overrides the safe point.
-	probed       []string
+	hasNoQuorum       bool
+	clusterMap        *wire.ClusterMap
+	unresponsiveNodes map[uint32]bool
+	recordFloors      map[keyspace.GroupID]keyspace.Timestamp // Overrides the safe point.
+	probed            []string
 }
 
 func startHarness(t *testing.T, nodeCount int, settings Settings) *harness {
@@ -40,7 +40,7 @@ func startHarness(t *testing.T, nodeCount int, settings Settings) *harness {
 	}
 	h := &harness{
 		t: t, scheduler: eventloop.NewScheduler(1), clusterMap: placement.CreateMap("test", nodes, testShardCount),
-		silentNodes: make(map[uint32]bool), recordFloors: make(map[keyspace.GroupID]keyspace.Timestamp),
+		unresponsiveNodes: make(map[uint32]bool), recordFloors: make(map[keyspace.GroupID]keyspace.Timestamp),
 	}
 	h.config = Config{
 		Loop: h.scheduler, Space: engine.NewMemory().Space(1), Replica: h, Settings: settings, Logger: slog.New(slog.DiscardHandler), FirstMap: h.clusterMap,
@@ -125,7 +125,7 @@ func (h *harness) sendReport(nodeID uint32) *wire.ReportResponse {
 		if !slices.Contains(assigned.NodeIds, nodeID) {
 			continue
 		}
-		leaderID := assigned.NodeIds[slices.IndexFunc(assigned.NodeIds, func(id uint32) bool { return !h.silentNodes[id] })]
+		leaderID := assigned.NodeIds[slices.IndexFunc(assigned.NodeIds, func(id uint32) bool { return !h.unresponsiveNodes[id] })]
 		floor, isSet := h.recordFloors[uint32(group)]
 		if !isSet {
 			floor = h.getWatermarks().GetSafePoint()
@@ -142,7 +142,7 @@ func (h *harness) sendReport(nodeID uint32) *wire.ReportResponse {
 func (h *harness) run(duration time.Duration) {
 	for interval := h.group.config.Settings.ReportInterval; duration > 0; duration -= interval {
 		for _, node := range h.clusterMap.Nodes {
-			if !h.silentNodes[node.Id] {
+			if !h.unresponsiveNodes[node.Id] {
 				h.sendReport(node.Id)
 			}
 		}

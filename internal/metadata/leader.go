@@ -68,7 +68,7 @@ func (l *leader) tick() {
 	}
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
 	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
-	l.probeSilentNodes()
+	l.probeUnresponsiveNodes()
 	l.rebalance()
 }
 

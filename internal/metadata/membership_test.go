@@ -53,14 +53,14 @@ func TestNodeIsDrainedBeforeItIsRemoved(t *testing.T) {
 	require.EqualValues(t, 5, h.registerNode("host1:1").response.GetAdmin().GetClusterMap().Nodes[4].Id, "an ID is never reused")
 }
 
-func TestSilentNodeIsReportedProbedAndThenReplaced(t *testing.T) {
+func TestUnresponsiveNodeIsReportedProbedAndThenReplaced(t *testing.T) {
 	h := startHarness(t, 4, Settings{})
 	require.False(t, h.getStatus().Ready)
 	h.run(time.Second)
 	require.True(t, h.getStatus().Ready)
 	require.Empty(t, h.getStatus().Problems)
 
-	h.silentNodes[2] = true
+	h.unresponsiveNodes[2] = true
 	h.run(4 * time.Minute)
 	status := h.getStatus()
 	require.False(t, status.Ready)

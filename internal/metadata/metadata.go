@@ -34,7 +34,7 @@ type Config struct {
 	FirstMap *wire.ClusterMap
 	// OnClusterMap receives each committed map.
 	OnClusterMap func(*wire.ClusterMap)
-	// ProbeNode tells a silent node that the cluster exists, in case it has lost its disk.
+	// ProbeNode tells an unresponsive node that the cluster exists, in case it has lost its disk.
 	ProbeNode func(address string)
 }
 

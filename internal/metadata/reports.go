@@ -43,24 +43,24 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Report{Report: response}})
 }
 
-func (l *leader) getSilence(nodeID uint32) time.Duration {
+func (l *leader) getReportAge(nodeID uint32) time.Duration {
 	return l.config.Loop.Now() - l.nodes[nodeID-1].heardAt
 }
 
 func (l *leader) getHealth(nodeID uint32) placement.Health {
-	switch silence := l.getSilence(nodeID); {
-	case silence >= l.config.Settings.ReplaceAfter:
+	switch reportAge := l.getReportAge(nodeID); {
+	case reportAge >= l.config.Settings.ReplaceAfter:
 		return placement.Dead
-	case silence >= l.config.Settings.getLiveTimeout() || l.nodes[nodeID-1].report == nil:
-		return placement.Silent
+	case reportAge >= l.config.Settings.getLiveTimeout() || l.nodes[nodeID-1].report == nil:
+		return placement.Suspect
 	default:
 		return placement.Live
 	}
 }
 
-func (l *leader) probeSilentNodes() {
+func (l *leader) probeUnresponsiveNodes() {
 	for _, node := range l.latestMap.Nodes {
-		if node.State != wire.NodeState_REMOVED && l.getSilence(node.Id) >= l.config.Settings.getLiveTimeout() {
+		if node.State != wire.NodeState_REMOVED && l.getReportAge(node.Id) >= l.config.Settings.getLiveTimeout() {
 			l.config.ProbeNode(node.Address)
 		}
 	}
@@ -72,7 +72,7 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 	for _, node := range l.latestMap.Nodes {
 		if l.getHealth(node.Id) == placement.Live {
 			reports = append(reports, l.nodes[node.Id-1].report)
-		} else if node.State != wire.NodeState_REMOVED && l.getSilence(node.Id) < l.config.Settings.getLiveTimeout() {
+		} else if node.State != wire.NodeState_REMOVED && l.getReportAge(node.Id) < l.config.Settings.getLiveTimeout() {
 			awaitsReports = true
 		}
 	}

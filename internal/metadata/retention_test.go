@@ -124,7 +124,7 @@ func TestUnreachableShardHoldsHorizon(t *testing.T) {
 	horizon := h.getWatermarks().Horizon
 	require.NotZero(t, horizon)
 	for _, nodeID := range h.clusterMap.Groups[testShardCount].NodeIds {
-		h.silentNodes[nodeID] = true
+		h.unresponsiveNodes[nodeID] = true
 	}
 	for range 2 {
 		ts := h.getTimestamp()

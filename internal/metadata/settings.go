@@ -17,7 +17,7 @@ type Settings struct {
 	// ReportInterval is the period of node reports, of watermark updates and of rebalancing. The
 	// default is 1 s, or half of VersionRetention if that is less.
 	ReportInterval time.Duration
-	// ReplaceAfter is the silence after which a node's replicas are moved. The default is 5 min.
+	// ReplaceAfter is the time without a report after which a node's replicas are moved. The default is 5 min.
 	ReplaceAfter time.Duration
 }
 
@@ -31,5 +31,5 @@ func (s Settings) WithDefaults() Settings {
 	return s
 }
 
-// getLiveTimeout returns the silence after which a node no longer counts as live.
+// getLiveTimeout returns the time without a report after which a node no longer counts as live.
 func (s Settings) getLiveTimeout() time.Duration { return 2*s.ReportInterval + time.Second }

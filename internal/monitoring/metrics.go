@@ -89,7 +89,7 @@ func (e emitter) emitShard(report *wire.ShardReport) {
 	e.emitCounter("scans", "Scan pages served.", report.Scans)
 	e.emitCounter("conflicts", "Requests refused for a conflict.", report.Conflicts)
 	e.emitCounter("lock_waits", "Requests that waited for a lock.", report.LockWaits)
-	e.emitCounter("turns", "Retries admitted one at a time on a contended key.", report.Turns)
+	e.emitCounter("turns", "Retries started one at a time on a contended key.", report.Turns)
 	e.emitCounter("expired_txns", "Aborts requested because a lock's TTL elapsed.", report.ExpiredTxns)
 	e.emitCounter("overloads", "Requests refused because a queue was full.", report.Overloads)
 	e.emitCounter("invariant_violations", "Requests refused because they violate an invariant.", report.InvariantViolations)

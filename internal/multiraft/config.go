@@ -32,7 +32,7 @@ type Config struct {
 type Timing struct {
 	// HeartbeatInterval is the period of each loop's timer. The default is 100 ms.
 	HeartbeatInterval time.Duration
-	// ElectionTimeout is the silence after which a follower forgets its leader. It campaigns after
+	// ElectionTimeout is the time without a message after which a follower forgets its leader. It campaigns after
 	// 1 to 1.75 times as long. The default is 7 heartbeat intervals.
 	ElectionTimeout time.Duration
 	// LeaderTransferDelay is how long the preferred node must be caught up before it is given the

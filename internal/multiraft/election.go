@@ -28,14 +28,14 @@ const (
 // electionTimer replaces the timer of the Raft library, which draws its timeouts from crypto/rand.
 // See journal/election-timer.md.
 type electionTimer struct {
-	silentTicks         int
+	elapsedTicks        int
 	timeoutTicks        int
 	rankedTicks         int  // Unless it is 0, it replaces timeoutTicks for the first campaign after a leader timed out.
 	isStarting          bool // startupElectionTicks applies.
 	isCampaignScheduled bool
 }
 
-func (t *electionTimer) restart() { t.silentTicks, t.rankedTicks = 0, 0 }
+func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks = 0, 0 }
 
 func (r *replica) resetElectionTimer() {
 	minimum := r.worker.host.electionTicks
@@ -52,9 +52,9 @@ func (r *replica) recordLeaderContact(leaderID uint64) {
 
 func (r *replica) tickElectionTimer() {
 	timer := &r.timer
-	timer.silentTicks++
+	timer.elapsedTicks++
 	r.expireLeader()
-	if timer.silentTicks >= cmp.Or(timer.rankedTicks, timer.timeoutTicks) || timer.isStarting && timer.silentTicks >= startupElectionTicks {
+	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, timer.timeoutTicks) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
 		r.campaign()
 		r.checkRemoval()
 	}
@@ -67,8 +67,8 @@ func (r *replica) expireLeader() {
 	if r.shouldReplaceLeader() {
 		timeoutTicks = slowLeaderTicks
 	}
-	if r.leaderID != 0 && r.timer.silentTicks >= timeoutTicks {
-		r.timer.rankedTicks = cmp.Or(r.timer.rankedTicks, r.timer.silentTicks+1+campaignSpacingTicks*r.getCampaignRank())
+	if r.leaderID != 0 && r.timer.elapsedTicks >= timeoutTicks {
+		r.timer.rankedTicks = cmp.Or(r.timer.rankedTicks, r.timer.elapsedTicks+1+campaignSpacingTicks*r.getCampaignRank())
 		r.forgetLeader()
 	}
 }

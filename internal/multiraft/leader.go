@@ -19,8 +19,8 @@ const (
 	proposalWindow = 1
 	// urgentProposalWindow replaces proposalWindow for the entry after RequestUrgentProposal.
 	urgentProposalWindow = 4
-	// maxSilentTicks is the longest silence of a peer that counts as responsive.
-	maxSilentTicks = 3
+	// maxTicksSinceResponse is the longest time without a response from a peer that counts as responsive.
+	maxTicksSinceResponse = 3
 )
 
 // leadership is the state of a replica during one term in which it leads.
@@ -49,8 +49,8 @@ type readRound struct {
 
 // peer is what a leader knows of another member, beyond Raft's tracker.Progress.
 type peer struct {
-	id          uint64
-	silentTicks int
+	id                 uint64
+	ticksSinceResponse int
 	// stableTicks counts the consecutive ticks at which the peer was trusted, responsive and caught up.
 	stableTicks int
 	// readyTicks counts the latest of them at which it also had no apply backlog.
@@ -64,7 +64,9 @@ type peer struct {
 	snapshot    *outgoingSnapshot // nil unless a snapshot is being sent.
 }
 
-func (p *peer) isResponsive() bool { return p.isTrusted && p.silentTicks <= maxSilentTicks }
+func (p *peer) isResponsive() bool {
+	return p.isTrusted && p.ticksSinceResponse <= maxTicksSinceResponse
+}
 
 func (r *replica) isServing() bool {
 	return r.leadership != nil && r.leadership.isServing && r.machine.isOpen()
@@ -145,7 +147,7 @@ func (r *replica) tickLeader() {
 		l.isTransferring = r.raft.BasicStatus().LeadTransferee != raft.None
 	}
 	for _, p := range l.peers {
-		p.silentTicks++
+		p.ticksSinceResponse++
 		p.stableTicks++
 		if !p.isResponsive() || p.repairIndex != 0 || r.getProgress(p.id).Match < l.lastTickCommit {
 			p.stableTicks = 0
@@ -165,7 +167,7 @@ func (r *replica) tickLeader() {
 // receiveFromFollower handles an append or heartbeat response.
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
-		p.silentTicks, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
+		p.ticksSinceResponse, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
 		p.repairIndex = response.RepairIndex
 		p.recovery.RecordResponse()
 		switch {
@@ -195,7 +197,7 @@ func (r *replica) reportUnreachable(p *peer) {
 }
 
 // needsEmptyAppends reports whether appends without entries must be sent. Otherwise they only
-// announce a commit index, which the next append or heartbeat carries as well.
+// announce a commit index, which the next append or heartbeat contains as well.
 func (r *replica) needsEmptyAppends() bool {
 	l := r.leadership
 	return l != nil && (l.isProbeDue || l.isTransferring || r.awaitsOwnChange())

@@ -230,7 +230,7 @@ func TestSuspectedReplicaIsNotRemovedWithoutAnotherQuorum(t *testing.T) {
 	c.Advance(time.Second)
 	// The verdict is wrong, or the node has since returned to its current disk.
 	suspected := leader.leadership.getPeer(healthy.id)
-	suspected.recovery.HasLostState, suspected.silentTicks = true, maxSilentTicks+1
+	suspected.recovery.HasLostState, suspected.ticksSinceResponse = true, maxTicksSinceResponse+1
 	leader.reconcile()
 	c.Advance(5 * time.Second)
 	require.Contains(t, leader.applied.Voters, healthy.id)

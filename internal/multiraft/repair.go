@@ -66,7 +66,7 @@ func (r *replica) getRepairIndex() uint64 {
 // repairPeer sends p a snapshot if it has asked for one.
 func (r *replica) repairPeer(p *peer) {
 	switch {
-	case p.repairIndex == 0 || p.silentTicks > maxSilentTicks:
+	case p.repairIndex == 0 || p.ticksSinceResponse > maxTicksSinceResponse:
 	case r.store.checkpoint.AppliedIndex >= p.repairIndex:
 		r.startOutgoingSnapshot(p.id)
 	case r.mayCheckpoint():

@@ -109,7 +109,7 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 		return
 	}
 	transfer.waitTicks++
-	if p.silentTicks > 2*r.worker.host.electionTicks {
+	if p.ticksSinceResponse > 2*r.worker.host.electionTicks {
 		r.endOutgoingSnapshot(p)
 	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= probeTicks {
 		transfer.waitTicks = 0

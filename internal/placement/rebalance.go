@@ -11,10 +11,10 @@ import (
 // Health is a node's state as judged from its reports.
 type Health int
 
-// A silent node neither gains nor loses replicas. A dead node loses them.
+// A suspect node neither gains nor loses replicas. A dead node loses them.
 const (
 	Live Health = iota
-	Silent
+	Suspect
 	Dead
 )
 
@@ -92,7 +92,7 @@ func (l *layout) redirectMove(g *group, leader *wire.ReplicaStatus) bool {
 		return true
 	}
 	if source.isActive && len(leader.VoterNodeIds) < shardReplicaCount {
-		return false // It may have been promoted since the report, and the group cannot spare a voter.
+		return false // It may have been promoted since the report, and the group must not lose a voter.
 	}
 	// No other node can take the replica, so the group keeps the voters that it has.
 	var voters []*node
@@ -118,7 +118,7 @@ func (l *layout) repairMembers(g *group) bool {
 	case source != nil || len(g.members) < replicaCount:
 		target := l.chooseNode(g, source)
 		if len(g.members) < min(replicaCount, shardReplicaCount) {
-			source = nil // It may be alive after all, and the group cannot spare a replica.
+			source = nil // It may be alive after all, and the group must not lose a replica.
 		}
 		if target != nil {
 			g.replaceMember(source, target)

@@ -95,7 +95,7 @@ func TestGroupsGrowAndShrinkWithTheCluster(t *testing.T) {
 func TestOnlyDeadNodeIsReplaced(t *testing.T) {
 	first := topology{9, 1, 3, 32}.createMap()
 	failedNodeID := first.Groups[0].NodeIds[0]
-	require.Nil(t, Rebalance(first, observeSettled(first, map[uint32]Health{failedNodeID: Silent}), testMaxMoves))
+	require.Nil(t, Rebalance(first, observeSettled(first, map[uint32]Health{failedNodeID: Suspect}), testMaxMoves))
 
 	clusterMap, copyCount := rebalanceFully(t, first, map[uint32]Health{failedNodeID: Dead})
 	require.Zero(t, countGroupsOn(clusterMap, failedNodeID))

@@ -22,10 +22,10 @@ const (
 
 // fakeNode has the same view of every group.
 type fakeNode struct {
-	leader   string // The node leads if this is its own address.
-	term     uint64
-	isDown   bool // Connections are refused.
-	isSilent bool // Messages are dropped.
+	leader         string // The node leads if this is its own address.
+	term           uint64
+	isDown         bool // Connections are refused.
+	isUnresponsive bool // Messages are dropped.
 }
 
 type sentRequest struct {
@@ -100,7 +100,7 @@ func (c *fakeCluster) SendRequest(address string, original *wire.Request) {
 
 func (c *fakeCluster) serve(address string, call rpc.Call) {
 	switch node := c.nodes[address]; {
-	case node.isSilent:
+	case node.isUnresponsive:
 	case node.isDown:
 		c.router.HandleDisconnect(address, errors.New("connection refused"))
 	case call.Request.GetGetClusterMap() != nil:

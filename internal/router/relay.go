@@ -40,7 +40,7 @@ func newPing(route *route) *wire.Request {
 // pingThroughRelay adopts address as a relay if it reaches the leader before the search ends.
 func (r *Router) pingThroughRelay(route *route, address string) {
 	sentAt, request := r.loop.Now(), newPing(route)
-	if !r.usesRelays || sentAt-route.silentSince < relayAfter {
+	if !r.usesRelays || sentAt-route.awaitedSince < relayAfter {
 		return
 	}
 	request.Relay = true

@@ -20,7 +20,7 @@ func newRelayedCluster(t *testing.T) *fakeCluster {
 	c := newCluster()
 	c.router = router.New(router.Config{Loop: c, Sender: c, UsesRelays: true})
 	c.router.SetClusterMap(c.clusterMap)
-	c.nodes["a"].isSilent = true
+	c.nodes["a"].isUnresponsive = true
 	reads := c.startReads(3)
 	c.Advance(300 * time.Millisecond)
 	requireSuccess(t, reads...)
@@ -37,7 +37,7 @@ func (c *fakeCluster) relayRead() *result {
 
 func TestRelayIsUsedUntilLinkHeals(t *testing.T) {
 	c := newRelayedCluster(t)
-	c.nodes["a"].isSilent = false
+	c.nodes["a"].isUnresponsive = false
 	for range 3 {
 		reads := c.startReads(1)
 		c.Advance(time.Second)
@@ -57,7 +57,7 @@ func TestRelaysFormNoChain(t *testing.T) {
 
 func TestReplacedLeaderIsSuspectedInItsOtherGroups(t *testing.T) {
 	c := newCluster()
-	c.nodes["a"].isSilent = true
+	c.nodes["a"].isUnresponsive = true
 	c.elect("b")
 	c.startReads(1)
 	c.Advance(200 * time.Millisecond)

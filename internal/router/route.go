@@ -24,8 +24,8 @@ type route struct {
 	callCount int
 	window    *loadcontrol.Window // Suspended during a search.
 
-	isAwaited          bool          // A leader's answer has been due since silentSince.
-	silentSince        time.Duration // Meaningful if isAwaited.
+	isAwaited          bool          // A leader's answer has been due since awaitedSince.
+	awaitedSince       time.Duration // Meaningful if isAwaited.
 	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
 	latestDequeuedSend time.Duration // The same among those that a leader serves in order.
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
@@ -50,7 +50,7 @@ func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 		return false
 	}
 	route := r.routes[group]
-	return route.isSearching && r.loop.Now()-route.silentSince >= unreachableAfter
+	return route.isSearching && r.loop.Now()-route.awaitedSince >= unreachableAfter
 }
 
 // findRoute returns the route of group, or nil if the cluster map has no such group.
@@ -75,7 +75,7 @@ func (r *Router) growRoutes(groupCount int) {
 
 func (rt *route) expectAnswer(now time.Duration) {
 	if !rt.isAwaited {
-		rt.isAwaited, rt.silentSince = true, now
+		rt.isAwaited, rt.awaitedSince = true, now
 	}
 }
 
@@ -85,7 +85,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 	if address != rt.leader {
 		return
 	}
-	rt.isAwaited, rt.silentSince = rt.callCount > 0, now
+	rt.isAwaited, rt.awaitedSince = rt.callCount > 0, now
 	rt.latestAnsweredSend = max(rt.latestAnsweredSend, sentAt)
 	rt.peakLatency = max(rt.peakLatency, now-sentAt)
 	if rt.isSearching {

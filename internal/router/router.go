@@ -4,7 +4,7 @@
 // called on the router's loop, and every done callback runs there exactly once, in a later callback.
 //
 // A request goes to the cached leader of its group. When that node redirects, disconnects or falls
-// silent, the router searches for the leader with pings, at a rate that does not depend on the
+// unresponsive, the router searches for the leader with pings, at a rate that does not depend on the
 // number of pending requests, and sends those requests again once a leader has answered.
 package router
 

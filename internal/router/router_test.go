@@ -58,7 +58,7 @@ func TestRedirectIsFollowedAndCached(t *testing.T) {
 }
 
 func TestFailoverSendsEachCallOnceMore(t *testing.T) {
-	for name, failure := range map[string]fakeNode{"crash": {isDown: true}, "pause": {isSilent: true}, "deposition": {}} {
+	for name, failure := range map[string]fakeNode{"crash": {isDown: true}, "pause": {isUnresponsive: true}, "deposition": {}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster()
 			*c.nodes["a"] = failure
@@ -262,7 +262,7 @@ func TestOtherErrorsReachTheCaller(t *testing.T) {
 
 func TestCallNodeAndSendNeverRetry(t *testing.T) {
 	c := newCluster()
-	c.nodes["c"].isDown, c.nodes["d"].isSilent = true, true
+	c.nodes["c"].isDown, c.nodes["d"].isUnresponsive = true, true
 	results := map[string]*result{}
 	for _, address := range []string{"b", "c", "d"} {
 		results[address] = &result{request: newRead()}
@@ -292,7 +292,7 @@ func runRandomFaults(t *testing.T, seed uint64) []string {
 		if step%30 == 0 {
 			address := []string{"a", "b", "c"}[random.IntN(3)]
 			c.elect(address)
-			c.nodes[address].isDown, c.nodes[address].isSilent = random.IntN(4) == 0, random.IntN(4) == 0
+			c.nodes[address].isDown, c.nodes[address].isUnresponsive = random.IntN(4) == 0, random.IntN(4) == 0
 		}
 		reads = append(reads, c.call(newRead(), time.Hour))
 		issuedBefore := c.lastTimestamp
@@ -304,7 +304,7 @@ func runRandomFaults(t *testing.T, seed uint64) []string {
 		c.Advance(10 * time.Millisecond)
 	}
 	for _, node := range c.nodes {
-		node.isDown, node.isSilent = false, false
+		node.isDown, node.isUnresponsive = false, false
 	}
 	c.Advance(2 * time.Minute)
 	requireSuccess(t, reads...)

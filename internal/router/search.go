@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// suspectAfter is the silence of a leader that starts a search. Requests still go to that leader
+	// suspectAfter is the time without a response from a leader that starts a search. Requests still go to that leader
 	// until another one answers, so a false suspicion costs only a ping.
 	suspectAfter = 100 * time.Millisecond
 	// The delay between the rounds of a search grows from minPingDelay to maxPingDelay, or to
@@ -34,7 +34,7 @@ func (r *Router) checkRoutes(now time.Duration) (isAwaited bool) {
 		switch {
 		case route.isSearching:
 			r.runSearchRound(route)
-		case route.isAwaited && now-route.silentSince >= r.getSuspicionDelay():
+		case route.isAwaited && now-route.awaitedSince >= r.getSuspicionDelay():
 			r.startSearch(route)
 		}
 		isAwaited = isAwaited || route.isAwaited

@@ -84,12 +84,12 @@ func TestTimestampNeedsAMajorityInTheTermOfTheOracle(t *testing.T) {
 		prepare     func(*fakeCluster)
 		isConfirmed bool
 	}{
-		"one silent follower":  {func(c *fakeCluster) { c.nodes["b"].isSilent = true }, true},
-		"single voter":         {func(c *fakeCluster) { c.voters, c.nodes["b"].term, c.nodes["c"].term = []uint64{1}, 1, 1 }, true},
-		"two silent followers": {func(c *fakeCluster) { c.nodes["b"].isSilent, c.nodes["c"].isSilent = true, true }, false},
-		"higher term":          {func(c *fakeCluster) { c.nodes["b"].term, c.nodes["c"].term = 1, 1 }, false},
-		"former voters":        {func(c *fakeCluster) { c.voters = []uint64{1, 4, 5} }, false},
-		"leader is no voter":   {func(c *fakeCluster) { c.voters = []uint64{2, 4, 5} }, false},
+		"one unresponsive follower":  {func(c *fakeCluster) { c.nodes["b"].isUnresponsive = true }, true},
+		"single voter":               {func(c *fakeCluster) { c.voters, c.nodes["b"].term, c.nodes["c"].term = []uint64{1}, 1, 1 }, true},
+		"two unresponsive followers": {func(c *fakeCluster) { c.nodes["b"].isUnresponsive, c.nodes["c"].isUnresponsive = true, true }, false},
+		"higher term":                {func(c *fakeCluster) { c.nodes["b"].term, c.nodes["c"].term = 1, 1 }, false},
+		"former voters":              {func(c *fakeCluster) { c.voters = []uint64{1, 4, 5} }, false},
+		"leader is no voter":         {func(c *fakeCluster) { c.voters = []uint64{2, 4, 5} }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster()

@@ -16,7 +16,7 @@ import (
 )
 
 // MaxWait is the longest that a leader holds a request behind a lock or in a retry queue before it
-// answers BLOCKED. A longer silence therefore suggests a failed leader.
+// answers BLOCKED. A longer delay therefore suggests a failed leader.
 const MaxWait = 500 * time.Millisecond
 
 // MaxQueueTime is the longest that a leader holds a request after it has answered QUEUED.

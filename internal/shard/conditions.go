@@ -74,7 +74,7 @@ func (l *leader) describeMismatch(key []byte, expected *wire.Condition) string {
 func (l *leader) failCondition(r request, startTS keyspace.Timestamp, key []byte, mismatch string) {
 	if !r.precedesOracleTS {
 		l.waitForOracle(r)
-	} else if l.admitRead(r, startTS, max(l.oracle.latestTS, l.lease.maxTS)) {
+	} else if l.tryStartRead(r, startTS, max(l.oracle.latestTS, l.lease.maxTS)) {
 		r.Fail(&wire.Error{Code: wire.ErrorCode_CONDITION_FAILED, Message: mismatch, Key: key})
 	}
 }

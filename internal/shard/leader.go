@@ -91,7 +91,7 @@ func (s *Shard) HandleCall(call rpc.Call) {
 		call.Fail(err)
 		return
 	}
-	s.leader.admitRequest(request{Call: call, deadline: s.config.Loop.Now() + rpc.MaxWait})
+	s.leader.dispatchOrPark(request{Call: call, deadline: s.config.Loop.Now() + rpc.MaxWait})
 }
 
 // newInternalRequest returns a request of the leader itself. Its ID is 0, so it gets no reply.

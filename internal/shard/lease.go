@@ -14,7 +14,7 @@ const leaseSpan keyspace.Timestamp = 1 << 32
 type lease struct {
 	appliedEnd  keyspace.Timestamp
 	proposedEnd keyspace.Timestamp
-	// limit is the highest timestamp that a request may carry without a check by the oracle.
+	// limit is the highest timestamp that a request may have without a check by the oracle.
 	// Invariant: at least proposedEnd, and at most leaseSpan above a timestamp that the oracle issued.
 	limit keyspace.Timestamp
 	// maxTS is at least every timestamp at which this leader served a read or applied a commit,
@@ -48,10 +48,10 @@ func (l *leader) completeLease(end keyspace.Timestamp) {
 
 func (l *leader) waitForLease(r request) { l.park(&l.lease.waiters, len(l.lease.waiters), r) }
 
-// admitRead reports whether r, of a transaction that started at startTS, may now examine the shard
+// tryStartRead reports whether r, of a transaction that started at startTS, may now examine the shard
 // at ts. Otherwise r has been refused or parked. Every lock that is applied after a true result
 // commits above ts.
-func (l *leader) admitRead(r request, startTS, ts keyspace.Timestamp) bool {
+func (l *leader) tryStartRead(r request, startTS, ts keyspace.Timestamp) bool {
 	if safePoint := l.watermarks.SafePoint; startTS < safePoint {
 		r.Fail(rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d is below safe point %d of shard %d", startTS, safePoint, l.config.Group))
 		return false

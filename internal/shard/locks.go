@@ -16,8 +16,8 @@ import (
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
-// maxSpareTxnCount bounds the memory that an idle shard keeps for reuse.
-const maxSpareTxnCount = 256
+// maxFreeTxnCount bounds the memory that an idle shard keeps for reuse.
+const maxFreeTxnCount = 256
 
 // preparedTxn is a record in state PREPARED. Its memory, which includes its mutations and
 // participants but not their keys and values, is reused after the Apply that decides it.
@@ -43,7 +43,7 @@ type leaderTxnState struct {
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
 	// release is the outcome, once known. Invariant: its Finalize is queued or proposed, so it
-	// precedes in the log every command that is admitted later.
+	// precedes in the log every command that is proposed later.
 	release *wire.FinalizeRequest
 	waiters []request
 }
@@ -93,8 +93,8 @@ type lockTable struct {
 	releasedPutKeys *btree.Set[string]
 	lockCount       int
 	byteCount       int
-	// removed holds the transactions that the current Apply has decided, and spares the cleared ones.
-	removed, spares []*preparedTxn
+	// removed holds the transactions that the current Apply has decided, and freeList the cleared ones.
+	removed, freeList []*preparedTxn
 }
 
 // keySeed makes the hashes of keys unpredictable. It affects no result.
@@ -121,9 +121,9 @@ func (t *lockTable) findLocks(key []byte, hash uint64) *lock {
 }
 
 func (t *lockTable) recycleRemoved() {
-	for _, txn := range t.removed[:min(len(t.removed), maxSpareTxnCount-len(t.spares))] {
+	for _, txn := range t.removed[:min(len(t.removed), maxFreeTxnCount-len(t.freeList))] {
 		*txn = preparedTxn{}
-		t.spares = append(t.spares, txn)
+		t.freeList = append(t.freeList, txn)
 	}
 	clear(t.removed)
 	t.removed = t.removed[:0]

@@ -48,8 +48,8 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 	return 0
 }
 
-// admitRequest dispatches r, or parks it until the oracle has checked its timestamp.
-func (l *leader) admitRequest(r request) {
+// dispatchOrPark dispatches r, or parks it until the oracle has checked its timestamp.
+func (l *leader) dispatchOrPark(r request) {
 	if getRequestTimestamp(r.Request) <= l.lease.limit {
 		l.dispatch(r)
 	} else {
@@ -132,7 +132,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 		return ts > oracleTS
 	})
 	for _, r := range slices.Concat(checked, arrived) {
-		l.admitRequest(r)
+		l.dispatchOrPark(r)
 	}
 	// Ending the sync only now lets the next one check all of the requests that were parked again.
 	if l.oracle.isInFlight = false; len(l.oracle.arrived) > 0 {

@@ -68,8 +68,8 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 		}
 	}
 	s.prefetchLocks()
-	for _, spare := range s.locks.spares[max(len(s.locks.spares)-prewriteCount, 0):] {
-		prefetch.Object(spare)
+	for _, txn := range s.locks.freeList[max(len(s.locks.freeList)-prewriteCount, 0):] {
+		prefetch.Object(txn)
 	}
 	for _, startTS := range p.decided {
 		if txn := s.locks.getTxn(startTS); txn != nil {
@@ -83,7 +83,7 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 	p.reset()
 }
 
-// prefetchOrigins loads what the leader has kept of commands since it admitted them.
+// prefetchOrigins loads what the leader has kept of commands since it proposed them.
 func prefetchOrigins(commands []*wire.ShardCommand, origins []request) {
 	for index, command := range commands {
 		prefetch.Object(command)

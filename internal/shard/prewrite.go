@@ -119,7 +119,7 @@ func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mut
 func (l *leader) completePrewrite(r request, result prewriteResult) {
 	switch {
 	case result.isLocked:
-		// The lock was applied after this prewrite was admitted.
+		// The lock was applied after this prewrite was proposed.
 		l.dispatch(r)
 		return
 	case result.err != nil:

@@ -13,9 +13,9 @@ import (
 const (
 	// maxEntrySize bounds a Raft entry, unless it holds a single larger command.
 	maxEntrySize = 1 << 20
-	// An idle leader keeps the buffers of an entry in flight and of a queued one, up to maxSpareSize.
-	maxSpareCount = 2
-	maxSpareSize  = 64 << 10
+	// An idle leader keeps the buffers of an entry in flight and of a queued one, up to maxFreeSize.
+	maxFreeCount = 2
+	maxFreeSize  = 64 << 10
 	// commandsField is the number of wire.ShardEntry.commands.
 	commandsField protowire.Number = 1
 )
@@ -27,20 +27,20 @@ type proposal struct {
 	origins  []request // Parallel to commands.
 }
 
-// proposalQueue holds the leader's commands from admission until they are applied, in log order.
+// proposalQueue holds the leader's commands from their proposal until they are applied, in log order.
 type proposalQueue struct {
 	entries       []*proposal
 	inFlightCount int // The first entries, which Raft has taken.
 	// queuedCount and queuedBytes measure the commands of the other entries.
 	queuedCount, queuedBytes int
-	spares                   []*proposal // Applied entries, for reuse.
+	freeList                 []*proposal // Applied entries, for reuse.
 }
 
 // push encodes command at once, while its request is in the processor's cache.
 func (q *proposalQueue) push(command *wire.ShardCommand, origin request) {
 	size := command.SizeVT()
 	if last := len(q.entries) - 1; last < q.inFlightCount || len(q.entries[last].data)+size > maxEntrySize {
-		q.entries = append(q.entries, takeSpare(&q.spares))
+		q.entries = append(q.entries, takeFree(&q.freeList))
 	}
 	entry := q.entries[len(q.entries)-1]
 	previousSize := len(entry.data)
@@ -68,11 +68,11 @@ func (q *proposalQueue) takeEntry() []byte {
 func (q *proposalQueue) removeOldest() {
 	applied := q.entries[0]
 	q.entries, q.inFlightCount = slices.Delete(q.entries, 0, 1), q.inFlightCount-1
-	if cap(applied.data) <= maxSpareSize && len(q.spares) < maxSpareCount {
+	if cap(applied.data) <= maxFreeSize && len(q.freeList) < maxFreeCount {
 		clear(applied.commands)
 		clear(applied.origins)
 		*applied = proposal{applied.data[:0], applied.commands[:0], applied.origins[:0]}
-		q.spares = append(q.spares, applied)
+		q.freeList = append(q.freeList, applied)
 	}
 }
 

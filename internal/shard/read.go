@@ -11,7 +11,7 @@ import (
 const maxResponseSize = 1 << 20
 
 func (l *leader) handleRead(r request, read *wire.ReadRequest) {
-	if !l.admitRead(r, read.Ts, read.Ts) || l.startPreload(r, read.Keys, read.Ts) {
+	if !l.tryStartRead(r, read.Ts, read.Ts) || l.startPreload(r, read.Keys, read.Ts) {
 		return
 	}
 	if l.intents.coversKeys(read.Ts, read.Keys...) {

@@ -32,7 +32,7 @@ func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
 }
 
 func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
-	txn := takeSpare(&s.locks.spares)
+	txn := takeFree(&s.locks.freeList)
 	txn.prewrite.CopyFrom(prewrite)
 	record.Participants = txn.prewrite.Participants
 	txn.record, txn.createdAt = record, s.appliedAt

@@ -7,19 +7,19 @@ import (
 
 // These bound the memory that an idle leader keeps for read responses.
 const (
-	maxSpareValueCount = 8
-	maxSpareValueSize  = 16 << 10
+	maxFreeValueCount = 8
+	maxFreeValueSize  = 16 << 10
 )
 
 // responseBuffer holds the most frequent responses without allocation. A Responder has encoded a
 // response when it returns, so each is valid only until the next is built.
 type responseBuffer struct {
-	response    wire.Response
-	status      wire.TxnStatus
-	statusBody  wire.Response_Status
-	read        wire.ReadResponse
-	readBody    wire.Response_Read
-	spareValues []*wire.Value // Each keeps the capacity of its Value.
+	response   wire.Response
+	status     wire.TxnStatus
+	statusBody wire.Response_Status
+	read       wire.ReadResponse
+	readBody   wire.Response_Read
+	freeValues []*wire.Value // Each keeps the capacity of its Value.
 }
 
 // buildStatus returns a response with record and err, which may be nil.
@@ -32,7 +32,7 @@ func (b *responseBuffer) buildStatus(record txnstate.Record, err *wire.Error) *w
 
 // addValue appends an empty value to the next read response.
 func (b *responseBuffer) addValue() *wire.Value {
-	value := takeSpare(&b.spareValues)
+	value := takeFree(&b.freeValues)
 	b.read.Values = append(b.read.Values, value)
 	return value
 }
@@ -46,9 +46,9 @@ func (b *responseBuffer) buildRead() *wire.Response {
 
 func (b *responseBuffer) clearValues() {
 	for _, value := range b.read.Values {
-		if cap(value.Value) <= maxSpareValueSize && len(b.spareValues) < maxSpareValueCount {
+		if cap(value.Value) <= maxFreeValueSize && len(b.freeValues) < maxFreeValueCount {
 			*value = wire.Value{Value: value.Value[:0]}
-			b.spareValues = append(b.spareValues, value)
+			b.freeValues = append(b.freeValues, value)
 		}
 	}
 	clear(b.read.Values)

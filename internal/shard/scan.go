@@ -13,7 +13,7 @@ import (
 const maxScanEntryCount = 4096
 
 func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
-	if !l.admitRead(r, scan.Ts, scan.Ts) {
+	if !l.tryStartRead(r, scan.Ts, scan.Ts) {
 		return
 	}
 	entries, pause := l.collectEntries(scan)

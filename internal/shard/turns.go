@@ -14,7 +14,7 @@ import (
 // turnTimeout ends a turn whose holder has not released it.
 const turnTimeout = 100 * time.Millisecond
 
-// turnQueue admits the retries of one contended key one at a time, oldest first. While it exists,
+// turnQueue serializes the retries of one contended key, oldest first. While it exists,
 // prewrites without a turn fail into it. It is advisory: a lost queue costs conflicts.
 type turnQueue struct {
 	holder    uint64
@@ -61,7 +61,7 @@ func (l *leader) handleReleaseTurn(r request, release *wire.ReleaseTurnRequest) 
 	r.Reply(new(wire.Response))
 }
 
-// endTurn admits the waiters up to and including the first exclusive one. Shared waiters take no
+// endTurn grants turns to the waiters up to and including the first exclusive one. Shared waiters take no
 // turn, or a single conflict on a busy counter would serialize all later adds.
 func (l *leader) endTurn(key string, queue *turnQueue) {
 	for len(queue.waiters) > 0 {

@@ -10,7 +10,7 @@ import (
 // the keys and ranges in (start_ts, commit_ts]. It also fails on a version above commit_ts, which
 // costs a rare retry and saves a walk through the key's history.
 func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
-	if !l.admitRead(r, validate.StartTs, validate.CommitTs) {
+	if !l.tryStartRead(r, validate.StartTs, validate.CommitTs) {
 		return
 	}
 	for _, key := range validate.Keys {
@@ -42,7 +42,7 @@ func (l *leader) validateRanges(r request, ranges []*wire.KeyRange) {
 		}
 		if pause.IsPaused() {
 			l.resumeAfterPause(r, pause, func(r request) {
-				if l.admitRead(r, validate.StartTs, validate.CommitTs) {
+				if l.tryStartRead(r, validate.StartTs, validate.CommitTs) {
 					l.validateRanges(r, append([]*wire.KeyRange{{Start: pause.GetResume(read.Start), End: read.End}}, ranges[index+1:]...))
 				}
 			})

@@ -1,7 +1,7 @@
 // Package transport implements the contracts of package rpc on TCP, with or without TLS.
 //
 // A connection starts as an HTTP/1.1 Upgrade of a request for Path, so it shares a node's only
-// listener with the HTTP endpoints. After that, each direction carries frames: three big-endian uint32
+// listener with the HTTP endpoints. After that, each direction consists of frames: three big-endian uint32
 // (the length and the frameTimes) and an encoded wire.Frame. A Pool sends requests and Raft messages;
 // a Server sends responses.
 //

@@ -18,11 +18,11 @@ import (
 // Path is where a node's HTTP listener serves the Server.
 const Path = "/primakv/transport"
 
-// SenderHeader carries PoolConfig.Name in the upgrade request. It is not authenticated.
+// SenderHeader contains PoolConfig.Name in the upgrade request. It is not authenticated.
 const SenderHeader = "Primakv-Sender"
 
 const (
-	// protocol is the value of the Upgrade header. It carries the version of the wire format.
+	// protocol is the value of the Upgrade header. It contains the version of the wire format.
 	protocol        = "primakv/2"
 	clusterIDHeader = "Primakv-Cluster-Id"
 

@@ -121,7 +121,7 @@ func (c frameCodec) visitRecords(data []byte, start Position, visit func(Positio
 	}
 }
 
-// findDurableEnd returns the highest position that a sync marker in data vouches for, or start.
+// findDurableEnd returns the highest position that a sync marker in data records as durable, or start.
 // It searches past invalid frames.
 func (c frameCodec) findDurableEnd(data []byte, start Position) Position {
 	durable := start

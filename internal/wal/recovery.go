@@ -123,7 +123,7 @@ func (l *FileLog) openSegments(starts []Position) error {
 func ignoreRecord(Position, []byte) {}
 
 // checkUnwritten verifies that the segments after the manifest's last one hold no frame, as after a
-// crash in startSegment. Otherwise the manifest is an old copy.
+// crash in startSegment. Otherwise the manifest is stale.
 func (l *FileLog) checkUnwritten(starts []Position) error {
 	for _, start := range starts {
 		data, err := durable.ReadFile(l.config.fileSystem, l.getSegmentPath(start))

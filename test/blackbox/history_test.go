@@ -37,7 +37,7 @@ func TestHistory(t *testing.T) {
 	runScenario(t, scenario{listFaults: (*faultInjector).listNodeFaults, generateUpdate: generateUpdate, updaterCount: *updaterCount})
 }
 
-// getNodeCount alternates by seed between 3 nodes, which all hold every shard, and 5, where a fault spares some shards.
+// getNodeCount alternates by seed between 3 nodes, which all hold every shard, and 5, where a fault affects only some shards.
 func getNodeCount() int { return 5 - 2*int(*seed%2) }
 
 func runScenario(t *testing.T, s scenario) {

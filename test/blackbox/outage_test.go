@@ -19,7 +19,7 @@ const (
 	blockedCallsPerTag = 1100
 )
 
-// TestUnreachableShardBlocksNoOther pauses two of five nodes. While more calls than the client admits
+// TestUnreachableShardBlocksNoOther pauses two of five nodes. While more calls than the client accepts
 // wait for the shards without a majority, its calls to the other shards must commit.
 func TestUnreachableShardBlocksNoOther(t *testing.T) {
 	t.Parallel()

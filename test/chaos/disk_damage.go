@@ -22,7 +22,7 @@ type diskDamage struct {
 
 var diskDamages = []diskDamage{
 	{name: "empty_disk", apply: func(directory string, _ *rand.Rand) error { return os.RemoveAll(directory) }},
-	{name: "old_copy", needsStaleCopy: true, apply: restoreStaleCopy},
+	{name: "stale_copy", needsStaleCopy: true, apply: restoreStaleCopy},
 	{name: "torn_log_tail", isPartial: true, apply: diskfault.TearLogTail},
 	{name: "corrupt_log_block", apply: diskfault.CorruptLogBlock},
 	{name: "corrupt_sstable_block", isLatent: true, isPartial: true, apply: diskfault.CorruptSSTables},

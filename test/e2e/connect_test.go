@@ -9,7 +9,7 @@ import (
 )
 
 func TestUnreachableCluster(t *testing.T) {
-	for name, address := range map[string]string{"refused": findFreeAddress(t), "silent": occupyAddress(t)} {
+	for name, address := range map[string]string{"refused": findFreeAddress(t), "unresponsive": occupyAddress(t)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var processes []*process

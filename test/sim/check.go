@@ -50,7 +50,7 @@ func (s *simulation) waitForRecovery() error {
 	if s.detectRepair() || !s.damaged.isLost {
 		return s.waitUntil(recoveryTimeout, s.checkReplicas)
 	}
-	s.addSpareMachines()
+	s.addReplacementMachines()
 	if s.waitUntil(recoverDelay, s.checkReplicas) != nil {
 		request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}}
 		for _, m := range s.machines {
@@ -66,9 +66,9 @@ func (s *simulation) waitForRecovery() error {
 
 func isUnconfirmed(replica *wire.ReplicaReport) bool { return replica.Status.Recovering }
 
-// addSpareMachines provides a usable node for each replica. A lost node counts as active until it
+// addReplacementMachines provides a usable node for each replica. A lost node counts as active until it
 // is drained, so it can raise the metadata group's replica count.
-func (s *simulation) addSpareMachines() {
+func (s *simulation) addReplacementMachines() {
 	unusableCount, removedCount := 0, 0
 	for _, m := range s.machines {
 		if m.isLost {

@@ -72,7 +72,7 @@ func (s *simulation) loseMachine(target *machine) func() {
 		}
 		if s.scheduler.Rand().IntN(2) == 0 {
 			s.settings.duration += 2 * time.Second // Leaves time for the next loss.
-			s.addSpareMachines()
+			s.addReplacementMachines()
 			s.removeNode(m)
 		}
 	}

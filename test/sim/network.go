@@ -115,11 +115,11 @@ func (e *endpoint) reportDisconnect(address string) {
 	}
 }
 
-// kill ends the process. Unless isSilent, as after a power loss, its connections are reset.
-func (e *endpoint) kill(isSilent bool) {
+// kill ends the process. Unless omitsReset, as after a power loss, its connections are reset.
+func (e *endpoint) kill(omitsReset bool) {
 	e.isDead = true
 	for _, peer := range e.network.endpoints {
-		if !isSilent && e.handler != nil {
+		if !omitsReset && e.handler != nil {
 			peer.reportDisconnect(e.address)
 		}
 	}

@@ -1,0 +1,13 @@
+package shard
+
+// takeFree removes and returns the last element of freeList, which is the most likely to be in the
+// processor's cache, or else returns a new element.
+func takeFree[T any](freeList *[]*T) *T {
+	last := len(*freeList) - 1
+	if last < 0 {
+		return new(T)
+	}
+	element := (*freeList)[last]
+	(*freeList)[last], *freeList = nil, (*freeList)[:last]
+	return element
+}
