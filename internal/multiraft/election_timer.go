@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"cmp"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// startupElectionTicks is the election timeout of the preferred node until it sees an election or
+// a leader. It is short so that this node wins when the last node of a starting cluster appears.
+const startupElectionTicks = 2
+
+const (
+	// slowLeaderTicks replaces the election timeout under a leader whose node is slow, and whose messages
+	// do not restart the timer. Its followers thus replace it even if it cannot transfer its leadership.
+	slowLeaderTicks = 2
+	// campaignSpacingTicks separates the followers' first campaigns, whatever the phases of their ticks.
+	campaignSpacingTicks = 2
+)
+
+// electionTimer replaces the timer of the Raft library, which draws its timeouts from crypto/rand.
+// See journal/election-timer.md.
+type electionTimer struct {
+	elapsedTicks        int
+	timeoutTicks        int
+	rankedTicks         int  // Unless it is 0, it replaces timeoutTicks for the first campaign after a leader timed out.
+	isStarting          bool // startupElectionTicks applies.
+	isCampaignScheduled bool
+}
+
+func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks = 0, 0 }
+
+func (r *replica) resetElectionTimer() {
+	minimum := r.worker.host.electionTicks
+	r.timer.restart()
+	r.timer.timeoutTicks = minimum + r.worker.loop.Rand().IntN(minimum*3/4+1)
+}
+
+func (r *replica) recordLeaderContact(leaderID uint64) {
+	r.leaderID, r.timer.isStarting = leaderID, false
+	if !r.shouldReplaceLeader() {
+		r.timer.restart()
+	}
+}
+
+func (r *replica) tickElectionTimer() {
+	timer := &r.timer
+	timer.elapsedTicks++
+	r.expireLeader()
+	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, timer.timeoutTicks) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
+		r.campaign()
+		r.checkRemoval()
+	}
+}
+
+// expireLeader forgets a leader that has timed out. The first follower in rank campaigns a tick later,
+// when the others have forgotten it too.
+func (r *replica) expireLeader() {
+	timeoutTicks := r.worker.host.electionTicks
+	if r.shouldReplaceLeader() {
+		timeoutTicks = slowLeaderTicks
+	}
+	if r.leaderID != 0 && r.timer.elapsedTicks >= timeoutTicks {
+		r.timer.rankedTicks = cmp.Or(r.timer.rankedTicks, r.timer.elapsedTicks+1+campaignSpacingTicks*r.getCampaignRank())
+		r.forgetLeader()
+	}
+}
+
+// shouldReplaceLeader reports whether the leader's node is slow, and this replica would serve faster.
+func (r *replica) shouldReplaceLeader() bool {
+	const slow = wire.HealthCondition_HEALTH_SLOW
+	return r.getCondition(r.leaderID) == slow && r.getCondition(r.id) != slow && r.isReadyToLead()
+}
+
+func (r *replica) isReadyToLead() bool {
+	return r.isVoter(r.id) && !r.hasApplyBacklog() && !r.needsRepair()
+}
+
+// getCampaignRank returns the number of replicas that should campaign before this one.
+func (r *replica) getCampaignRank() int {
+	if !r.isReadyToLead() {
+		return len(r.getDesiredNodes())
+	}
+	return r.getLeaderRank(r.id, keyspace.GetNodeID(r.leaderID))
+}
+
+// forgetLeader lets the replica grant votes, which Raft refuses while it knows a leader.
+func (r *replica) forgetLeader() {
+	if r.leaderID != 0 {
+		r.leaderID = 0
+		_ = r.raft.ForgetLeader() // It has no failure case.
+		r.worker.markDirty(r)
+	}
+}
