@@ -52,9 +52,19 @@ func TestBurstOfLargeRequests(t *testing.T) {
 	for index := range uint64(requestCount) {
 		client.SendRequest(server.address, newRead(index+1, key))
 	}
-	for range requestCount {
-		require.Equal(t, len(key), len(receive(t, client.responses).GetRead().Values[0].Value))
+	for answeredIDs := map[uint64]bool{}; len(answeredIDs) < requestCount; {
+		response := receive(t, client.responses)
+		if response.Error.GetCode() == wire.ErrorCode_BLOCKED {
+			// Two unsent responses exceed the connection's send share. See mustDefer.
+			client.SendRequest(server.address, newRead(response.Id, key))
+			continue
+		}
+		require.Nil(t, response.Error)
+		require.Equal(t, len(key), len(response.GetRead().Values[0].Value))
+		require.NotContains(t, answeredIDs, response.Id)
+		answeredIDs[response.Id] = true
 	}
+	require.Empty(t, client.disconnects)
 }
 
 func TestOversizedMessagesAreAnsweredWithTooLarge(t *testing.T) {
