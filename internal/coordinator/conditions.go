@@ -45,7 +45,7 @@ func (t *Txn) writeIf(operation wire.Operation, key, value, expected []byte) err
 	case !use.isOverwritten():
 		return fmt.Errorf("%w: cannot put a condition on key %q after an Add to it", ErrInvalidArgument, string(key))
 	case (use.mutation.Operation == wire.Operation_PUT) != (expected != nil) || !bytes.Equal(use.mutation.Value, expected):
-		return &ConditionFailedError{Key: bytes.Clone(key), detail: "the transaction's own write differs from the expected value"}
+		return &ConditionFailedError{Key: copyValue(key), detail: "the transaction's own write differs from the expected value"}
 	}
 	return t.bufferWrite(operation, key, value, nil)
 }

@@ -130,12 +130,13 @@ func newOutcomeUnknownError(id TxnID, cause error) error {
 	return &OutcomeUnknownError{ID: TxnID{StartTS: id.StartTS, Primary: bytes.Clone(id.Primary)}, Cause: hideRetryable(cause)}
 }
 
+// checkKey formats a copy of key, so that a caller's key does not escape to the heap.
 func checkKey(key []byte) error {
 	switch {
 	case len(key) == 0:
 		return fmt.Errorf("%w: key is empty", ErrInvalidArgument)
 	case len(key) > keyspace.MaxKeySize:
-		return fmt.Errorf("key %.32q... is %w: %d bytes, the limit is %d", key, ErrTooLarge, len(key), keyspace.MaxKeySize)
+		return fmt.Errorf("key %.32q... is %w: %d bytes, the limit is %d", string(key), ErrTooLarge, len(key), keyspace.MaxKeySize)
 	}
 	return nil
 }

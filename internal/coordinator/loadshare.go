@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -22,6 +23,9 @@ const (
 // the timestamps, which costs no message and does not change under overload. It is safe for concurrent use.
 type LoadShare struct {
 	thresholdGap int64 // The issued timestamps per timestamp of a client with exactly that share.
+	// isBelowThreshold is the result of isSmall. Every request of every loop reads it, so it is written,
+	// under mutex, only when it changes.
+	isBelowThreshold atomic.Bool
 
 	mutex      sync.Mutex
 	isDisabled bool // isSmall stays false.
@@ -55,19 +59,16 @@ func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	}
 	excess, limit := min(gap-s.thresholdGap, maxGapWeight*s.thresholdGap), historyLength*s.thresholdGap
 	s.highestTS, s.balance = max(ts, s.highestTS), max(-limit, min(s.balance+excess, limit))
+	if isSmall := s.balance >= 0 && !s.isDisabled; isSmall != s.isBelowThreshold.Load() {
+		s.isBelowThreshold.Store(isSmall)
+	}
 }
 
-func (s *LoadShare) isSmall() bool {
-	if s == nil {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.balance >= 0 && !s.isDisabled
-}
+func (s *LoadShare) isSmall() bool { return s != nil && s.isBelowThreshold.Load() }
 
 func (s *LoadShare) disable() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isDisabled = true
+	s.isBelowThreshold.Store(false)
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"bytes"
+
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/api/wire"
@@ -21,7 +23,8 @@ type queueScan struct {
 // earlier ones, so that n claims cost O(n). That may omit entries that have become free since, as
 // SkipLocked allows. The zero value is empty.
 type queueScanTable struct {
-	byStart btree.Map[string, *queueScan]
+	first         *queueScan // Most transactions scan at most one range, and so need no tree.
+	othersByStart btree.Map[string, *queueScan]
 	// liveKeys holds the keys with a buffered put or add. It is nil until a scan needs it.
 	liveKeys *btree.Set[string]
 }
@@ -37,13 +40,32 @@ func (q *queueScanTable) recordMutation(mutation *wire.Mutation) {
 	}
 }
 
+// findOrAddScan returns the record of the scans that start at keyRange.Start.
+func (q *queueScanTable) findOrAddScan(keyRange KeyRange) *queueScan {
+	if q.first == nil {
+		q.first = &queueScan{whole: keyRange, head: keyRange.Start}
+	}
+	if bytes.Equal(q.first.whole.Start, keyRange.Start) {
+		return q.first
+	}
+	record, exists := q.othersByStart.Get(aliasString(keyRange.Start))
+	if !exists {
+		record = &queueScan{whole: keyRange, head: keyRange.Start}
+		q.othersByStart.Set(aliasString(keyRange.Start), record)
+	}
+	return record
+}
+
+func (q *queueScanTable) iterateScans(yield func(*queueScan) bool) {
+	if q.first != nil && yield(q.first) {
+		q.othersByStart.Scan(func(_ string, record *queueScan) bool { return yield(record) })
+	}
+}
+
 // startScan records the SkipLocked scan s, and narrows its range if it is a forward scan.
 func (q *queueScanTable) startScan(s *Scan, keys *keyTable) {
-	record, exists := q.byStart.Get(aliasString(s.keyRange.Start))
-	if !exists {
-		record = &queueScan{whole: s.keyRange, head: s.keyRange.Start}
-		q.byStart.Set(aliasString(s.keyRange.Start), record)
-	} else if s.keyRange.endsAfter(record.whole) {
+	record := q.findOrAddScan(s.keyRange)
+	if s.keyRange.endsAfter(record.whole) {
 		record.whole = s.keyRange
 	}
 	if s.options.Reverse {

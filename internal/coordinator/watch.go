@@ -116,12 +116,11 @@ func (t *watchTask) finish(index int, err error) {
 // The transaction must have its StartTS.
 func (t *Txn) WatchConditions(keyRange KeyRange) []WatchCondition {
 	conditions := []WatchCondition{{Range: keyRange, AfterTS: t.startTS.Load()}}
-	t.queueScans.byStart.Scan(func(_ string, scan *queueScan) bool {
+	for scan := range t.queueScans.iterateScans {
 		if overlap := keyRange.intersect(scan.whole); !overlap.isEmpty() {
 			conditions = append(conditions, WatchCondition{Range: overlap})
 		}
-		return true
-	})
+	}
 	return conditions
 }
 
