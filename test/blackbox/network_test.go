@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
@@ -19,6 +20,7 @@ import (
 type network struct {
 	t         *testing.T
 	partition atomic.Pointer[partition]
+	sockets   socketTable
 }
 
 func newNetwork(t *testing.T) *network {
@@ -72,7 +74,8 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 		return
 	}
 	defer outbound.Close()
-	findSocket := sync.OnceValue(func() string { return findDialerSocket(inbound) })
+	openTime := time.Now()
+	findSocket := sync.OnceValue(func() string { return n.sockets.findDialerSocket(inbound, openTime) })
 	done := make(chan struct{}, 2)
 	forward := func(destination, source net.Conn) {
 		defer func() { done <- struct{}{} }()
@@ -110,15 +113,38 @@ func (p *partition) separates(socket string, target *node) bool {
 	return false
 }
 
-// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, or "" if it is closed.
-func findDialerSocket(connection net.Conn) string {
-	formatPort := func(address net.Addr) string { return fmt.Sprintf(":%04X", address.(*net.TCPAddr).Port) }
-	dialerPort, proxyPort := formatPort(connection.RemoteAddr()), formatPort(connection.LocalAddr())
-	table, _ := os.ReadFile("/proc/net/tcp") // TestOracleFaultHistory fails if no partition takes effect.
-	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); strings.HasSuffix(fields[1], dialerPort) && strings.HasSuffix(fields[2], proxyPort) {
-			return "socket:[" + fields[9] + "]"
-		}
+// socketTable is a copy of /proc/net/tcp that all connections share. A read lists every socket of the
+// machine, so one read per connection would occupy the CPUs for seconds.
+type socketTable struct {
+	mutex    sync.Mutex
+	content  string
+	readTime time.Time // The start of the read of content.
+}
+
+// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, which
+// was open at openTime. It returns "" if that end is closed.
+func (s *socketTable) findDialerSocket(connection net.Conn, openTime time.Time) string {
+	formatAddress := func(address net.Addr) string {
+		tcp := address.(*net.TCPAddr)
+		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
 	}
-	return ""
+	_, rest, isFound := strings.Cut(s.readAfter(openTime), formatAddress(connection.RemoteAddr())+" "+formatAddress(connection.LocalAddr()))
+	if !isFound {
+		return ""
+	}
+	const inodeIndex = 6 // Among the fields after the addresses.
+	line, _, _ := strings.Cut(rest, "\n")
+	return "socket:[" + strings.Fields(line)[inodeIndex] + "]"
+}
+
+// readAfter returns the result of a read that started after earliest.
+func (s *socketTable) readAfter(earliest time.Time) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.readTime.After(earliest) {
+		s.readTime = time.Now()
+		content, _ := os.ReadFile("/proc/net/tcp") // TestOracleFaultHistory fails if no partition takes effect.
+		s.content = string(content)
+	}
+	return s.content
 }
