@@ -14,6 +14,8 @@ const (
 	minSlowLatency = 50 * time.Millisecond
 	growthFactor   = 1.0625
 	checkInterval  = time.Second
+	// peakRateLifetime is the time constant of its decay, which outlasts a slow node.
+	peakRateLifetime = 20 * time.Second
 	// maxTimestampGap is below the range that a new leader of the oracle skips.
 	maxTimestampGap = 1 << 20
 )
@@ -23,12 +25,16 @@ const (
 //
 // It covers what a Window cannot: a shortage of the client's own CPU or link, and so many clients that one
 // request from each to each shard is too much. Latency may have other causes, so the limits of all clients
-// together never fall below stepsPerNode for each node.
+// together never fall below stepsPerNode for each node. Nor does a limit fall below what the client's recent
+// demand needs without being slow: its share would shrink with the limit, and the limit with the share.
 type ClientWindow struct {
 	Gate
 	clusterLimit float64
 	// The coordinator's share of the cluster's load is the ratio of these recent counts of timestamps.
 	ownCount, issuedCount float64
+
+	txnCount              int     // The transactions that have started in round, less those that waited at its start.
+	averageRate, peakRate float64 // Arrivals per second.
 
 	lowestLatency                   time.Duration
 	round                           round
@@ -44,7 +50,7 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 
 // RecordTimestamp counts a timestamp of this coordinator, which is issuedCount timestamps above its previous one.
 func (w *ClientWindow) RecordTimestamp(issuedCount uint64) {
-	if issuedCount > maxTimestampGap {
+	if w.txnCount++; issuedCount > maxTimestampGap {
 		return
 	}
 	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+float64(issuedCount)
@@ -67,7 +73,8 @@ func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
 	}
 	// Without a limit, there is no earlier change whose effect must be awaited.
 	if w.round.recordEnd(startedAt, now, w.inFlightCount) || math.IsInf(w.limit, 1) && now-w.round.start >= minRoundDuration {
-		w.setLimit(w.computeLimit())
+		w.updateRates(now - w.round.start)
+		w.setLimit(max(w.computeLimit(), w.peakRate*slowLatency.Seconds()))
 		w.round, w.stepCount, w.slowCount, w.fastCount = round{start: now}, 0, 0, 0
 		w.scheduleCheck()
 	}
@@ -83,6 +90,13 @@ func (w *ClientWindow) computeLimit() float64 {
 		return max(limit, w.limit)
 	}
 	return limit
+}
+
+func (w *ClientWindow) updateRates(roundDuration time.Duration) {
+	arrivalCount := max(w.txnCount+len(w.waiters), 0)
+	w.averageRate = (w.averageRate*minTrendInterval.Seconds() + float64(arrivalCount)) / (minTrendInterval + roundDuration).Seconds()
+	w.peakRate = max(w.peakRate*math.Exp(-roundDuration.Seconds()/peakRateLifetime.Seconds()), w.averageRate)
+	w.txnCount = -len(w.waiters)
 }
 
 func (w *ClientWindow) scheduleCheck() {

@@ -25,6 +25,7 @@ func startClientWindow(clientCount uint64) testClientWindow {
 		w.Enter()
 	}
 	w.RecordTimestamp(4 * maxTimestampGap)
+	scheduler.Advance(time.Hour) // The demand is low.
 	w.runRounds(0)
 	return w
 }
@@ -65,4 +66,19 @@ func TestBlockedStepsStopNoNewTxnForLong(t *testing.T) {
 	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
 	w.scheduler.Advance(2 * checkInterval)
 	require.True(t, hasStarted)
+}
+
+func TestLimitCoversTheDemandOfAClientWithASmallShare(t *testing.T) {
+	const arrivalsPerRound = 200
+	w := startClientWindow(1000)
+	w.runRounds(100)
+	for range 100 {
+		for range arrivalsPerRound {
+			w.Wait(0, func(*wire.Error) {})
+		}
+		w.RecordStep(w.scheduler.Now(), time.Second)
+		w.scheduler.Advance(minRoundDuration)
+	}
+	slowLatency := minSlowLatency + 16*time.Millisecond
+	require.InEpsilon(t, arrivalsPerRound*slowLatency.Seconds()/minRoundDuration.Seconds(), w.limit, 0.05)
 }
