@@ -39,6 +39,7 @@ type bottleneck struct {
 // beginStep may be repeated until endStep. The step has begun unless the result has a gate.
 func (t *Txn) beginStep() bottleneck {
 	load, window := &t.load, t.coordinator.clientWindow
+	t.coordinator.loadShare.recordDemand(window.CountDemand())
 	if !load.mayStart && t.startTS.Load() == 0 && !window.IsOpen() {
 		return bottleneck{anyShard, &window.Gate}
 	}

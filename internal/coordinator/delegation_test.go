@@ -28,6 +28,11 @@ func TestLoadShareFollowsTheNumberOfEqualClients(t *testing.T) {
 	require.True(t, recordGaps(share, 1000, 1000).isSmall())
 	require.True(t, recordGaps(share, 2000, 1).isSmall(), "a burst follows a stall")
 	require.False(t, recordGaps(share, historyLength, 1).isSmall())
+
+	recordGaps(share, 1000, 1000).recordDemand(maxDelegatedTxns - 1)
+	require.True(t, share.isSmall())
+	share.recordDemand(maxDelegatedTxns)
+	require.False(t, recordGaps(share, 2, 1000).isSmall(), "a busy client has a small share only because it is slow")
 }
 
 func (h *harness) forwardToShard4() {

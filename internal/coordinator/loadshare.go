@@ -16,6 +16,8 @@ const (
 	// minSkippedGap is the gap, in timestamps, from which the oracle has presumably skipped a range, as at a
 	// leader change.
 	minSkippedGap = 1 << 20
+	// maxDelegatedTxns running or waiting transactions fill a client's own batches, and would flood one node.
+	maxDelegatedTxns = 1024
 )
 
 // LoadShare tells whether a client runs less than half of a node's share of the cluster's transactions.
@@ -61,6 +63,17 @@ func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	s.highestTS, s.balance = max(ts, s.highestTS), max(-limit, min(s.balance+excess, limit))
 	if isSmall := s.balance >= 0 && !s.isDisabled; isSmall != s.isBelowThreshold.Load() {
 		s.isBelowThreshold.Store(isSmall)
+	}
+}
+
+// recordDemand makes the share large while the client has many transactions. Its share of the timestamps
+// would stay small for as long as one node limits its rate.
+func (s *LoadShare) recordDemand(txnCount int) {
+	if txnCount >= maxDelegatedTxns && s.isSmall() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.balance = -historyLength * s.thresholdGap
+		s.isBelowThreshold.Store(false)
 	}
 }
 

@@ -72,6 +72,9 @@ func (t *trend) recordArrival(now time.Duration) {
 // GetUsage returns the ratio of the work in flight to its limit.
 func (g *Gate) GetUsage() float64 { return float64(g.inFlightCount) / g.limit }
 
+// CountDemand returns the work in flight plus the waiting transactions.
+func (g *Gate) CountDemand() int { return g.inFlightCount + len(g.waiters) }
+
 // IsOpen reports whether a transaction may proceed without calling Wait.
 func (g *Gate) IsOpen() bool { return len(g.waiters) == 0 && g.hasRoom() }
 
