@@ -112,3 +112,15 @@ The readers are now at the rate that the 3 s force, so a higher cost would not s
 
 The rule that refuses once the backlog equals half of the timeout at the recent peak rate gained nothing in the table above. On a
 fleet at half of its capacity, it refused 10,689 transactions in the first seconds of one generator, which had no peak rate yet.
+
+## Two feedback loops that starved one client
+
+At 800,000 txn/s offered to a fleet, single generators got 6 to 200 of their 33,000 txn/s for 5 to 10 s, even after the others had
+finished. At 400,000, one generator fell 3.6 s behind once. Both the client's limit and its choice to delegate followed its
+share of the timestamps. We had written that this share "does not change under overload". It does: it is a result of both decisions.
+
+| change | 800,000 offered, 25 to 30 s, one run each |
+| --- | --- |
+| none (with predicted overloads) | 643,000 txn/s, 7.6 million failed, warm-up included |
+| no prediction; the limit covers the peak arrival rate times the slow latency | 647,000 txn/s, 2.5 million failed; a generator still had 6 txn/s |
+| a client with 1,024 transactions in progress does not delegate | see [fleet-tail.md](fleet-tail.md) |
