@@ -23,10 +23,17 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	return c.fetchStatus(ctx, maySuggestFalseOutage)
 }
 
-// GetConfirmedStatus is GetStatus, except that it reports a ready cluster only after asking every
-// node. The metadata leader goes on using the last report of a node for seconds after its failure.
+// GetConfirmedStatus is GetStatus, except that it also asks every node if the cluster seems ready or
+// all nodes seem live. The metadata leader goes on using the last report of a node for seconds after
+// its failure, and a replica may have caught up since its last report.
 func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	return c.fetchStatus(ctx, func(status *wire.ClusterStatus) bool { return status.Ready || maySuggestFalseOutage(status) })
+	return c.fetchStatus(ctx, func(status *wire.ClusterStatus) bool {
+		return status.Ready || areAllNodesLive(status) || maySuggestFalseOutage(status)
+	})
+}
+
+func areAllNodesLive(status *wire.ClusterStatus) bool {
+	return !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return !node.Live })
 }
 
 func maySuggestFalseOutage(status *wire.ClusterStatus) bool {
@@ -71,7 +78,7 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 
 // mayBeTransferringLeadership reports whether a group lacks a leader although every node is live.
 func mayBeTransferringLeadership(status *wire.ClusterStatus) bool {
-	return hasLeaderlessGroup(status) && !slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool { return !node.Live })
+	return hasLeaderlessGroup(status) && areAllNodesLive(status)
 }
 
 // assembleStatus asks every node of clusterMap for its report.
