@@ -43,3 +43,14 @@ any read that started after they were opened. No limit, seed or assertion change
 | --- | --- | --- |
 | one read per connection | 18 | 27 to 47 s, and 74 s in the failed run |
 | shared reads | 10 | 18 to 23 s |
+
+## Two failures on a busy machine
+
+**`TestStatusFollowsAPausedNode`** saw `"ready": false` just after the cluster had been confirmed as ready. The confirmation
+had asked every node, but the next `status` returned the metadata leader's older reports, in which replicas were "catching up".
+`status` now also asks every node when all seem live. Of 160 new clusters, each asked three times, 77 reported a problem before
+the change and none after it. The cost is one request per node and status during a rebalance, as in a healthy cluster.
+
+**`TestWaitAndClaim/one_wake-up`** counted 6 wake-ups for one job, with a limit of 3. It enqueued once every worker had started
+its first attempt, and an attempt that finds nothing passes the entry's offer on, by design. The test now enqueues once all 200
+workers wait, with the same limit. In 80 s of repetitions, the old test failed 6 times and the new one never.
