@@ -67,10 +67,10 @@ func (c *partitionCache) recordWriter(txn Txn) {
 	c.latestWriterTS = max(c.latestWriterTS, startTS)
 }
 
-func (c *partitionCache) postponeRefresh() {
+func (c *partitionCache) setRefreshTime(refreshAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refreshAt = time.Now().Add(partitionRefreshInterval)
+	c.refreshAt = refreshAt
 }
 
 // decodePartitionCount returns 0 for an absent or malformed value, which the next writer replaces.
@@ -115,11 +115,12 @@ func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant str
 	if time.Until(refreshAt) > 0 {
 		return count, nil
 	}
-	if !refreshAt.IsZero() {
-		// Concurrent claims use the cached counts, also while their shard is unavailable.
-		q.partitions.postponeRefresh()
-	}
+	// Concurrent claims use the cached counts. They would otherwise all scan the same shard.
+	q.partitions.setRefreshTime(time.Now().Add(partitionRefreshInterval))
 	err := q.loadPartitionCounts(ctx, txn)
+	if err != nil && refreshAt.IsZero() {
+		q.partitions.setRefreshTime(refreshAt)
+	}
 	count, _ = q.partitions.getCount(tenant)
 	return count, err
 }
@@ -132,7 +133,7 @@ func (q *Queue) loadPartitionCounts(ctx context.Context, txn Txn) error {
 		}
 		q.partitions.storeCount(txn, string(pair.Key[len(prefix):]), decodePartitionCount(pair.Value))
 	}
-	q.partitions.postponeRefresh()
+	q.partitions.setRefreshTime(time.Now().Add(partitionRefreshInterval))
 	return nil
 }
 
