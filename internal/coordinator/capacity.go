@@ -77,6 +77,11 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 // waitForCapacity calls resume once b.gate, which is not nil, has room. It calls fail instead if the
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
+	// The client's window counts no wait for a shard, or one slow shard would fill it.
+	wasInStep := t.load.isInStep
+	if t.load.isInStep = false; wasInStep {
+		t.coordinator.clientWindow.Leave()
+	}
 	b.gate.Wait(t.options.Timeout, func(failure *wire.Error) {
 		switch {
 		case t.isReleased || t.coordinator.isClosed:
@@ -87,6 +92,9 @@ func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 			fail(convertError(b.shard, failure))
 		default:
 			t.load.mayStart, t.load.hasWaited = true, b.shard != anyShard
+			if wasInStep {
+				t.beginStep()
+			}
 			resume()
 		}
 	})
