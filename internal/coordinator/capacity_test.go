@@ -22,10 +22,12 @@ func TestCommitTakesNoLockWhileAWindowIsFull(t *testing.T) {
 	h.fillWindow(2)
 	h.commit(h.put(h.begin(Options{}), key1, key2))
 	h.expectSent()
+	require.Zero(t, h.coordinator.clientWindow.CountDemand(), "a wait for a shard does not fill the client's window")
 	h.commit(h.put(h.begin(Options{}), key1))
 	h.expectSent("prewrite@1")
 	h.windows[2].Leave()
 	h.expectSent("prewrite@1", "prewrite@2")
+	require.Equal(t, 2, h.coordinator.clientWindow.CountDemand())
 }
 
 func TestTxnWaitsForOneWindowOnly(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 
 // LoadShare tells whether a client runs less than half of a node's share of the cluster's transactions.
 // A node then batches its requests better than the client itself. The measure is the client's share of
-// the timestamps, which costs no message and does not change under overload. It is safe for concurrent use.
+// the timestamps, which costs no message. It is safe for concurrent use.
 type LoadShare struct {
 	thresholdGap int64 // The issued timestamps per timestamp of a client with exactly that share.
 	// isBelowThreshold is the result of isSmall. Every request of every loop reads it, so it is written,
