@@ -78,8 +78,8 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 	// The client's window counts no wait for a shard, or one slow shard would fill it.
-	wasInStep := t.load.isInStep
-	if t.load.isInStep = false; wasInStep {
+	if t.load.isInStep {
+		t.load.isInStep = false // resume begins the step again.
 		t.coordinator.clientWindow.Leave()
 	}
 	b.gate.Wait(t.options.Timeout, func(failure *wire.Error) {
@@ -92,9 +92,6 @@ func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 			fail(convertError(b.shard, failure))
 		default:
 			t.load.mayStart, t.load.hasWaited = true, b.shard != anyShard
-			if wasInStep {
-				t.beginStep()
-			}
 			resume()
 		}
 	})
