@@ -24,6 +24,8 @@ type mapCache struct {
 	// unlistedLeader is a leader that current does not list, or "". It gets the next request, because
 	// all of nodeAddresses and the seeds may be about to leave the cluster.
 	unlistedLeader string
+	// The addresses that have had no request in the current pass over nodeAddresses or the seeds.
+	unaskedNodes, unaskedSeeds []string
 
 	isRequesting  bool
 	requestCount  int
@@ -60,6 +62,9 @@ func (r *Router) SetClusterMap(clusterMap *wire.ClusterMap) {
 	current := r.maps.current
 	if len(clusterMap.GetGroups()) == 0 || current != nil && (clusterMap.ClusterId != current.ClusterId || clusterMap.Version < current.Version) {
 		return
+	}
+	if clusterMap.Version > current.GetVersion() {
+		r.maps.unaskedNodes = nil
 	}
 	r.maps.current, r.maps.nodeAddresses = clusterMap, nil
 	addressByID := make(map[uint32]string, len(clusterMap.Nodes))
@@ -137,9 +142,21 @@ func (r *Router) chooseMapSource() string {
 	case len(addresses) == 0:
 		return r.seeds[r.maps.requestCount%len(r.seeds)]
 	case len(r.seeds) > 0 && r.maps.requestCount%2 == 0:
-		addresses = r.seeds
+		return r.drawAddress(&r.maps.unaskedSeeds, r.seeds)
 	}
-	return addresses[r.loop.Rand().IntN(len(addresses))]
+	return r.drawAddress(&r.maps.unaskedNodes, addresses)
+}
+
+// drawAddress removes a random element of unasked, which it refills from addresses when it is empty. Sampling
+// without replacement bounds the number of requests until the only reachable address gets one.
+func (r *Router) drawAddress(unasked *[]string, addresses []string) string {
+	if len(*unasked) == 0 {
+		*unasked = slices.Clone(addresses)
+	}
+	index := r.loop.Rand().IntN(len(*unasked))
+	address := (*unasked)[index]
+	*unasked = slices.Delete(*unasked, index, index+1)
+	return address
 }
 
 func (r *Router) expireMapWaiters(now time.Duration) {

@@ -107,6 +107,20 @@ func TestMovedGroupIsFoundThroughTheMap(t *testing.T) {
 	require.EqualValues(t, 2, c.router.ClusterMap().Version)
 }
 
+func TestMapRefreshAsksEveryNodeBeforeRepeatingOne(t *testing.T) {
+	for seed := range uint64(100) {
+		c := newClusterWithoutMap(seed, "a", "b", "c")
+		c.router.SetClusterMap(c.clusterMap)
+		c.nodes["a"].isDown, c.nodes["b"].isDown, c.nodes["c"].isDown = true, true, true
+		c.elect("d")
+		c.clusterMap = newClusterMap(2, 4)
+		read := c.call(newRead(), longTimeout)
+		c.Advance(10 * time.Second)
+		requireSuccess(t, read)
+		require.LessOrEqual(t, c.countSent(isMapRequest), 2*len(c.nodes), "every second request goes to a seed")
+	}
+}
+
 // A redirect to an unlisted node may be the last notice before all listed nodes and seeds are gone.
 func TestLeaderOutsideTheMapIsAskedForTheMap(t *testing.T) {
 	c := newClusterWithoutMap(1, "a")
