@@ -81,3 +81,25 @@ txn/s against 52,000, 59,700 and 63,600, and `claim` 61,400, 60,400 and 63,100 a
 At 120,000 txn/s, the medians were 5.5 ms for a timestamp, 5.8 for a read, and 13 for a prewrite or a commit, of which the leader
 took 6. The 90th percentile of a prewrite was 20 ms, and a transaction waits for the slowest of 3.7. An `fdatasync` took 0.16 ms.
 The rest is the network, whose round trip is highest on machines whose host withholds CPUs: 5.5 ms with 0.9 cores withheld, 2.8 ms with none.
+
+## On the full fleet
+
+48 servers, 24 generators, 400,000 txn/s over 2 billion keys, with conditional writes. Settings alternated every 3 s. Cells are
+the median p50 and p99 of six periods in the first run and four in the second.
+
+| linger, in queueing delays | first run | second run |
+| --- | --- | --- |
+| 1/3 | 70.4, 164 | |
+| 1 | 53.9, 132 | 53.5, 131 |
+| 1, and none between nodes | 51.5, 121 | 52.0, 130 |
+| the same with 3 Raft entries in flight | 51.7, 127 | |
+| **1.5**, none between nodes | | 48.6, 122 |
+| 2, none between nodes | | 47.2, 127 |
+
+We expected a shorter linger to win, since stolen CPU time causes much of the delay. It lost by 30%: a connection's packets also delay
+its neighbours. The factor is now 1.5. The small cluster above probably pays a few milliseconds for that; it was not measured again
+in alternation. Exempting connections between nodes gained 3 to 4% and was not kept, because they also batch forwarded requests.
+
+**Acknowledging a Raft append on the connection that brought it** should have saved TCP's bare acknowledgements, which we estimated at 30% of
+a server's packets. Built and alternated every 4 s on 24 servers at 200,000 txn/s, it saved 4% of the segments and 1% of the CPU, and p50 went from 36.1 to
+35.1 ms but p99 from 93 to 101. Not kept.

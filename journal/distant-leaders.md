@@ -39,3 +39,8 @@ after a minute and passed on its leaderships at 6 ms. The cluster had p99 200 to
 while that node stayed at 8 to 11 ms. That is one run each, not an alternation: we do not control the host.
 
 On 48 machines at 400,000 txn/s, 10 nodes declined within 30 s. They included the five with the most stolen time.
+
+## Cost
+
+With the final version, that fleet had 61 to 83 such verdicts and 357 to 442 elections in 5 minutes, because the stolen time moves between
+machines. No transaction failed. On 6 machines, a bulk load of 198 s moved no leadership; before the detector knew of bulk loads, one caused 210 elections.
