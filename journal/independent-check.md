@@ -435,3 +435,55 @@ The removed tests of `multiraft` were compared with their successors by name onl
 
 Not checked: `WaitAndClaim` in a history, a hung sync or a power loss, a marker on a former host, gRPC and TLS. No counter was read to show that
 a relay was used. The changes to Raft, recovery and the router were not reviewed.
+
+## Eighth check
+
+Three rounds on fresh seeds, by a checker who had written none of the code. **No run violated P1 to P7. One simulator seed found a liveness bug,
+which is fixed** (finding 19). One scenario failed on this machine's descriptor limit (finding 20).
+
+| | `746c8f3` | `d71d9e3` | `d3afaef`, with the fix |
+| --- | --- | --- | --- |
+| black-box seeds, all passed | 8001 to 8008, 8011 to 8016 | 8101 to 8108 | 8201 to 8208 |
+| their faults; attempts; commits | 133; 1,459,243; 263,073 | 50; 303,993; 82,217 | 69; 573,886; 170,540 |
+| simulator seeds | 31,000,001 to 31,015,000 | 31,100,001 to 31,103,000 | 31,200,001 to 31,204,000 |
+| of which with `-tags invariants` | 8,000 | 1,500 | 2,000 |
+| failed | **31,013,611** | none | none |
+| seeds of the 8 fault scenarios, all passed | 8001 to 8003 | 8101, 8102 | 8201 |
+| their checked transactions | 816,142 | 674,737 | 337,330 |
+| seed of the interference scenarios | 8001 | 8101 | 8201 |
+| the 23 other than `polled-restart` | passed | passed | passed |
+| `polled-restart` on 6 nodes; on 3 | **failed**; passed | **failed**; passed | not run; passed |
+
+The first eight black-box seeds of a round are, in order: degradation (`-duration 60s -cold-keys 40000 -memory-limit 128MiB`, with repairs in each round),
+large writes, `TestHistory`, oracle, disk loss, deletion, growth, and `TestHistory` with 3,000 updaters for 20 s. The others among them ran for 60 s in the first round
+and 30 s later. Seeds 8011 to 8016 are oracle histories of 15 s on 2 CPUs.
+
+The runs shared 20 CPUs at load averages of up to 256, with their data in memory. **They check answers, not latency**: p99 reached several seconds before any fault.
+
+19. **A client could miss its only live node for an unbounded time.** Seed 31,013,611 reported a lost wake-up, at `d71d9e3` too. Four machines were lost, among them all
+    of the client's seeds and three of the four nodes in its map. `chooseMapSource` sampled with replacement, and 18 requests in 20 s all went to dead addresses.
+    It now samples without replacement, so each of `n` nodes is asked once in a pass of `2n` requests. At about one request per second, that is still slow if few of many nodes survive.
+    The fix changes that seed's faults, so its passing is no evidence. `TestMapRefreshAsksEveryNodeBeforeRepeatingOne` failed before the fix. The checker wrote both.
+20. **`polled-restart` failed on its default of 6 nodes**, with 1,356 and 1,570 violations. The five printed messages of each run are `too many open files` in the runner:
+    5,000 clients need up to 30,000 sockets, and the hard limit was 20,000. The scenario is unchanged, and unchecked on 6 nodes. Its [earlier runs](load-control.md#idle-clients) had 3.
+21. `TestDelayedConnectionIsKept` had been reported as intermittent, without its output or commit. It fails 16 of 53 runs at the parent of `24fab15`, and 0 of 160 at that commit.
+    Before it, the blocked handler of a parallel test delayed all writes of the process, acknowledgements included. More than 4,000 runs at `746c8f3` and later passed, 453 of them under SIGSTOP.
+    So the report probably predates that fix. Without the fix, today's test passed 52 runs, and only `TestConnectionWithABusyHandlerIsKept` did not always finish.
+22. Finding 18 was a race in the test: it enqueued while first attempts were running, and each empty scan passes an entry's offer on. Side by side under load, the old test
+    failed 33 of 149 runs, with up to 60 attempts, and that of `85a7f02` none of 150. So one job wakes one worker only while no other worker scans.
+
+### Reviewed changes
+
+| change | judgement |
+| --- | --- |
+| `e218150`, `7c2240f`: findings 15 and 16 | No defect found. Only the first failed condition of a prewrite is compared with the snapshot. |
+| `5214e8e`, `696a7ff`, `e120805`: the [review of replication](replication-review.md) | No defect found. The second changes only the marker's upper bound, so a disk that lacks a promise is still distrusted. |
+| `0630882`, `93bb400`, `6152fdf`, `5b4965a`, `d71d9e3`: load control | No wrong answer or leaked count found. Since `5b4965a`, transactions that wait for a shard no longer count toward `maxDelegatedTxns`. |
+| `0d5409e`: one claim loads the partition counts | A concurrent first claim can miss a partition that another user added, within the documented 10 s. |
+| `d4da2a9` repeats a `BLOCKED` read in the test of a burst | As strict. All six values are still required, and now also distinct IDs and no disconnect. |
+| `85a7f02` enqueues once all workers wait | The limit is the same. No test bounds the wake-ups during concurrent scans. |
+| `d87b45d` shares the reads of the socket table | As strict. A connection uses only a read that began after it was opened. |
+
+The [gateway `Wait` that did not fire](test-tools.md#a-wait-that-did-not-fire-on-2-cpus) did not recur in nine oracle histories, and a review of the watch sessions found no lost event. Its cause remains inferred.
+
+Not checked: a power loss, real disks, TLS in a history, and every latency target.
