@@ -4,6 +4,8 @@
 oracle for every transaction, so each of a transaction's dozen requests was its own packet. The target was 20,000 txn/s on 12 nodes
 from 1,000 clients, at twice one client's p99 and 1.5 times its server CPU.
 
+The fleet's results are in [fleet-tail.md](fleet-tail.md).
+
 ## Designs
 
 An exchange is a request and its response between a client and a node. These counts are computed for the mix of `jobqueue`.
