@@ -206,9 +206,13 @@ func (x *TxnStatus) GetLockExpired() bool {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 asks for the latest values. A leader that would have to wait returns an empty response instead.
+	Ts   uint64   `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// If set, the response has a validity, which begins here unless a returned key has changed since.
+	// Required if ts is 0.
+	SinceTs       uint64 `protobuf:"varint,3,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,10 +261,18 @@ func (x *ReadRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *ReadRequest) GetSinceTs() uint64 {
+	if x != nil {
+		return x.SinceTs
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The values of a non-empty prefix of the keys. The sender requests the remainder again.
-	Values        []*Value `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Values        []*Value  `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Validity      *Validity `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +314,75 @@ func (x *ReadResponse) GetValues() []*Value {
 	return nil
 }
 
+func (x *ReadResponse) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
+// Validity is a closed interval of timestamps at which the keys of a response have the returned values.
+type Validity struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	FirstTs uint64                 `protobuf:"varint,1,opt,name=first_ts,json=firstTs,proto3" json:"first_ts,omitempty"`
+	LastTs  uint64                 `protobuf:"varint,2,opt,name=last_ts,json=lastTs,proto3" json:"last_ts,omitempty"`
+	// No later leader has acknowledged a prewrite before the oracle passed this timestamp.
+	LeaseEnd      uint64 `protobuf:"varint,3,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Validity) Reset() {
+	*x = Validity{}
+	mi := &file_wire_txn_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Validity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Validity) ProtoMessage() {}
+
+func (x *Validity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Validity.ProtoReflect.Descriptor instead.
+func (*Validity) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Validity) GetFirstTs() uint64 {
+	if x != nil {
+		return x.FirstTs
+	}
+	return 0
+}
+
+func (x *Validity) GetLastTs() uint64 {
+	if x != nil {
+		return x.LastTs
+	}
+	return 0
+}
+
+func (x *Validity) GetLeaseEnd() uint64 {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return 0
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -316,7 +397,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +409,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +422,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Value) GetValue() []byte {
@@ -383,7 +464,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +476,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +489,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -427,21 +508,25 @@ func (x *KeyRange) GetEnd() []byte {
 
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The transaction's start timestamp, which also owns the reservations of skip_locked.
+	// As in ReadRequest. It may be 0 only with skip_locked.
 	Ts    uint64    `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	Range *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	// The most entries to return; at least 1.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Reverse       bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	KeysOnly      bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	SkipLocked    bool   `protobuf:"varint,6,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	Limit      uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse    bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	KeysOnly   bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	SkipLocked bool   `protobuf:"varint,6,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
+	// As in ReadRequest. Ignored without skip_locked.
+	SinceTs uint64 `protobuf:"varint,7,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	// Identifies the transaction in the reservations of skip_locked. The default is ts.
+	Owner         uint64 `protobuf:"fixed64,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +538,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +551,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanRequest) GetTs() uint64 {
@@ -511,20 +596,35 @@ func (x *ScanRequest) GetSkipLocked() bool {
 	return false
 }
 
+func (x *ScanRequest) GetSinceTs() uint64 {
+	if x != nil {
+		return x.SinceTs
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyValue            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The part of the range that was not examined. Absent if the scan reached its end.
 	Remainder *KeyRange `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The lowest possible key of the range has a retry queue. Not set for skip_locked.
-	Queued        bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued        bool      `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Validity      *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +636,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +649,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanResponse) GetEntries() []*KeyValue {
@@ -573,6 +673,13 @@ func (x *ScanResponse) GetQueued() bool {
 	return false
 }
 
+func (x *ScanResponse) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -583,7 +690,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +702,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +715,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -632,14 +739,16 @@ type Mutation struct {
 	Blind bool   `protobuf:"varint,4,opt,name=blind,proto3" json:"blind,omitempty"`
 	Key   []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// PUT: the value. ADD: the delta as 8 little-endian bytes.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// If set, the PUT or DELETE conflicts with the versions above this timestamp, which is below start_ts.
+	ReadTs        uint64 `protobuf:"varint,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +760,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +773,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -695,6 +804,13 @@ func (x *Mutation) GetValue() []byte {
 	return nil
 }
 
+func (x *Mutation) GetReadTs() uint64 {
+	if x != nil {
+		return x.ReadTs
+	}
+	return 0
+}
+
 // Condition is what the latest committed value of a key must be for its PUT or DELETE to be locked.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +825,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +837,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +850,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetMutationIndex() uint32 {
@@ -784,7 +900,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +912,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +925,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrewriteRequest) GetStartTs() uint64 {
@@ -883,18 +999,20 @@ func (x *PrewriteRequest) GetConditions() []*Condition {
 }
 
 type ValidateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	CommitTs      uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Ranges        []*KeyRange            `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	CommitTs uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	Keys     [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Ranges   []*KeyRange            `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If set, the check begins at this timestamp, which is below start_ts.
+	ReadTs        uint64 `protobuf:"varint,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1024,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1037,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ValidateRequest) GetStartTs() uint64 {
@@ -950,6 +1068,13 @@ func (x *ValidateRequest) GetRanges() []*KeyRange {
 	return nil
 }
 
+func (x *ValidateRequest) GetReadTs() uint64 {
+	if x != nil {
+		return x.ReadTs
+	}
+	return 0
+}
+
 type CommitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -961,7 +1086,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1098,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1111,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -1022,7 +1147,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1159,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1172,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortRequest) GetStartTs() uint64 {
@@ -1081,7 +1206,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1218,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1231,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusRequest) GetStartTs() uint64 {
@@ -1137,7 +1262,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1274,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1287,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinalizeRequest) GetStartTs() uint64 {
@@ -1204,7 +1329,7 @@ type InspectLockRequest struct {
 
 func (x *InspectLockRequest) Reset() {
 	*x = InspectLockRequest{}
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1341,7 @@ func (x *InspectLockRequest) String() string {
 func (*InspectLockRequest) ProtoMessage() {}
 
 func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1354,7 @@ func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectLockRequest.ProtoReflect.Descriptor instead.
 func (*InspectLockRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InspectLockRequest) GetStartTs() uint64 {
@@ -1256,7 +1381,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1393,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1406,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{17}
+	return file_wire_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeartbeatRequest) GetStartTs() []uint64 {
@@ -1305,7 +1430,7 @@ type AcquireTurnRequest struct {
 
 func (x *AcquireTurnRequest) Reset() {
 	*x = AcquireTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1442,7 @@ func (x *AcquireTurnRequest) String() string {
 func (*AcquireTurnRequest) ProtoMessage() {}
 
 func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1455,7 @@ func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTurnRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{18}
+	return file_wire_txn_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireTurnRequest) GetKey() []byte {
@@ -1364,7 +1489,7 @@ type ReleaseTurnRequest struct {
 
 func (x *ReleaseTurnRequest) Reset() {
 	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1501,7 @@ func (x *ReleaseTurnRequest) String() string {
 func (*ReleaseTurnRequest) ProtoMessage() {}
 
 func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1514,7 @@ func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{19}
+	return file_wire_txn_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseTurnRequest) GetKey() []byte {
@@ -1407,16 +1532,17 @@ func (x *ReleaseTurnRequest) GetTicket() uint64 {
 }
 
 type ReleaseReservationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owner, as in ScanRequest.
+	StartTs       uint64   `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1554,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1567,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{20}
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -1468,7 +1594,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1606,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1619,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -1514,7 +1640,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1652,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1665,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -1568,7 +1694,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1706,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1719,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -1634,12 +1760,18 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x12\"\n" +
 	"\rmin_commit_ts\x18\x04 \x01(\x04R\vminCommitTs\x12!\n" +
-	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\"1\n" +
+	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\"L\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\";\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
+	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\"o\n" +
 	"\fReadResponse\x12+\n" +
-	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\"e\n" +
+	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\x122\n" +
+	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\"[\n" +
+	"\bValidity\x12\x19\n" +
+	"\bfirst_ts\x18\x01 \x01(\x04R\afirstTs\x12\x17\n" +
+	"\alast_ts\x18\x02 \x01(\x04R\x06lastTs\x12\x1b\n" +
+	"\tlease_end\x18\x03 \x01(\x04R\bleaseEnd\"e\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x18\n" +
@@ -1647,7 +1779,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06queued\x18\x04 \x01(\bR\x06queued\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb9\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xea\x01\n" +
 	"\vScanRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x14\n" +
@@ -1655,19 +1787,23 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1f\n" +
 	"\vskip_locked\x18\x06 \x01(\bR\n" +
-	"skipLocked\"\x8e\x01\n" +
+	"skipLocked\x12\x19\n" +
+	"\bsince_ts\x18\a \x01(\x04R\asinceTs\x12\x14\n" +
+	"\x05owner\x18\b \x01(\x06R\x05owner\"\xc2\x01\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\bR\x06queued\"2\n" +
+	"\x06queued\x18\x03 \x01(\bR\x06queued\x122\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +
 	"\bMutation\x125\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x17.primakv.wire.OperationR\toperation\x12\x14\n" +
 	"\x05blind\x18\x04 \x01(\bR\x05blind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"^\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x17\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"^\n" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
@@ -1686,12 +1822,13 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\n" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
-	"conditions\"\x8d\x01\n" +
+	"conditions\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\"a\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12\x17\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"a\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
@@ -1758,52 +1895,55 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
 	(*TxnStatus)(nil),                  // 2: primakv.wire.TxnStatus
 	(*ReadRequest)(nil),                // 3: primakv.wire.ReadRequest
 	(*ReadResponse)(nil),               // 4: primakv.wire.ReadResponse
-	(*Value)(nil),                      // 5: primakv.wire.Value
-	(*KeyRange)(nil),                   // 6: primakv.wire.KeyRange
-	(*ScanRequest)(nil),                // 7: primakv.wire.ScanRequest
-	(*ScanResponse)(nil),               // 8: primakv.wire.ScanResponse
-	(*KeyValue)(nil),                   // 9: primakv.wire.KeyValue
-	(*Mutation)(nil),                   // 10: primakv.wire.Mutation
-	(*Condition)(nil),                  // 11: primakv.wire.Condition
-	(*PrewriteRequest)(nil),            // 12: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 13: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 14: primakv.wire.CommitRequest
-	(*AbortRequest)(nil),               // 15: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 16: primakv.wire.GetStatusRequest
-	(*FinalizeRequest)(nil),            // 17: primakv.wire.FinalizeRequest
-	(*InspectLockRequest)(nil),         // 18: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 20: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 21: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 22: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 23: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 24: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 25: primakv.wire.TxnLocks
+	(*Validity)(nil),                   // 5: primakv.wire.Validity
+	(*Value)(nil),                      // 6: primakv.wire.Value
+	(*KeyRange)(nil),                   // 7: primakv.wire.KeyRange
+	(*ScanRequest)(nil),                // 8: primakv.wire.ScanRequest
+	(*ScanResponse)(nil),               // 9: primakv.wire.ScanResponse
+	(*KeyValue)(nil),                   // 10: primakv.wire.KeyValue
+	(*Mutation)(nil),                   // 11: primakv.wire.Mutation
+	(*Condition)(nil),                  // 12: primakv.wire.Condition
+	(*PrewriteRequest)(nil),            // 13: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 14: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 15: primakv.wire.CommitRequest
+	(*AbortRequest)(nil),               // 16: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 17: primakv.wire.GetStatusRequest
+	(*FinalizeRequest)(nil),            // 18: primakv.wire.FinalizeRequest
+	(*InspectLockRequest)(nil),         // 19: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 20: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 21: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 22: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 23: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 24: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 25: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 26: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
-	5,  // 1: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
-	6,  // 2: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
-	9,  // 3: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
-	6,  // 4: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
-	1,  // 5: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
-	10, // 6: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
-	11, // 7: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
-	6,  // 8: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
-	0,  // 9: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	25, // 10: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 1: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
+	5,  // 2: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
+	7,  // 3: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
+	10, // 4: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
+	7,  // 5: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
+	5,  // 6: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
+	1,  // 7: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
+	11, // 8: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
+	12, // 9: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
+	7,  // 10: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
+	0,  // 11: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
+	26, // 12: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -1817,7 +1957,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
