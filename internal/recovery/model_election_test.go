@@ -5,16 +5,12 @@ import "strings"
 // startCampaigns lets the replica id campaign in each term, and in each configuration that it may have applied.
 func (m *modelSearch) startCampaigns(s *modelState, id int) {
 	r := &s.replicas[id]
-	if r.isEmpty {
-		return
-	}
 	highestTerm := uint8(1)
 	for _, campaign := range s.campaigns {
 		highestTerm = max(highestTerm, campaign.term)
 	}
-	lowest, highest := s.getLowestConfiguration(r.last), s.getEntry(r.last).configuration
-	for applied := lowest; applied <= highest; applied++ {
-		if r.isVoter(applied) && s.isCommitted(s.getPrefix(r.last, s.terms[r.last.term].findChange(applied))) {
+	for applied := range m.getFinalConfiguration() + 1 {
+		if s.mayCampaign(r, applied) {
 			for term := r.term + 1; term <= highestTerm+1; term++ {
 				campaign := modelCampaign{term: term, last: r.last, applied: applied, fence: r.fence}
 				if m.hasMarkers() {
@@ -28,6 +24,12 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 			}
 		}
 	}
+}
+
+// mayCampaign reports whether r is a voter of the configuration applied, and may have applied it last.
+func (s *modelState) mayCampaign(r *modelReplica, applied uint8) bool {
+	return !r.isEmpty && r.isVoter(applied) && s.getLowestConfiguration(r.last) <= applied && applied <= s.getEntry(r.last).configuration &&
+		s.isCommitted(s.getPrefix(r.last, s.terms[r.last.term].findChange(applied)))
 }
 
 func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaign) {
@@ -64,6 +66,8 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 // decideGrant returns the answer of voter, whose term and vote allow a grant. See receiveVoteRequest.
 func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign modelCampaign) grantKind {
 	switch {
+	case voter.isEmpty && m.mutant == emptyReplicaIsOnlyALearner:
+		return noGrant
 	case voter.isEmpty && (voter.isLost || m.passesLogCheck(s, campaign.last)):
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):

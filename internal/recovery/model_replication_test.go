@@ -51,7 +51,7 @@ func (m *modelSearch) applyChange(s *modelState, id int) {
 }
 
 // commitAndAccept lets the leader of term commit entries and accept rejoin requests as early as it can, since a delay only
-// postpones the steps that depend on it. See DecideRejoin.
+// postpones the steps that depend on it. See HandleRejoinRequest.
 func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
 	t := &s.terms[term]
 	for index := t.commit + 1; index <= t.lastIndex; index++ {
@@ -61,14 +61,14 @@ func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
 	}
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if !m.hasMarkers() && r.needsRejoin(term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term, math.MaxUint8)) {
+		if !m.hasMarkers() && m.mayRejoin(r, term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term, math.MaxUint8)) {
 			r.targetIndexes[term] = t.lastIndex
 		}
 	}
 }
 
-func (r *modelReplica) needsRejoin(term uint8, t *modelTerm) bool {
-	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0
+func (m *modelSearch) mayRejoin(r *modelReplica, term uint8, t *modelTerm) bool {
+	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0 && m.mayKeepID(r, t.configuration)
 }
 
 // confirmsLeader reports whether a probe to the replicas with a bit in recipients confirms the leader of term.
@@ -83,7 +83,7 @@ func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 	term := s.replicas[leaderID].term
 	t := &s.terms[term]
 	for id, r := range s.replicas {
-		if !m.hasMarkers() || !r.needsRejoin(term, t) {
+		if !m.hasMarkers() || !m.mayRejoin(&r, term, t) {
 			continue
 		}
 		fence := s.replicas[leaderID].fence

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -116,13 +117,16 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 		}
 	}
 	s.normalize()
+	if m.hasMarkers() {
+		s.normalizeMarkers(m.limits)
+	}
 	fingerprint := s.computeFingerprint(m.seed)
 	if _, isKnown := m.fingerprints[fingerprint]; isKnown {
 		return
 	}
 	m.fingerprints[fingerprint] = struct{}{}
 	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
-	m.reportViolation(step, s.findLostEntry())
+	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
 }
 
 // findLostEntry requires each committed entry in the log of the leader of each later term.

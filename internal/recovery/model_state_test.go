@@ -1,6 +1,9 @@
 package recovery
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // The model_*_test.go files are a bounded model of one group's elections, configuration changes and
 // recovery. A message is no part of its state: what a candidate or leader has sent stays deliverable,
@@ -267,6 +270,38 @@ func (s *modelState) normalize() {
 			if !isRunning[number] {
 				r.grants[number] = modelGrant{isCandidate: r.grants[number].isCandidate}
 			}
+		}
+	}
+}
+
+// normalizeMarkers clears the former hosts once limits allow no return to one, and the fences once no replica or
+// vote is resumed or can become so. No later step reads them.
+func (s *modelState) normalizeMarkers(limits modelBudget) {
+	mayResume := s.used.resumes < limits.resumes
+	needsFences := mayResume
+	for index := range s.replicas {
+		r := &s.replicas[index]
+		if !mayResume || s.used.losses == limits.losses {
+			r.otherHost = modelHost{}
+		}
+		needsFences = needsFences || r.isResumed || slices.ContainsFunc(r.grants[:], func(grant modelGrant) bool { return grant.kind == resumedGrant })
+	}
+	if needsFences {
+		return
+	}
+	for index := range s.replicas {
+		r := &s.replicas[index]
+		r.fence, r.raisedFences = logPosition{}, [maxModelTerm + 1]uint8{}
+		for number := range r.grants {
+			r.grants[number].fence = logPosition{}
+		}
+	}
+	for number := range s.campaigns {
+		s.campaigns[number].fence = logPosition{}
+	}
+	for term := range s.terms {
+		for index := range s.terms[term].lastIndex + 1 {
+			s.terms[term].entries[index].fence = logPosition{}
 		}
 	}
 }

@@ -32,6 +32,10 @@ const (
 	emptyVoteAloneWins       modelMutant = "an empty vote alone wins"
 	emptyVoteLeavesTheTerm   modelMutant = "an empty vote leaves the term unchanged"
 
+	// These two are safe, but stop a group that recovers with all rules.
+	emptyReplicaIsOnlyALearner  modelMutant = "an empty replica does not vote and returns as a learner"
+	emptyVoterReturnsAsALearner modelMutant = "an empty replica votes but returns as a learner"
+
 	voteNeedsNoProbe       modelMutant = "a vote needs no probe"
 	fourVotersNeedNoProbe  modelMutant = "four voters need no probe"
 	probeChecksOnlyTheVote modelMutant = "a probe checks only the vote"
@@ -53,7 +57,7 @@ type modelCase struct {
 }
 
 var defaultModelCases = []modelCase{
-	{"12", modelBudget{2, 1, 1, 2, 0}, []modelMutant{emptyVoteLeavesTheTerm}},
+	{"12", modelBudget{2, 1, 1, 2, 0}, []modelMutant{emptyVoteLeavesTheTerm, emptyReplicaIsOnlyALearner, emptyVoterReturnsAsALearner}},
 	{"123", modelBudget{1, 1, 2, 2, 0}, []modelMutant{restartIsTrusted, rejoinNeedsNoRound, rejoinEndsTheRecovery}},
 	{"123", modelBudget{2, 1, 0, 2, 0}, []modelMutant{preVoteForAReachedTermIsGranted, preVoteOfAnEarlierRunCounts, voteNeedsNoRunFromThePreVote}},
 	{"1234", modelBudget{1, 1, 1, 2, 0}, []modelMutant{voteOfAnEarlierRunCounts}},
@@ -61,13 +65,13 @@ var defaultModelCases = []modelCase{
 	{"12345", modelBudget{1, 1, 0, 2, 0}, []modelMutant{voteNeedsNoProbe, probeChecksOnlyTheVote, probeChecksTheTrust}},
 	{"12 12&1 1", modelBudget{1, 1, 1, 1, 0}, []modelMutant{emptyVoteAloneWins}},
 	{"12 12&123 123", modelBudget{1, 0, 0, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{1, 0, 0, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoterReturnsAsALearner}},
 	{"123 123&1234 1234", modelBudget{1, 0, 0, 1, 0}, []modelMutant{changeIsASingleStep}},
 	{"1234 1234&123 123", modelBudget{1, 0, 0, 1, 0}, nil},
 	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoteNeedsNoLogCheck}},
 	{"123", modelBudget{1, 0, 1, 1, 1}, []modelMutant{
 		recoveringReplicaHasAMarker, rejoinRaisesNoFence, voteOmitsTheFence, electionRaisesNoFence, recoveringCandidateRaisesNoFence,
-		appendPrecedesTheFence,
+		appendPrecedesTheFence, emptyReplicaIsOnlyALearner,
 	}},
 }
 
@@ -95,6 +99,9 @@ var largeModelCases = []modelCase{
 	{"1234", modelBudget{1, 0, 1, 1, 1}, nil},
 	{"1234", modelBudget{2, 0, 0, 1, 1}, nil},
 	{"12345", modelBudget{1, 0, 0, 1, 1}, nil},
+	{"123", modelBudget{2, 0, 1, 1, 1}, nil},
+	{"12345", modelBudget{1, 0, 1, 1, 1}, nil},
+	{"12345", modelBudget{2, 0, 0, 1, 1}, nil},
 	{"123 123&1234", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"12 12&123 123", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123 123&12 12", modelBudget{1, 0, 0, 1, 1}, nil},
@@ -113,6 +120,8 @@ func TestModel(t *testing.T) {
 				stateCount, violation := searchModel(strings.Fields(test.configurations), test.limits, mutant)
 				t.Logf("%d states\n%s", stateCount, violation)
 				require.Equal(t, mutant == noMutant, violation == "")
+				expectsDeadlock := mutant == emptyReplicaIsOnlyALearner || mutant == emptyVoterReturnsAsALearner
+				require.Equal(t, expectsDeadlock, strings.HasSuffix(violation, deadlockViolation))
 			})
 		}
 	}
