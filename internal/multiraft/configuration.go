@@ -23,6 +23,8 @@ func (r *replica) isVoter(id uint64) bool {
 
 func (r *replica) isLearner(id uint64) bool { return slices.Contains(r.applied.Learners, id) }
 
+func (r *replica) isMember(id uint64) bool { return r.isVoter(id) || r.isLearner(id) }
+
 // listVoterSets returns the sets in each of which a quorum needs a majority.
 func (r *replica) listVoterSets() [][]uint64 {
 	if r.isJoint() {

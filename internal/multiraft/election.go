@@ -47,13 +47,10 @@ func (r *replica) campaignSoon() {
 // getCampaign reports false unless the replica is a candidate.
 func (r *replica) getCampaign() (recovery.Campaign, bool) {
 	status := r.raft.BasicStatus()
-	campaign := recovery.Campaign{
-		CandidateID: r.id, Term: status.GetTerm(), IsPreVote: status.RaftState == raft.StatePreCandidate, VoterSets: r.listVoterSets(),
+	if status.RaftState == raft.StatePreCandidate {
+		return recovery.Campaign{Term: status.GetTerm() + 1, IsPreVote: true}, true
 	}
-	if campaign.IsPreVote {
-		campaign.Term++
-	}
-	return campaign, campaign.IsPreVote || status.RaftState == raft.StateCandidate
+	return recovery.Campaign{Term: status.GetTerm()}, status.RaftState == raft.StateCandidate
 }
 
 // receiveVote handles a vote or pre-vote response, the replica's own included.
@@ -65,36 +62,32 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		}
 		r.step(decodeMessage(vote))
 	} else if isCandidate {
-		r.advanceCampaign(r.recovery.HandleVote(vote, campaign))
+		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
+		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
+		r.stepVotes(winningVotes)
 	}
 }
 
-func (r *replica) advanceCampaign(progress recovery.Progress) {
-	for _, probe := range progress.Probes {
-		r.timer.isStarting = false
-		r.send(probe)
-	}
-	for _, vote := range progress.WinningVotes {
-		r.timer.isStarting = false
+func (r *replica) stepVotes(votes []*wire.RaftMessage) {
+	for _, vote := range votes {
 		r.step(decodeMessage(vote))
 	}
+}
+
+// describeCommit names the last committed entry in message.
+func (r *replica) describeCommit(message *wire.RaftMessage) {
+	message.Commit, message.CommitTerm = r.store.commit, r.store.termAt(r.store.commit)
 }
 
 // adoptCommit commits the entry that message names, if the log has it. A candidate may need the vote of a replica
 // that has a longer log but cannot campaign. One of the two has then missed the commit of a configuration change:
 // the candidate that of the replica's removal, or the replica that of its promotion.
 func (r *replica) adoptCommit(message *wire.RaftMessage) {
-	s, isStoreCurrent := r.store, !r.raft.HasReady()
-	if isStoreCurrent && r.leaderID == 0 && message.Commit > s.commit && message.CommitTerm != 0 && s.termAt(message.Commit) == message.CommitTerm {
-		// Raft takes a commit index only from a leader.
-		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: message.From, To: r.id, Term: s.term, Commit: message.Commit}))
-		_ = r.raft.ForgetLeader() // It has no failure case.
+	s := r.store
+	if message.CommitTerm != 0 && r.prepareRaftRestart() && r.leaderID == 0 && message.Commit > s.commit && s.termAt(message.Commit) == message.CommitTerm {
+		s.commit = message.Commit
+		r.startRaft() // Without a leader, Raft takes a commit index only from its storage.
 	}
-}
-
-func (r *replica) requestVote(request *wire.RaftMessage) {
-	request.Commit, request.CommitTerm = r.store.commit, r.store.termAt(r.store.commit)
-	r.send(request)
 }
 
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
@@ -109,17 +102,12 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 			r.timer.restart()
 			r.timer.isStarting = false
 		}
-	case isCandidateBehind && !r.isVoter(r.id):
-		r.adoptCommit(request)
-		r.send(&wire.RaftMessage{
-			Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true,
-			Commit: r.store.commit, CommitTerm: r.store.termAt(r.store.commit),
-		})
-		return
 	case request.Term <= r.store.term:
 		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
 		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true})
 		return
+	case isCandidateBehind && !r.isVoter(r.id):
+		r.adoptCommit(request)
 	case isCandidateBehind && r.leaderID == 0:
 		r.campaignSoon()
 	}
@@ -149,6 +137,8 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 		vote.Challenge = request.RunId
 		if r.store.isEmpty() {
 			vote.DesiredNodeIds, vote.MapVersion = r.getDesiredNodes(), r.worker.topology.version
+		} else if !r.isVoter(r.id) {
+			r.describeCommit(vote)
 		}
 		r.runWhenDurable(func() { r.send(vote) })
 	}

@@ -98,7 +98,7 @@ func (r *replica) endLeadership() {
 func (r *replica) updatePeers() {
 	l := r.leadership
 	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
-		isRemoved := !r.isVoter(p.id) && !r.isLearner(p.id)
+		isRemoved := !r.isMember(p.id)
 		if isRemoved {
 			r.endOutgoingSnapshot(p)
 		}
@@ -160,6 +160,16 @@ func (r *replica) tickLeader() {
 	if !r.transferIfSlow() {
 		r.reconcile()
 	}
+}
+
+// sendToFollower sends an append or a heartbeat, which Raft may have queued before a step-down or a removal.
+func (r *replica) sendToFollower(message *wire.RaftMessage) {
+	if r.leadership != nil {
+		if p := r.leadership.getPeer(message.To); p != nil && !p.recovery.PrepareMessage(message) {
+			return
+		}
+	}
+	r.send(message)
 }
 
 // receiveFromFollower handles an append or heartbeat response.

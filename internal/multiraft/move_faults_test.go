@@ -186,7 +186,7 @@ func (f *moveFaults) injectFault() {
 func (f *moveFaults) moveReplica(nodeID uint32) {
 	nodeIDs, leaderID := slices.Clone(f.clusterMap.Groups[0].NodeIds), f.findLeader(0)
 	if leaderID != 0 && !slices.Contains(nodeIDs, nodeID) &&
-		slices.Equal(listNodes(f.getReplica(leaderID, 0).applied.Voters), slices.Sorted(slices.Values(nodeIDs))) {
+		slices.Equal(keyspace.ListNodeIDs(f.getReplica(leaderID, 0).applied.Voters), slices.Sorted(slices.Values(nodeIDs))) {
 		nodeIDs[f.Rand().IntN(len(nodeIDs))] = nodeID
 		f.setPlacement(0, nodeIDs...)
 	}

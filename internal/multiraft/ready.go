@@ -107,11 +107,15 @@ func (r *replica) dispatch(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startOutgoingSnapshot(message.GetTo())
 	case raftpb.MsgApp:
-		if (len(message.Entries) > 0 || r.needsEmptyAppends()) && !r.hasPendingFence(message.GetTo()) {
-			r.send(encodeMessage(message))
+		if len(message.Entries) > 0 || r.needsEmptyAppends() {
+			r.sendToFollower(encodeMessage(message))
 		}
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.requestVote(encodeMessage(message))
+	case raftpb.MsgHeartbeat:
+		r.sendToFollower(encodeMessage(message))
+	case raftpb.MsgPreVote:
+		request := encodeMessage(message)
+		r.describeCommit(request)
+		r.send(request)
 	default:
 		r.send(encodeMessage(message))
 	}

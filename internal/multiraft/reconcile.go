@@ -75,6 +75,6 @@ func (r *replica) hasQuorumWithout(excluded *peer) bool {
 }
 
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {
-	voterNodes := listNodes(r.applied.Voters)
+	voterNodes := keyspace.ListNodeIDs(r.applied.Voters)
 	return !slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return !slices.Contains(voterNodes, nodeID) })
 }

@@ -18,23 +18,27 @@ func (s *store) getDiskState() recovery.DiskState {
 	return recovery.DiskState{ReplicaID: s.checkpoint.ReplicaId, Term: s.term, Vote: s.vote, Last: s.getLast()}
 }
 
-// GetCommitted implements recovery.Log.
-func (s *store) GetCommitted() recovery.Position {
+func (s *store) getCommitted() recovery.Position {
 	return recovery.Position{Term: s.termAt(s.commit), Index: s.commit}
 }
 
-// Contradicts implements recovery.Log.
-func (s *store) Contradicts(position recovery.Position) bool {
+func (s *store) lacksEntry(position recovery.Position) bool {
 	return position.Index >= s.baseIndex && s.termAt(position.Index) != position.Term
 }
 
 // startReplica adds the first replica on s of this process.
 func (w *worker) startReplica(s *store) *replica {
-	state := recovery.Start(w.loop.Rand(), w.config.Marker.GetSlot(s.group), s.getDiskState())
+	r := w.addReplica(s, recovery.Start(w.loop.Rand(), w.config.Marker.GetSlot(s.group), s.getDiskState()))
 	if !w.topology.isReplicated {
-		state.Trust() // No peer can have a later state.
+		r.recovery.Trust() // No peer can have a later state.
 	}
-	return w.addReplica(s, state)
+	return r
+}
+
+func (r *replica) attachRecovery() {
+	r.recovery.Attach(recovery.Replica{
+		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
+	}, r.store.getDiskState())
 }
 
 // forceTrust skips a replica that is known to be removed: its disk is current, but its log is not.
@@ -48,27 +52,10 @@ func (r *replica) forceTrust() {
 	}
 }
 
-// checkLeaderMessage asks the sender of message for a rejoin if one is due, and reports whether Raft may receive message.
-func (r *replica) checkLeaderMessage(message *wire.RaftMessage) bool {
-	if err := r.recovery.CheckLog(message, r.store); err != nil {
-		r.logger.Warn("the replica has lost state", "error", err)
-	}
-	if request := r.recovery.MakeRejoinRequest(message, r.store); request != nil {
-		r.send(request)
-	}
-	return r.recovery.MayFollow(message.Term)
-}
-
-func (r *replica) describeLeader(p *peer) recovery.Leader {
-	return recovery.Leader{
-		ID: r.id, Term: r.store.term, VoterSets: r.listVoterSets(), Log: r.store, Send: r.send, PeerID: p.id, PeerMatchIndex: r.getProgress(p.id).Match,
-	}
-}
-
 func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 	if p := r.findPeer(request); p != nil {
 		p.isTrusted = false
-		r.recovery.HandleRejoinRequest(request, &p.recovery, r.describeLeader(p))
+		r.recovery.HandleRejoinRequest(request, &p.recovery, r.getProgress(p.id).Match)
 		r.worker.markDirty(r)
 	}
 }
@@ -78,7 +65,7 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 func (r *replica) raisePendingFences() {
 	for _, p := range r.leadership.peers {
 		if index := p.recovery.GetPendingFenceIndex(); index != 0 && (index <= r.store.commit || r.needsRepair()) {
-			r.recovery.RaisePendingFence(&p.recovery, r.describeLeader(p))
+			r.recovery.RaisePendingFence(&p.recovery)
 		}
 	}
 }
@@ -87,15 +74,12 @@ func (r *replica) needsFenceEntry() bool {
 	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return p.recovery.GetPendingFenceIndex() > r.store.lastIndex() })
 }
 
-func (r *replica) hasPendingFence(peerID uint64) bool {
-	return r.leadership != nil &&
-		slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return p.id == peerID && p.recovery.GetPendingFenceIndex() != 0 })
-}
-
 func (r *replica) receiveRejoinResponse(response *wire.RaftMessage) {
-	if response.Term >= r.store.term && r.recovery.HandleRejoinResponse(response) {
-		// It also serves as a heartbeat, whose response makes the leader resume replication at once.
-		r.receiveFromLeader(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: response.From, To: r.id, Term: response.Term})
+	if response.Term < r.store.term {
+		return
+	}
+	if leaderMessage := r.recovery.HandleRejoinResponse(response); leaderMessage != nil {
+		r.receiveFromLeader(leaderMessage)
 	}
 }
 
@@ -112,18 +96,18 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 	if r.recovery.MergeFence(probe); r.recovery.MayFollow(r.store.term) {
 		response.Term = r.store.term
 	}
-	response.Commit, response.CommitTerm = r.store.commit, r.store.termAt(r.store.commit)
+	r.describeCommit(response)
 	response.IsRecipientRemoved = r.hasRemoved(probe.From)
 	r.runWhenDurable(func() { r.send(response) })
 }
 
 func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	if campaign, ok := r.getCampaign(); ok {
-		r.advanceCampaign(r.recovery.HandleProbeResponse(response, campaign))
+		r.stepVotes(r.recovery.ConfirmVotes(response, campaign))
 	}
 	if r.leadership != nil {
 		for _, p := range r.leadership.peers {
-			r.recovery.ConfirmLeader(response, &p.recovery, r.describeLeader(p))
+			r.recovery.ConfirmLeader(response, &p.recovery)
 		}
 	}
 	if response.IsRecipientRemoved {

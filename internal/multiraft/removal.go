@@ -13,7 +13,7 @@ import (
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
-	return !r.store.isEmpty() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isVoter(id) && !r.isLearner(id)
+	return !r.store.isEmpty() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
 }
 
 // checkRemoval asks whether a replica that hears no leader has been removed. If its node is

@@ -116,7 +116,7 @@ func TestWipedNodeDoesNotVoteForAnOldConfiguration(t *testing.T) {
 			restore := c.copyDisk(1)
 			for _, nodeIDs := range test.moves {
 				c.setPlacement(0, nodeIDs...)
-				c.waitUntil(time.Minute, func() bool { return slices.Equal(listNodes(c.getReplica(1, 0).applied.Voters), nodeIDs) })
+				c.waitUntil(time.Minute, func() bool { return slices.Equal(keyspace.ListNodeIDs(c.getReplica(1, 0).applied.Voters), nodeIDs) })
 			}
 			c.waitUntilConverged()
 			c.wipe(3)

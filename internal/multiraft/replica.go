@@ -14,13 +14,6 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// Flow control per follower. A message exceeds maxMessageSize only if it has a single entry.
-const (
-	maxMessageSize      = 512 << 10
-	maxInflightMessages = 16
-	maxInflightBytes    = 4 << 20
-)
-
 // replica is one member of one group on one space. Installing a snapshot replaces it with another.
 type replica struct {
 	worker *worker
@@ -77,30 +70,13 @@ type replica struct {
 }
 
 func newReplica(w *worker, s *store, state *recovery.State) *replica {
-	state.RecordWrite(s.getLast())
-	state.RecordSync(s.getDiskState())
 	s.writer = &w.writer
 	r := &replica{
 		worker: w, group: s.group, id: s.checkpoint.ReplicaId, store: s, applied: s.checkpoint.CloneVT(), recovery: state,
 		logger: w.config.Logger.With("group", s.group, "replica", s.checkpoint.ReplicaId),
 	}
-	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
-		ID:      r.id,
-		Storage: s,
-		Applied: r.applied.AppliedIndex,
-		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
-		ElectionTick:              w.host.electionTicks * 3 / 2,
-		HeartbeatTick:             1,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageSize,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug)},
-	}))
+	r.attachRecovery()
+	r.startRaft()
 	r.resetElectionTimer()
 	r.drawCheckpointAge()
 	return r
@@ -130,7 +106,6 @@ func (r *replica) tick() {
 	if r.tickDamage(); r.isClosed {
 		return
 	}
-	r.recovery.Tick()
 	r.tickIncomingSnapshot()
 	r.resumeApplying()
 	r.recordTickCommit()
@@ -176,10 +151,12 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		return
 	}
 	r.recordLeaderContact(message.From)
-	isHeartbeat := message.Type == wire.RaftMessageType_RAFT_HEARTBEAT
+	if err := r.recovery.HandleLeaderMessage(message); err != nil {
+		r.logger.Warn("the replica has lost state", "error", err)
+	}
 	switch {
-	case !r.checkLeaderMessage(message):
-	case isHeartbeat:
+	case !r.recovery.MayFollow(message.Term):
+	case message.Type == wire.RaftMessageType_RAFT_HEARTBEAT:
 		r.stepHeartbeat(message)
 	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
 		r.receiveSnapshotChunk(message)

@@ -141,9 +141,7 @@ func (r *replica) writeIncomingSpace(write func(engine.Space), done func()) {
 // installSnapshot durably switches to the received space, and then replaces r with a replica on it.
 // A crash leaves one or the other, since Open prefers the higher space that has a stateKey.
 func (r *replica) installSnapshot(message *wire.RaftMessage) {
-	for r.raft.HasReady() {
-		r.handleReady(r.raft.Ready()) // Brings the store up to date with the stepped messages.
-	}
+	r.updateStore()
 	if message.Term != r.store.term {
 		// The replica may since have acknowledged entries of a later leader.
 		r.abortIncomingSnapshot()

@@ -134,6 +134,7 @@ func (r *replica) receiveSnapshotAck(message *wire.RaftMessage) {
 		}
 		r.fillSnapshotWindow(p, transfer)
 	case wire.SnapshotResult_SNAPSHOT_INSTALLED:
+		// The transfer took the place of a MsgSnap, so this is the peer's response to that message.
 		r.receiveFromFollower(&wire.RaftMessage{
 			Type: wire.RaftMessageType_RAFT_APPEND_RESPONSE, From: p.id, To: r.id,
 			Term: message.Term, Trust: message.Trust, Index: transfer.state.AppliedIndex,

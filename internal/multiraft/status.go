@@ -15,7 +15,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: keyspace.GetNodeID(r.leaderID),
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
-		VoterNodeIds: listNodes(voters), LearnerNodeIds: listNodes(learners),
+		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
 	}
 }
@@ -37,8 +37,7 @@ func (r *replica) explainWait() string {
 	case r.incoming != nil:
 		return "receiving a snapshot"
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate:
-		campaign, _ := r.getCampaign()
-		return "no leader: " + r.recovery.ExplainPreVote(campaign)
+		return "no leader: " + r.recovery.ExplainPreVote()
 	case r.leaderID == 0 && r.store.isEmpty():
 		return "has no data and no leader to copy it from"
 	case r.leaderID == 0:

@@ -22,8 +22,7 @@ const (
 	entryOverhead = 128
 )
 
-// store is the persistent state of one replica, and its raft.Storage: a checkpoint in the engine
-// and an index of its entries in the write-ahead log.
+// store is the persistent state of one replica: a checkpoint in the engine and an index of its entries in the write-ahead log.
 type store struct {
 	group keyspace.GroupID
 	space engine.SpaceID
@@ -170,12 +169,6 @@ func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
 		return s.recordPosition
 	}
 	return end
-}
-
-// InitialState implements raft.Storage.
-func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)},
-		&raftpb.ConfState{Voters: s.checkpoint.Voters, VotersOutgoing: s.checkpoint.OutgoingVoters, Learners: s.checkpoint.Learners, AutoLeave: new(false)}, nil
 }
 
 // Entries implements raft.Storage. The entries outside the cache are durable, as wal.Log.Read requires.

@@ -7,16 +7,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// listNodes returns the node IDs of replicaIDs in ascending order.
-func listNodes(replicaIDs []uint64) []uint32 {
-	var nodeIDs []uint32
-	for _, id := range replicaIDs {
-		nodeIDs = append(nodeIDs, keyspace.GetNodeID(id))
-	}
-	slices.Sort(nodeIDs)
-	return nodeIDs
-}
-
 // topology is an immutable, indexed cluster map.
 type topology struct {
 	version   uint64

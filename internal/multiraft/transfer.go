@@ -64,9 +64,8 @@ func (r *replica) acceptTransfer(message *wire.RaftMessage) {
 	if r.worker.isShuttingDown {
 		return // Nodes that stop together would otherwise pass the leadership among themselves.
 	}
-	if r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
-		// Raft ignores the message in this state, which a heartbeat ends.
-		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT, From: message.From, To: r.id, Term: message.Term}))
+	if r.raft.BasicStatus().RaftState == raft.StatePreCandidate && r.prepareRaftRestart() {
+		r.startRaft() // Raft ignores the message during a pre-vote, and has no other means to end one.
 	}
 	r.step(decodeMessage(message))
 }

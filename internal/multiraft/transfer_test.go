@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
 )
@@ -58,4 +59,25 @@ func TestPingDuringTransferIsAnsweredWithItsResult(t *testing.T) {
 	c.Advance(20 * time.Millisecond)
 	require.Equal(t, "2", (*fromOldLeader).Error.GetLeaderAddress())
 	require.Nil(t, (*fromNewLeader).Error)
+}
+
+// Node 2 has unapplied entries, and begins a pre-vote after the last heartbeat that it receives.
+func TestTransferEndsThePreVoteOfItsTarget(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	release := c.buildApplyBacklog(2)
+	leader, target := c.getReplica(1, 0), c.getReplica(2, 0)
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Type != wire.RaftMessageType_RAFT_HEARTBEAT && message.Type != wire.RaftMessageType_RAFT_PRE_VOTE
+	}
+	c.Advance(time.Millisecond)
+	target.campaign()
+	c.Advance(time.Millisecond)
+	require.Equal(t, raft.StatePreCandidate, target.role)
+	require.True(t, leader.transferToBest(func(p *peer) bool { return p.id == target.id }))
+	c.waitUntil(20*time.Millisecond, func() bool { return target.leadership != nil })
+	c.filter = nil
+	release()
+	c.write(0, 1)
+	c.waitUntilConverged()
+	require.Len(t, c.histories[0], 6)
 }

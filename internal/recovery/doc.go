@@ -1,6 +1,6 @@
 // Package recovery keeps a Raft group safe when a replica restarts on an empty disk or a stale copy of its
 // disk. Raft assumes that a replica remembers its votes and its acknowledged entries. This package decides which
-// messages may reach Raft when that is in doubt. It performs no I/O and reads no clock.
+// messages reach Raft, and when, while that is in doubt. It performs no I/O and reads no clock.
 //
 // The fault model is one lost disk per group at a time, and any number of crashes. A replica starts in one of
 // three states, and is trusted once it has caught up with a leader or has won an election:
@@ -9,7 +9,7 @@
 //   - recovering: it has data, but no matching marker;
 //   - empty: it has no data.
 //
-// The invariants, which the model in this package's tests checks:
+// The model in this package's tests checks that these invariants lose no committed entry and need no operator:
 //
 //  1. Rejoin (rejoin.go, peer.go). A recovering or empty replica follows a leader, and any replica becomes trusted, only
 //     after a quorum has confirmed that leader since the replica started. It has the leader's log of that
@@ -18,7 +18,7 @@
 //     quorum, which shares two voters with every majority. Joint consensus extends this to configuration changes.
 //  3. Freshness (election.go). A response counts only for the run that requested it. A vote that its sender may
 //     forget counts only if the sender has been in one run throughout the election.
-//  4. Empty voter (probe.go). An empty voter counts only if the group's desired nodes know of no committed entry
+//  4. Empty voter (election.go). An empty voter counts only if the group's desired nodes know of no committed entry
 //     that the candidate lacks, such as the removal of that voter.
 //  5. Fence (state.go). Before a replica without a valid marker affects the group, a quorum raises the fence to
 //     a log position that did not exist when that replica started. A marker is valid only if its log has reached

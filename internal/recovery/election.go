@@ -4,130 +4,138 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
+
+// minProbedVoterCount is the smallest configuration whose votes a candidate must confirm with a probe. A
+// voter can lose its vote with its disk, and rejoin in an earlier term. In a smaller configuration, every
+// quorum that could accept it includes the candidate, which has left that term.
+const minProbedVoterCount = 4
+
+// maxCheckedNodeCount is the number of desired nodes that must know of no committed entry beyond the log
+// of a candidate that counts an empty voter. Two may not know that the voter was removed: the target of a
+// move, and one on a stale disk. Fewer desired nodes include no target, because placement adds a third
+// replica before it moves one.
+const maxCheckedNodeCount = 3
 
 // Campaign describes a candidate in its pre-vote or its vote.
 type Campaign struct {
-	CandidateID uint64
-	Term        uint64 // The term that the candidate would lead.
-	IsPreVote   bool
-	VoterSets   [][]uint64 // Two in a joint configuration, and otherwise one.
-}
-
-// Progress is the next step of a campaign. At most one field is set.
-type Progress struct {
-	Probes       []*wire.RaftMessage // To be sent.
-	WinningVotes []*wire.RaftMessage // To be passed to Raft.
+	Term      uint64 // The term that the candidate would lead.
+	IsPreVote bool
 }
 
 // election withholds a candidate's granted votes from Raft until they form a safe quorum.
 type election struct {
-	term            uint64
-	preVotes, votes []*wire.RaftMessage
-	electors        []*wire.RaftMessage // The votes that have won.
+	term          uint64
+	preVote, vote round
+	electors      messageList // The votes that have won.
 	// isFenced means that the vote requests raise the fence to the start of term, so that a recovery quorum counts.
 	isFenced bool
+}
 
-	probe probe // Invariant: zero, or sent after the last vote arrived.
-	// preVoteProbeResponses completed the pre-vote. They show which runs preceded every vote.
-	preVoteProbeResponses []*wire.RaftMessage
+type round struct {
+	votes messageList
+	probe probe // Invariant: zero, or sent after the last of votes arrived.
 }
 
 // BeginCampaign discards the votes of the previous campaign.
 func (s *State) BeginCampaign() { s.election = election{} }
 
-func (e *election) getVotes(c Campaign) *[]*wire.RaftMessage {
+func (e *election) getRound(c Campaign) *round {
 	if e.term != c.Term {
 		*e = election{term: c.Term}
 	}
 	if c.IsPreVote {
-		return &e.preVotes
+		return &e.preVote
 	}
-	return &e.votes
+	return &e.vote
 }
 
-// HandleVote counts a granted vote or pre-vote, the candidate's own included.
-func (s *State) HandleVote(vote *wire.RaftMessage, c Campaign) Progress {
-	e := &s.election
-	votes := e.getVotes(c)
+// HandleVote counts a granted vote or pre-vote, the candidate's own included. If the votes suffice, it
+// returns them for Raft, or first sends the probe that confirms them.
+func (s *State) HandleVote(vote *wire.RaftMessage, c Campaign) (winningVotes []*wire.RaftMessage, hasEnoughVotes bool) {
+	r := s.election.getRound(c)
 	switch {
-	case vote.Term != c.Term, c.IsPreVote != (vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE), containsRun(*votes, vote.RunId):
-		return Progress{}
-	case vote.From != c.CandidateID && vote.Challenge != s.runID:
-		return Progress{} // An earlier run has campaigned in the same term, possibly with a longer log.
-	case !c.IsPreVote && vote.Trust != wire.ReplicaTrust_TRUST_CONFIRMED && !containsRun(e.preVotes, vote.RunId):
-		return Progress{} // The other votes may precede the start of its sender.
+	case vote.Term != c.Term, c.IsPreVote != (vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE), r.votes.hasRun(vote.RunId):
+		return nil, false
+	case vote.From != s.replica.ID && vote.Challenge != s.runID:
+		return nil, false // An earlier run has campaigned in the same term, possibly with a longer log.
+	case !c.IsPreVote && vote.Trust != wire.ReplicaTrust_TRUST_CONFIRMED && !s.election.preVote.votes.hasRun(vote.RunId):
+		return nil, false // The other votes may precede the start of its sender.
 	}
-	*votes = append(slices.DeleteFunc(*votes, func(other *wire.RaftMessage) bool { return other.From == vote.From }), vote)
-	e.probe = probe{}
-	if !s.isWon(*votes, c) {
-		return Progress{}
+	*r = round{votes: append(slices.DeleteFunc(r.votes, func(other *wire.RaftMessage) bool { return other.From == vote.From }), vote)}
+	if !s.isWon(r.votes, c) {
+		return nil, false
 	}
-	if progress := s.countConfirmedVotes(c); progress.WinningVotes != nil {
-		return progress
-	}
-	return Progress{Probes: s.beginProbe(*votes, c)}
-}
-
-// countConfirmedVotes ends the pre-vote or the vote if it is won without the votes that await a probe response.
-func (s *State) countConfirmedVotes(c Campaign) Progress {
-	e := &s.election
-	votes := slices.DeleteFunc(slices.Clone(*e.getVotes(c)), func(vote *wire.RaftMessage) bool { return !s.isConfirmed(vote, c) })
-	if !s.isWon(votes, c) {
-		return Progress{}
-	}
-	if !c.IsPreVote {
-		e.electors = votes
-	} else if !s.hasIntactMajority(votes, c) {
-		e.isFenced, e.preVoteProbeResponses = true, e.probe.responses
-		s.raiseFence(Position{Term: c.Term})
-	}
-	e.probe = probe{}
-	return Progress{WinningVotes: votes}
-}
-
-func (s *State) isWon(votes []*wire.RaftMessage, c Campaign) bool {
-	if findSender(votes, c.CandidateID) == nil {
-		return false // Only its own vote shows that the candidate's term is durable.
-	}
-	return s.hasIntactMajority(votes, c) || (c.IsPreVote || s.election.isFenced) && s.hasQuorum(votes, c.VoterSets, func(t tally) bool {
-		return t.isWon() || s.isForced && t.trustedCount+t.emptyCount >= t.getMajority()
-	})
-}
-
-// hasIntactMajority reports whether votes, which include the candidate's, win without any replica that may have lost state.
-func (s *State) hasIntactMajority(votes []*wire.RaftMessage, c Campaign) bool {
-	return s.isSenderIntact(findSender(votes, c.CandidateID)) && s.hasQuorum(votes, c.VoterSets, tally.hasTrustedMajority)
-}
-
-func (s *State) hasQuorum(votes []*wire.RaftMessage, voterSets [][]uint64, isQuorum func(tally) bool) bool {
-	return !slices.ContainsFunc(voterSets, func(voters []uint64) bool { return !isQuorum(s.countVotes(votes, voters)) })
-}
-
-func (s *State) countVotes(votes []*wire.RaftMessage, voters []uint64) tally {
-	t := tally{voterCount: len(voters)}
-	for _, vote := range votes {
-		switch {
-		case !slices.Contains(voters, vote.From):
-		case s.isSenderIntact(vote):
-			t.trustedCount++
-		case vote.Trust == wire.ReplicaTrust_TRUST_EMPTY:
-			t.emptyCount++
-		default:
-			t.recoveringCount++
+	if winningVotes = s.completeRound(r, c); winningVotes == nil {
+		var nodeIDs []uint32
+		for _, counted := range r.votes {
+			nodeIDs = append(append(nodeIDs, keyspace.GetNodeID(counted.From)), counted.DesiredNodeIds...)
 		}
+		s.sendProbe(&r.probe, nodeIDs)
 	}
-	return t
+	return winningVotes, true
 }
 
-// findSender returns the message from the replica id, or nil.
-func findSender(messages []*wire.RaftMessage, id uint64) *wire.RaftMessage {
-	if index := slices.IndexFunc(messages, func(message *wire.RaftMessage) bool { return message.From == id }); index >= 0 {
-		return messages[index]
+// ConfirmVotes counts a probe response for the campaign, and returns the votes for Raft if they have won.
+func (s *State) ConfirmVotes(response *wire.RaftMessage, c Campaign) (winningVotes []*wire.RaftMessage) {
+	if r := s.election.getRound(c); r.probe.addResponse(response) {
+		return s.completeRound(r, c)
 	}
 	return nil
 }
 
-func containsRun(messages []*wire.RaftMessage, runID uint64) bool {
-	return slices.ContainsFunc(messages, func(message *wire.RaftMessage) bool { return message.RunId == runID })
+// completeRound returns nil unless r is won without the votes that await a probe response.
+func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
+	votes := slices.DeleteFunc(slices.Clone(r.votes), func(vote *wire.RaftMessage) bool { return !s.isConfirmed(vote, r.probe.responses, c) })
+	switch {
+	case !s.isWon(votes, c):
+		return nil
+	case !c.IsPreVote:
+		s.election.electors = votes
+	case !s.hasIntactMajority(votes):
+		s.election.isFenced = true
+		s.raiseFence(Position{Term: c.Term})
+	}
+	return votes
+}
+
+// isWon requires the candidate's own vote, since only that shows that its term is durable.
+func (s *State) isWon(votes messageList, c Campaign) bool {
+	isQuorum := func(t tally) bool { return t.isWon() || s.isForced && t.trustedCount+t.emptyCount >= t.getMajority() }
+	return s.hasIntactMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, isQuorum)
+}
+
+// hasIntactMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
+func (s *State) hasIntactMajority(votes messageList) bool {
+	return slices.ContainsFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == s.replica.ID && s.isSenderIntact(vote) }) &&
+		s.hasQuorum(votes, tally.hasTrustedMajority)
+}
+
+// isConfirmed reports whether vote has the probe responses that it needs, if any.
+func (s *State) isConfirmed(vote *wire.RaftMessage, responses messageList, c Campaign) bool {
+	mayBeForgotten := !c.IsPreVote && vote.From != s.replica.ID &&
+		slices.ContainsFunc(s.replica.ListVoterSets(), func(voters []uint64) bool { return len(voters) >= minProbedVoterCount })
+	if mayBeForgotten && !responses.hasRun(vote.RunId) {
+		return false
+	}
+	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.isForced || s.passesLogCheck(vote, responses)
+}
+
+// passesLogCheck reports whether enough of the desired nodes in emptyVote know of no committed entry that the
+// candidate lacks. The voter's node has lost its tombstones, so it cannot tell whether the replica was removed.
+func (s *State) passesLogCheck(emptyVote *wire.RaftMessage, responses messageList) bool {
+	agreeingNodeIDs := []uint32{keyspace.GetNodeID(s.replica.ID)}
+	for _, response := range responses {
+		// Under a newer cluster map, a node without data may have deleted the entries that the candidate lacks.
+		mayBeAhead := s.record.written.IsBefore(Position{response.CommitTerm, response.Commit}) ||
+			response.Commit == 0 && response.MapVersion > emptyVote.MapVersion
+		// Nodes that have restarted since the pre-vote could each answer from a lost disk, one after another.
+		if !mayBeAhead && s.election.preVote.probe.responses.hasRun(response.RunId) {
+			agreeingNodeIDs = append(agreeingNodeIDs, keyspace.GetNodeID(response.From))
+		}
+	}
+	desired := emptyVote.DesiredNodeIds
+	agreeing := slices.DeleteFunc(slices.Clone(desired), func(nodeID uint32) bool { return !slices.Contains(agreeingNodeIDs, nodeID) })
+	return len(agreeing) >= min(len(desired), maxCheckedNodeCount)
 }

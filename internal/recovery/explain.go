@@ -11,18 +11,11 @@ import (
 const SingleVoterAdvice = "the data directory has a single voter, and may be a copy from before its cluster grew; if it is the node's current " +
 	"directory, run `primakv recover --node ADDRESS --yes`, and otherwise start the node on an empty directory with --join"
 
-// ExplainPreVote tells an operator why the pre-votes of c do not suffice, and what to do.
-func (s *State) ExplainPreVote(c Campaign) string {
-	votes := s.election.preVotes
-	var missingNodeIDs []uint32
-	for _, id := range slices.Concat(c.VoterSets...) {
-		if findSender(votes, id) == nil {
-			missingNodeIDs = append(missingNodeIDs, keyspace.GetNodeID(id))
-		}
-	}
-	slices.Sort(missingNodeIDs)
-	missingNodeIDs = slices.Compact(missingNodeIDs)
-	t := s.countVotes(votes, c.VoterSets[0])
+// ExplainPreVote tells an operator why the pre-votes do not suffice, and what to do.
+func (s *State) ExplainPreVote() string {
+	votes := s.election.preVote.votes
+	missingNodeIDs := slices.Compact(keyspace.ListNodeIDs(slices.DeleteFunc(s.listVoters(), votes.hasSender)))
+	t := s.countVotes(votes, s.replica.ListVoterSets()[0])
 	action := "run `primakv recover` on the restarted nodes whose disks are current"
 	switch {
 	case t.voterCount == 1 && !s.IsTrusted():

@@ -1,19 +1,12 @@
 package recovery
 
-const (
-	// minProbedVoterCount is the smallest configuration whose votes a candidate must confirm with a probe. A
-	// voter can lose its vote with its disk, and rejoin in an earlier term. In a smaller configuration, every
-	// quorum that could accept it includes the candidate, which has left that term.
-	minProbedVoterCount = 4
+import (
+	"slices"
 
-	// maxCheckedNodeCount is the number of desired nodes that must know of no committed entry beyond the log
-	// of a candidate that counts an empty voter. Two may not know that the voter was removed: the target of a
-	// move, and one on a stale disk. Fewer desired nodes include no target, because placement adds a third
-	// replica before it moves one.
-	maxCheckedNodeCount = 3
+	"github.com/primakv/primakv/api/wire"
 )
 
-// tally counts the votes of one configuration.
+// tally counts the votes of one set of voters.
 type tally struct {
 	voterCount      int
 	trustedCount    int // Includes the resumed voters that have reached the fence.
@@ -29,10 +22,30 @@ func (t tally) hasMajority() bool {
 
 func (t tally) hasTrustedMajority() bool { return t.trustedCount >= t.getMajority() }
 
-// hasRecoveryQuorum reports whether the votes share two voters with every majority, so that one of the two
+// isWon also accepts a recovery quorum, which shares two voters with every majority, so that one of the two
 // may have lost state: 2 of 2, 3 of 3, 3 of 4 or 4 of 5. A second empty voter would be a second loss.
-func (t tally) hasRecoveryQuorum() bool {
-	return t.trustedCount+t.recoveringCount+min(t.emptyCount, 1) >= t.voterCount-t.getMajority()+2
+func (t tally) isWon() bool {
+	return t.hasTrustedMajority() || t.trustedCount+t.recoveringCount+min(t.emptyCount, 1) >= t.voterCount-t.getMajority()+2
 }
 
-func (t tally) isWon() bool { return t.hasTrustedMajority() || t.hasRecoveryQuorum() }
+// countVotes counts at most one of votes for each of voters.
+func (s *State) countVotes(votes messageList, voters []uint64) tally {
+	t := tally{voterCount: len(voters)}
+	for _, id := range voters {
+		switch index := slices.IndexFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == id }); {
+		case index < 0:
+		case s.isSenderIntact(votes[index]):
+			t.trustedCount++
+		case votes[index].Trust == wire.ReplicaTrust_TRUST_EMPTY:
+			t.emptyCount++
+		default:
+			t.recoveringCount++
+		}
+	}
+	return t
+}
+
+// hasQuorum reports whether votes satisfy isQuorum in each set of voters.
+func (s *State) hasQuorum(votes messageList, isQuorum func(tally) bool) bool {
+	return !slices.ContainsFunc(s.replica.ListVoterSets(), func(voters []uint64) bool { return !isQuorum(s.countVotes(votes, voters)) })
+}

@@ -2,14 +2,16 @@ package recovery
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
 // State is the recovery state of one replica during one process. It outlasts the installation of a snapshot.
 type State struct {
-	random *rand.Rand
-	trust  wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
+	replica Replica
+	random  *rand.Rand
+	trust   wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
 	// isForced holds from Force to EndForce.
@@ -25,14 +27,21 @@ type State struct {
 
 // Start returns the state of a replica that has loaded disk: resumed if slot matches it, and otherwise recovering.
 func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
-	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot, record: markerRecord{durable: disk, written: disk.Last}}
+	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot}
 	s.runID = s.drawID()
 	if previous := slot.load(); previous.matches(disk) && !disk.Last.IsBefore(previous.fence) {
 		s.trust, s.record.fence = wire.ReplicaTrust_TRUST_RESUMED, previous.fence
 	}
-	s.updateMarker()
 	return s
 }
+
+// Attach must follow Start and each installation of a snapshot. disk is the durable state of replica.
+func (s *State) Attach(replica Replica, disk DiskState) {
+	s.replica, s.record.written = replica, disk.Last
+	s.RecordSync(disk)
+}
+
+func (s *State) listVoters() []uint64 { return slices.Concat(s.replica.ListVoterSets()...) }
 
 // drawID returns a random number other than 0.
 func (s *State) drawID() uint64 { return s.random.Uint64() | 1 }

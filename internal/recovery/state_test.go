@@ -18,16 +18,31 @@ const (
 // testReplica is replica 1 of 5, with a log that ends at index 10 of term 1. It campaigns in term 2, or leads it.
 type testReplica struct {
 	*State
-	peer Peer
-	sent []*wire.RaftMessage
+	peer   Peer
+	probes []*wire.RaftMessage
+	sent   []*wire.RaftMessage // The other messages.
 }
 
 func startTestReplica() *testReplica {
-	return &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), DiskState{ReplicaID: 1, Term: 1, Last: Position{1, 10}})}
+	disk := DiskState{ReplicaID: 1, Term: 1, Last: Position{1, 10}}
+	r := &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk)}
+	r.Attach(Replica{
+		ID:            1,
+		GetCommitted:  func() Position { return disk.Last },
+		LacksEntry:    func(Position) bool { return false },
+		ListVoterSets: func() [][]uint64 { return [][]uint64{{1, 2, 3, 4, 5}} },
+		Send:          r.recordMessage,
+	}, disk)
+	return r
 }
 
-func (r *testReplica) GetCommitted() Position    { return Position{1, 10} }
-func (r *testReplica) Contradicts(Position) bool { return false }
+func (r *testReplica) recordMessage(message *wire.RaftMessage) {
+	if message.Type == wire.RaftMessageType_RAFT_PROBE {
+		r.probes = append(r.probes, message)
+	} else {
+		r.sent = append(r.sent, message)
+	}
+}
 
 // makeMessage returns a message of the replica from, which knows the candidate's fence.
 func (r *testReplica) makeMessage(kind wire.RaftMessageType, from uint64, trust wire.ReplicaTrust) *wire.RaftMessage {
@@ -47,27 +62,19 @@ func (r *testReplica) deliverVotes(kind wire.RaftMessageType, trusts ...wire.Rep
 
 func (r *testReplica) deliverVote(vote *wire.RaftMessage) (isWon bool) {
 	r.MergeFence(vote)
-	campaign := Campaign{CandidateID: 1, Term: 2, IsPreVote: vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, VoterSets: [][]uint64{{1, 2, 3, 4, 5}}}
-	progress := r.HandleVote(vote, campaign)
-	isWon = progress.WinningVotes != nil
-	for _, probe := range progress.Probes {
+	r.probes = nil
+	campaign := Campaign{Term: 2, IsPreVote: vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE}
+	winningVotes, _ := r.HandleVote(vote, campaign)
+	isWon = winningVotes != nil
+	for _, probe := range r.probes {
 		response := &wire.RaftMessage{From: probe.To, RunId: probe.To, Challenge: probe.Challenge}
-		isWon = isWon || r.HandleProbeResponse(response, campaign).WinningVotes != nil
+		isWon = isWon || r.ConfirmVotes(response, campaign) != nil
 	}
 	return isWon
 }
 
-// describeLeader omits the probes from r.sent.
-func (r *testReplica) describeLeader() Leader {
-	return Leader{ID: 1, Term: 2, VoterSets: [][]uint64{{1, 2, 3, 4, 5}}, Log: r, PeerID: 2, Send: func(message *wire.RaftMessage) {
-		if message.Type != wire.RaftMessageType_RAFT_PROBE {
-			r.sent = append(r.sent, message)
-		}
-	}}
-}
-
 func (r *testReplica) deliverRejoinRequest(trust wire.ReplicaTrust) {
-	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, trust), &r.peer, r.describeLeader())
+	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, trust), &r.peer, 0)
 }
 
 func TestResumedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
@@ -107,7 +114,7 @@ func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
 		{From: 3, Term: 3, Challenge: challenge}, {From: 4, Term: 2, Challenge: challenge + 2}, {From: 5, Term: 2, Challenge: challenge},
 	} {
 		require.Empty(t, r.sent)
-		r.ConfirmLeader(response, &r.peer, r.describeLeader())
+		r.ConfirmLeader(response, &r.peer)
 	}
 	require.Equal(t, wire.RaftMessageType_RAFT_REJOIN_RESPONSE, r.sent[0].Type)
 	require.Zero(t, r.record.fence)

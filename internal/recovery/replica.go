@@ -1,5 +1,7 @@
 package recovery
 
+import "github.com/primakv/primakv/api/wire"
+
 // Position names a log entry, and so the log that ends with it.
 type Position struct{ Term, Index uint64 }
 
@@ -15,9 +17,11 @@ type DiskState struct {
 	Last       Position // Zero if the replica is empty.
 }
 
-// Log is the persistent state of a replica, including the writes that are not durable yet.
-type Log interface {
-	GetCommitted() Position
-	// Contradicts reports whether the log provably lacks the entry at position.
-	Contradicts(position Position) bool
+// Replica is what a State needs of its Raft replica. The log includes the writes that are not durable yet.
+type Replica struct {
+	ID            uint64
+	GetCommitted  func() Position
+	LacksEntry    func(Position) bool // False for a position that the log has truncated.
+	ListVoterSets func() [][]uint64   // Two in a joint configuration, and otherwise one.
+	Send          func(*wire.RaftMessage)
 }
