@@ -76,7 +76,19 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 		t.txn.Discard(err)
 	}()
 	if err = body(t); err != nil {
-		return err
+		return t.confirmError(err)
 	}
 	return t.Commit(ctx)
+}
+
+// confirmError returns bodyErr, or a retryable error if the reads that may have caused it are not confirmed.
+func (t *Txn) confirmError(bodyErr error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !coordinator.IsRetryable(bodyErr) {
+		if err := t.confirmReads(); coordinator.IsRetryable(err) {
+			return err
+		}
+	}
+	return bodyErr
 }

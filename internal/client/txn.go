@@ -57,17 +57,29 @@ func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordin
 func (t *Txn) ID() coordinator.TxnID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	var err error
 	if t.txn.NeedsSnapshot() {
-		if err := t.client.fetch(t.runContext, snapshotFetcher{t.txn}); err != nil {
-			t.txn.Discard(err)
-		}
+		err = t.client.fetch(t.runContext, fetchFunc(t.txn.TakeSnapshot))
+	} else {
+		err = t.confirmReads()
+	}
+	if err != nil {
+		t.txn.Discard(err)
 	}
 	return t.txn.ID()
 }
 
-type snapshotFetcher struct{ txn *coordinator.Txn }
+// confirmReads requires t.mutex. See coordinator.Txn.ConfirmReads.
+func (t *Txn) confirmReads() error {
+	if !t.txn.HasUnconfirmedRead() {
+		return nil
+	}
+	return t.client.fetch(t.runContext, fetchFunc(t.txn.ConfirmReads))
+}
 
-func (f snapshotFetcher) Fetch(done func(error)) { f.txn.TakeSnapshot(done) }
+type fetchFunc func(done func(error))
+
+func (f fetchFunc) Fetch(done func(error)) { f(done) }
 
 // Release ends this process's use of the transaction. See coordinator.Txn.Release.
 func (t *Txn) Release() { t.txn.Release() }

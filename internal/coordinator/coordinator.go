@@ -166,19 +166,3 @@ func (c *Coordinator) checkTimestamp(ts keyspace.Timestamp, done func(error)) {
 		done(err)
 	})
 }
-
-// join combines concurrent requests: it calls done at the first error or after the last success.
-type join struct {
-	txn          *Txn // Its step ends with the join.
-	pendingCount int
-	done         func(error) // Nil once called.
-}
-
-func (j *join) complete(err error) {
-	j.pendingCount--
-	if done := j.done; done != nil && (err != nil || j.pendingCount == 0) {
-		j.done = nil
-		j.txn.endStep()
-		done(err)
-	}
-}

@@ -27,6 +27,8 @@ var placeholderPrimary = []byte{0}
 // writes did not and cannot commit. A repeated call reports the outcome, or continues to seek it.
 func (t *Txn) Commit(done func(error)) Task {
 	switch {
+	case t.primary == nil && t.HasUnconfirmedRead():
+		return t.confirmAndCommit(done)
 	case t.state == stateOpen && (t.primary == nil || (t.options.ReadOnly && !t.isResumed)):
 		t.state = stateCommitted
 		t.coordinator.loop.Post(t.releaseAll)
@@ -100,7 +102,7 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		t.primary = placeholderPrimary
 	}
 	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS, done: done}
-	m.prepared.ID, m.validations = t.getID(), t.planValidations()
+	m.prepared.ID, m.validations = t.getID(), t.planValidations(t.planEarlyRead())
 	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)
 	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown

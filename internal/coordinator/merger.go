@@ -36,7 +36,6 @@ type shardCursor struct {
 	remainder      *wire.KeyRange // Nil after the last page.
 	pageSize       int
 	lastPageLength int
-	node           listNode[wire.Request]
 }
 
 // locateRange returns the lowest and the highest of the shards that can hold keys of keyRange.
@@ -120,50 +119,14 @@ func (m *shardMerger) fetch(limit int, done func(error)) {
 		}
 		return isLow
 	})
-	pages := &join{txn: m.txn, pendingCount: len(cursors), done: done}
-	m.txn.coordinator.loop.Post(func() { m.fetchPages(cursors, limit, pages) })
+	m.fetchPages(cursors, limit, done)
 }
 
-func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, pages *join) {
-	b := m.txn.beginStep()
-	for _, cursor := range cursors {
-		m.txn.updateBottleneck(&b, cursor.shard)
-	}
-	if b.gate != nil {
-		m.txn.waitForCapacity(b, func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
-		return
-	}
-	if m.txn.startTS.Load() == 0 {
-		m.txn.waitForStartTS(func() { m.fetchPages(cursors, limit, pages) }, pages.complete)
-		return
-	}
-	for _, cursor := range cursors {
-		m.fetchPage(cursor, limit, pages)
-	}
-}
-
-func (m *shardMerger) fetchPage(cursor *shardCursor, limit int, pages *join) {
-	if limit == 0 || limit > cursor.pageSize {
-		limit = cursor.pageSize
-	}
+// addPage continues cursor, which is neither ready nor drained, with page.
+func (m *shardMerger) addPage(cursor *shardCursor, page *wire.ScanResponse) {
+	entries := page.GetEntries()
+	cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, entries...), page.GetRemainder(), len(entries)
 	cursor.pageSize = min(2*cursor.pageSize, maxPageSize)
-	body := &wire.ScanRequest{
-		Ts: m.txn.startTS.Load(), Range: cursor.remainder, Limit: uint32(limit),
-		Reverse: m.options.Reverse, KeysOnly: m.options.KeysOnly, SkipLocked: m.options.SkipLocked,
-	}
-	request, node := &wire.Request{Group: cursor.shard, Body: &wire.Request_Scan{Scan: body}}, &cursor.node
-	if !m.options.SkipLocked { // Otherwise the response is needed to release the reservations.
-		m.txn.pendingReads.pushBack(node, request)
-	}
-	m.txn.coordinator.call(request, func(response *wire.Response) {
-		m.txn.pendingReads.remove(node)
-		page := response.GetScan().GetEntries()
-		cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, page...), response.GetScan().GetRemainder(), len(page)
-		m.isQueued = m.isQueued || response.GetScan().GetQueued()
-		if m.options.SkipLocked {
-			m.txn.recordReservations(page)
-		}
-		m.insert(cursor)
-		pages.complete(convertError(cursor.shard, response.Error))
-	})
+	m.isQueued = m.isQueued || page.GetQueued()
+	m.insert(cursor)
 }

@@ -47,8 +47,8 @@ func (c *Coordinator) renewPin() {
 			continue
 		}
 		needsPin = needsPin || age >= pinInterval
-		if oldestTS == 0 || t.startTS.Load() < oldestTS {
-			oldestTS = t.startTS.Load()
+		if pinnedTS := t.getPinnedTS(); oldestTS == 0 || pinnedTS < oldestTS {
+			oldestTS = pinnedTS
 		}
 	}
 	if needsPin && !c.isClosed {

@@ -107,12 +107,12 @@ func extendDigest(digest uint64, use keyUse) uint64 {
 // planValidations returns the requests that check the read set, without their CommitTs. A key under
 // the transaction's own exclusive lock was checked by the prewrite. An Add lock checks nothing. A
 // transaction without writes is serializable at its StartTS, but the caller of a resumed one has
-// submitted its read set for this check.
-func (t *Txn) planValidations() []validation {
-	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed) {
+// submitted its read set for this check. readTS is that of an unconfirmed read, or 0.
+func (t *Txn) planValidations(readTS keyspace.Timestamp) []validation {
+	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed && readTS == 0) {
 		return nil
 	}
-	plan := validationPlan{startTS: t.startTS.Load()}
+	plan := validationPlan{startTS: t.startTS.Load(), readTS: readTS}
 	t.keys.iterate(func(key string, use keyUse) bool {
 		if use.isRead && !use.isOverwritten() {
 			body := plan.getRequest(t.coordinator.locateKey(aliasBytes(key)))
@@ -132,8 +132,8 @@ func (t *Txn) planValidations() []validation {
 }
 
 type validationPlan struct {
-	startTS     keyspace.Timestamp
-	validations []validation // By shard. Only the first of a shard's requests can have room.
+	startTS, readTS keyspace.Timestamp
+	validations     []validation // By shard. Only the first of a shard's requests can have room.
 }
 
 // getRequest returns a request for shard that has room for another key or range.
@@ -142,7 +142,7 @@ func (p *validationPlan) getRequest(shard keyspace.GroupID) *wire.ValidateReques
 		return cmp.Compare(v.shard, shard)
 	})
 	if !exists || len(p.validations[index].body.Keys)+2*len(p.validations[index].body.Ranges) >= maxRequestKeyCount {
-		p.validations = slices.Insert(p.validations, index, validation{shard, &wire.ValidateRequest{StartTs: p.startTS}})
+		p.validations = slices.Insert(p.validations, index, validation{shard, &wire.ValidateRequest{StartTs: p.startTS, ReadTs: p.readTS}})
 	}
 	return p.validations[index].body
 }

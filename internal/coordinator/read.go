@@ -26,22 +26,25 @@ type Read struct {
 	txn    *Txn
 	items  []readItem // In the order of the caller's keys.
 	shards []shardRead
-	join   join
+	round  readRound
 }
 
 type readItem struct {
 	key   []byte
 	value *wire.Value // Nil if the write buffer answers.
+	// isKeyOnly means that value comes from a scan with KeysOnly.
+	isKeyOnly bool
 }
 
 // shardRead is one shard's part of a Read. It embeds its messages to save allocations.
 type shardRead struct {
-	request wire.Request
-	body    wire.Request_Read
-	read    wire.ReadRequest
-	node    listNode[wire.Request]
-	slots   []shardSlot // The items without a value yet.
-	keys    [1][]byte   // The storage of read.Keys if there is one key.
+	request      wire.Request
+	body         wire.Request_Read
+	read         wire.ReadRequest
+	node         listNode[wire.Request]
+	slots        []shardSlot
+	pendingSlots []shardSlot // The suffix of slots without a value yet.
+	keys         [1][]byte   // The storage of read.Keys if there is one key.
 }
 
 // NewRead prepares a lookup of keys, which it copies.
@@ -61,6 +64,19 @@ func (t *Txn) NewRead(keys [][]byte) (*Read, error) {
 	return r, nil
 }
 
+// newRepeatedRead prepares another lookup of those of items that a shard has answered.
+func (t *Txn) newRepeatedRead(items []readItem) *Read {
+	r := &Read{txn: t, items: slices.Clone(items)}
+	slots := make([]shardSlot, 0, len(items))
+	for index, item := range items {
+		if item.value != nil {
+			slots = append(slots, newShardSlot(t.coordinator.locateKey(item.key), index))
+		}
+	}
+	r.splitByShard(slots)
+	return r
+}
+
 func (r *Read) splitByShard(slots []shardSlot) {
 	slices.Sort(slots)
 	r.shards = make([]shardRead, 0, min(len(slots), r.txn.coordinator.shardCount))
@@ -71,14 +87,14 @@ func (r *Read) splitByShard(slots []shardSlot) {
 			s := &r.shards[len(r.shards)-1]
 			s.request.Group, s.request.Body, s.body.Read = slot.getShard(), &s.body, &s.read
 			s.slots, s.read.Keys, start = slots[start:end], s.keys[:0], end
-			r.fillRequest(s)
 		}
 	}
 }
 
 // fillRequest names the next keys of s that have no value yet.
 func (r *Read) fillRequest(s *shardRead) {
-	slots := s.slots[:min(len(s.slots), maxRequestKeyCount)]
+	slots := s.pendingSlots[:min(len(s.pendingSlots), maxRequestKeyCount)]
+	s.read.Ts, s.read.SinceTs = r.round.ts, r.round.sinceTS
 	s.read.Keys = slices.Grow(s.read.Keys[:0], len(slots))
 	for _, slot := range slots {
 		s.read.Keys = append(s.read.Keys, r.items[slot.getIndex()].key)
@@ -91,38 +107,41 @@ func (r *Read) Fetch(done func(error)) {
 		done(nil)
 		return
 	}
-	r.join = join{txn: r.txn, pendingCount: len(r.shards), done: done}
-	r.txn.coordinator.loop.Post(r.fetchShards)
+	r.round = readRound{txn: r.txn, reader: r, done: done}
+	r.txn.coordinator.loop.Post(r.round.start)
 }
 
-func (r *Read) fetchShards() {
-	b := r.txn.beginStep()
+func (r *Read) findBottleneck(b bottleneck) bottleneck {
 	for index := range r.shards {
 		r.txn.updateBottleneck(&b, r.shards[index].request.Group)
 	}
-	if b.gate != nil {
-		r.txn.waitForCapacity(b, r.fetchShards, r.join.complete)
-		return
-	}
-	if r.txn.startTS.Load() == 0 {
-		r.txn.waitForStartTS(r.fetchShards, r.join.complete)
-		return
-	}
+	return b
+}
+
+func (r *Read) canReadEarly() bool { return len(r.items) <= maxEarlyKeyCount }
+
+func (r *Read) countItems() int { return len(r.items) }
+
+func (r *Read) listItems() []readItem { return r.items }
+
+func (r *Read) sendRequests() (shardCount int) {
 	for index := range r.shards {
-		r.shards[index].read.Ts = r.txn.startTS.Load()
-		r.fetchShard(&r.shards[index])
+		s := &r.shards[index]
+		s.pendingSlots = s.slots
+		r.fetchShard(s)
 	}
+	return len(r.shards)
 }
 
 // fetchShard sends as many requests as the shard needs to return all values.
 func (r *Read) fetchShard(s *shardRead) {
+	r.fillRequest(s)
 	r.txn.pendingReads.pushBack(&s.node, &s.request)
 	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
 		r.txn.pendingReads.remove(&s.node)
-		if err := r.storeValues(s, response); err != nil || len(s.slots) == 0 {
-			r.join.complete(err)
+		if err := r.storeValues(s, response); err != nil || len(s.pendingSlots) == 0 {
+			r.round.complete(err)
 		} else {
-			r.fillRequest(s)
 			r.fetchShard(s)
 		}
 	})
@@ -130,16 +149,19 @@ func (r *Read) fetchShard(s *shardRead) {
 
 func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 	values := response.GetRead().GetValues()
+	r.round.recordValidity(response.GetRead().GetValidity())
 	switch {
 	case response.Error != nil:
 		return convertError(s.request.Group, response.Error)
+	case response.GetRead() == nil && r.round.ts == 0:
+		s.pendingSlots = nil // The leader has declined an early read.
 	case len(values) == 0 || len(values) > len(s.read.Keys):
 		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
 	}
 	for index, value := range values {
-		r.items[s.slots[index].getIndex()].value = value
+		r.items[s.pendingSlots[index].getIndex()].value = value
 	}
-	s.slots = s.slots[len(values):]
+	s.pendingSlots = s.pendingSlots[len(values):]
 	return nil
 }
 

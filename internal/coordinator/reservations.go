@@ -1,10 +1,19 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 )
+
+// getReservationOwner returns the StartTS, or a random number that is none if an early read asks first.
+func (t *Txn) getReservationOwner() uint64 {
+	if t.reservationOwner = cmp.Or(t.reservationOwner, t.startTS.Load()); t.reservationOwner == 0 {
+		t.reservationOwner = t.coordinator.loop.Rand().Uint64() | 1
+	}
+	return t.reservationOwner
+}
 
 // recordReservations notes the entries that a shard reserved for a skip-locked scan.
 func (t *Txn) recordReservations(entries []*wire.KeyValue) {
@@ -39,7 +48,7 @@ func (t *Txn) sendReleases(keys [][]byte) {
 		for count < min(len(keys), maxRequestKeyCount) && c.locateKey(keys[count]) == shard {
 			count++
 		}
-		body := &wire.ReleaseReservationsRequest{StartTs: t.startTS.Load(), Keys: keys[:count]}
+		body := &wire.ReleaseReservationsRequest{StartTs: t.getReservationOwner(), Keys: keys[:count]}
 		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
 		keys = keys[count:]
 	}

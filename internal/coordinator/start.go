@@ -71,8 +71,14 @@ func (t *Txn) ensureStartTS(done func(error)) {
 		return
 	}
 	window := t.reserveWindow()
-	t.coordinator.getTimestamp(func(startTS keyspace.Timestamp, err error) {
+	t.requestStartTS(func(err error) {
 		defer t.endReservation(window)
+		done(err)
+	})
+}
+
+func (t *Txn) requestStartTS(done func(error)) {
+	t.coordinator.getTimestamp(func(startTS keyspace.Timestamp, err error) {
 		if t.coordinator.isClosed || t.isReleased {
 			err = ErrClosed
 		}

@@ -45,7 +45,7 @@ func TestCommitTakesFreshStartTS(t *testing.T) {
 		"in one phase": func(h *harness) *Txn { return h.put(h.beginLazily(), key1) },
 		"after a read": func(h *harness) *Txn {
 			txn := h.beginLazily()
-			h.read(txn, key2, &wire.Value{})
+			h.readEarly(txn, key2)
 			return h.put(txn, key1, key2)
 		},
 		"in a rerun": func(h *harness) *Txn {

@@ -56,6 +56,8 @@ type Txn struct {
 
 	// startTS is 0 until the loop sets it, which a read that its caller dropped can do at any time.
 	startTS atomic.Uint64
+	// earlyRead is the unconfirmed early read, or nil. The loop sets and clears it, also at any time.
+	earlyRead atomic.Pointer[readRound]
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.
@@ -70,14 +72,16 @@ type Txn struct {
 
 	// These fields belong to the loop.
 
-	pinNode      listNode[Txn]
-	pinnedAt     time.Duration
-	turn         turn
-	reservedKeys [][]byte
-	pendingReads list[wire.Request]
-	load         txnLoad
-	isReleased   bool
-	unusedTS     keyspace.Timestamp // The commit bound of a resumed transaction, or 0.
+	pinNode          listNode[Txn]
+	pinnedAt         time.Duration
+	turn             turn
+	reservedKeys     [][]byte
+	reservationOwner uint64 // See getReservationOwner.
+	pendingReads     list[wire.Request]
+	load             txnLoad
+	isReleased       bool
+	hasReadEarly     bool
+	unusedTS         keyspace.Timestamp // The commit bound of a resumed transaction, or 0.
 }
 
 // CancelBegin frees whatever an unfinished Begin or Retry has acquired or goes on to acquire.

@@ -14,7 +14,7 @@ import (
 var (
 	samplePrewrite = &wire.PrewriteRequest{
 		StartTs: 300, Primary: []byte("a"), Participants: []uint32{1, 200}, Digest: 5, TtlMs: 6, TurnTicket: 7, OnePhase: true, FailFast: true,
-		Mutations: []*wire.Mutation{{Operation: wire.Operation_ADD, Blind: true, Key: []byte("b"), Value: []byte("value")}},
+		Mutations: []*wire.Mutation{{Operation: wire.Operation_ADD, Blind: true, ReadTs: 3, Key: []byte("b"), Value: []byte("value")}},
 	}
 	longPrewrite = &wire.PrewriteRequest{
 		StartTs: 1, Participants: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9}, Mutations: []*wire.Mutation{{Key: []byte("a")}, {Key: []byte("b")}},

@@ -33,7 +33,7 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	if len(source.Mutations) == 1 {
 		only := source.Mutations[0]
 		p.allocateMutations(1)
-		p.mutation = wire.Mutation{Operation: only.Operation, Blind: only.Blind, Key: only.Key, Value: only.Value}
+		p.mutation = wire.Mutation{Operation: only.Operation, Blind: only.Blind, ReadTs: only.ReadTs, Key: only.Key, Value: only.Value}
 	}
 	if len(source.Participants) <= len(p.participants) {
 		p.Participants = append(p.participants[:0], source.Participants...)

@@ -17,16 +17,14 @@ const maxTimestamp keyspace.Timestamp = 1 << 62
 func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 	switch body := received.Body.(type) {
 	case *wire.Request_Read:
-		return cmp.Or(checkTimestamp(body.Read.Ts), s.checkKeys(body.Read.Keys...))
+		return cmp.Or(checkTimestamp(cmp.Or(body.Read.Ts, body.Read.SinceTs)), s.checkKeys(body.Read.Keys...))
 	case *wire.Request_Scan:
-		if body.Scan.Limit == 0 {
-			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "scan limit is 0, expected at least 1")
-		}
-		return checkTimestamp(body.Scan.Ts)
+		return checkScan(body.Scan)
 	case *wire.Request_Prewrite:
 		return s.checkPrewrite(body.Prewrite)
 	case *wire.Request_Validate:
-		return cmp.Or(checkCommitTS(body.Validate.StartTs, body.Validate.CommitTs), s.checkKeys(body.Validate.Keys...))
+		validate := body.Validate
+		return cmp.Or(checkCommitTS(validate.StartTs, validate.CommitTs), checkReadTS(validate.ReadTs, validate.StartTs), s.checkKeys(validate.Keys...))
 	case *wire.Request_Commit:
 		return cmp.Or(checkCommitTS(body.Commit.StartTs, body.Commit.CommitTs), s.checkKeys(body.Commit.Primary))
 	case *wire.Request_Abort:
@@ -55,6 +53,23 @@ func checkCommitTS(startTS, commitTS keyspace.Timestamp) *wire.Error {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "commit_ts is %d, expected more than start_ts %d", commitTS, startTS)
 	}
 	return checkTimestamp(commitTS)
+}
+
+func checkReadTS(readTS, startTS keyspace.Timestamp) *wire.Error {
+	if readTS > startTS {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "read_ts is %d, expected at most start_ts %d", readTS, startTS)
+	}
+	return nil
+}
+
+func checkScan(scan *wire.ScanRequest) *wire.Error {
+	switch {
+	case scan.Limit == 0:
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "scan limit is 0, expected at least 1")
+	case scan.Ts == 0 && (!scan.SkipLocked || scan.Owner == 0):
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "a scan with ts 0 needs skip_locked and an owner")
+	}
+	return checkTimestamp(cmp.Or(scan.Ts, scan.SinceTs))
 }
 
 func checkKeySize(key []byte) *wire.Error {
@@ -112,7 +127,7 @@ func (s *Shard) checkPrewrite(prewrite *wire.PrewriteRequest) *wire.Error {
 	}
 	var previousKey []byte
 	for _, mutation := range prewrite.Mutations {
-		if err := cmp.Or(s.checkKeys(mutation.Key), checkMutation(mutation)); err != nil {
+		if err := cmp.Or(s.checkKeys(mutation.Key), checkMutation(mutation), checkReadTS(mutation.ReadTs, prewrite.StartTs)); err != nil {
 			return err
 		}
 		if bytes.Compare(previousKey, mutation.Key) >= 0 {

@@ -29,10 +29,11 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 		return false
 	}
 	for index, condition := range prewrite.Conditions {
+		mutation := prewrite.Mutations[condition.MutationIndex]
 		switch mismatch := l.describeMismatch(keys[index], condition); {
 		case mismatch == "":
 			continue
-		case !prewrite.Mutations[condition.MutationIndex].Blind && l.isWrittenAfter(keys[index], prewrite.StartTs):
+		case !mutation.Blind && l.isWrittenAfter(keys[index], getReadTS(prewrite, mutation)):
 			// The expected value may come from the snapshot, so a rerun may succeed.
 			l.refuse(r, newConflictError(prewrite.StartTs, keys[index], "was written after the transaction started"))
 		default:

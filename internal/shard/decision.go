@@ -73,6 +73,7 @@ func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *prepar
 	l.proposals.push(command, r)
 	l.requestProposalFor(r)
 	l.locks.release(txn, command.Finalize)
+	l.lease.maxReleasedTS = max(l.lease.maxReleasedTS, command.Finalize.CommitTs)
 	l.notifyDecision(txn, command.Finalize.CommitTs)
 	l.wakeWaiters(txn)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -233,6 +234,7 @@ func (a scriptArguments) getMutations() (mutations []*wire.Mutation) {
 		for _, text := range a.getKeys(name) {
 			key, value, _ := strings.Cut(string(text), ":")
 			mutation := &wire.Mutation{Operation: wire.Operation(operation), Key: []byte(key), Value: []byte(value), Blind: a.data.HasArg("blind")}
+			mutation.ReadTs = a.getNumber("read-at")
 			if delta, err := strconv.ParseUint(value, 10, 64); err == nil && name == "add" {
 				mutation.Value = binary.LittleEndian.AppendUint64(nil, delta)
 			}
@@ -267,10 +269,11 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	request := &wire.Request{Group: group}
 	switch a.data.Cmd {
 	case "read":
-		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, Keys: keys}}
+		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, SinceTs: a.getNumber("since"), Keys: keys}}
 	case "scan":
 		request.Body = &wire.Request_Scan{Scan: &wire.ScanRequest{
 			Ts: startTS, Range: ranges[0], Limit: uint32(a.getNumber("limit")), Reverse: a.data.HasArg("reverse"), SkipLocked: a.data.HasArg("skip-locked"),
+			SinceTs: a.getNumber("since"), Owner: a.getNumber("owner"),
 		}}
 	case "prewrite":
 		ttl := uint32(100)
@@ -283,7 +286,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 			prewrite.OnePhase, prewrite.Participants = true, []uint32{group}
 		}
 	case "validate":
-		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, Keys: keys, Ranges: ranges}}
+		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, ReadTs: a.getNumber("read-at"), Keys: keys, Ranges: ranges}}
 	case "commit":
 		request.Body = &wire.Request_Commit{Commit: &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: commitTS}}
 	case "abort":
@@ -331,6 +334,8 @@ func describeResponse(response *wire.Response) string {
 	for _, entry := range response.GetScan().GetEntries() {
 		words = append(words, string(entry.Key)+"="+describeValue(entry.Value))
 	}
+	validity := cmp.Or(response.GetRead().GetValidity(), response.GetScan().GetValidity())
+	addIf(validity != nil, fmt.Sprintf("valid=[%d, %d] lease-end=%d", validity.GetFirstTs(), validity.GetLastTs(), validity.GetLeaseEnd()))
 	remainder := response.GetScan().GetRemainder()
 	addIf(remainder != nil, fmt.Sprintf("remainder=[%q, %q)", remainder.GetStart(), remainder.GetEnd()))
 	addIf(len(response.GetWatch().GetFiredIds()) > 0, fmt.Sprint("fired=", response.GetWatch().GetFiredIds()))

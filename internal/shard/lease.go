@@ -21,6 +21,8 @@ type lease struct {
 	// and once isFenced, at which any earlier leader did or still can.
 	maxTS    keyspace.Timestamp
 	isFenced bool
+	// maxReleasedTS covers the commits that this leader has exposed before applying them.
+	maxReleasedTS keyspace.Timestamp
 	// waiters holds the reads above appliedEnd, and all prewrites until isFenced.
 	waiters []request
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,9 +34,9 @@ type oracleSync struct {
 func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 	switch body := received.Body.(type) {
 	case *wire.Request_Read:
-		return body.Read.Ts
+		return cmp.Or(body.Read.Ts, body.Read.SinceTs)
 	case *wire.Request_Scan:
-		return body.Scan.Ts
+		return cmp.Or(body.Scan.Ts, body.Scan.SinceTs)
 	case *wire.Request_Prewrite:
 		return body.Prewrite.StartTs
 	case *wire.Request_Validate:

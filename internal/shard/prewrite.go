@@ -47,7 +47,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 			return
 		}
 		for held := l.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation); held = held.next {
-			if prewrite.FailFast && l.isConflictLikely(prewrite.StartTs, mutation, held.txn) {
+			if prewrite.FailFast && l.isConflictLikely(getReadTS(prewrite, mutation), mutation, held.txn) {
 				l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
 				return
 			}
@@ -69,10 +69,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	l.expediteTurn(prewrite)
 }
 
-// isConflictLikely reports whether mutation, of the transaction that started at startTS, will conflict
+// isConflictLikely reports whether mutation, whose key was read at readTS, will conflict
 // unless holder aborts, and nothing suggests that it will. See journal/latency-tail.md.
-func (l *leader) isConflictLikely(startTS keyspace.Timestamp, mutation *wire.Mutation, holder *preparedTxn) bool {
-	return mutation.Operation != wire.Operation_ADD && !mutation.Blind && !holder.mayCommitBy(startTS) &&
+func (l *leader) isConflictLikely(readTS keyspace.Timestamp, mutation *wire.Mutation, holder *preparedTxn) bool {
+	return mutation.Operation != wire.Operation_ADD && !mutation.Blind && !holder.mayCommitBy(readTS) &&
 		holder.release.GetState() != wire.TxnState_ABORTED && !l.isExpired(holder)
 }
 
@@ -102,7 +102,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 // checkVersions returns an error if the committed versions of its key rule out mutation.
 func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mutation) *wire.Error {
 	if mutation.Operation != wire.Operation_ADD {
-		if !mutation.Blind && s.store.ChangedSince(mutation.Key, prewrite.StartTs) {
+		if !mutation.Blind && s.mayHaveChangedSince(mutation.Key, getReadTS(prewrite, mutation)) {
 			return newConflictError(prewrite.StartTs, mutation.Key, "was written after the transaction started")
 		}
 		return nil
@@ -130,9 +130,9 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 	minCommitTS := l.getMinCommitTS(prewrite)
 	if result.created != nil {
 		l.trackTxn(result.created, minCommitTS)
-	}
-	for _, mutation := range prewrite.Mutations {
-		l.reservations.release(aliasKey(mutation.Key), prewrite.StartTs)
+		for _, mutation := range prewrite.Mutations {
+			delete(l.reservations.owners, aliasKey(mutation.Key)) // The lock replaces the reservation.
+		}
 	}
 	result.record.Participants = nil
 	response := l.responses.buildStatus(result.record, nil)

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -11,27 +13,46 @@ import (
 const maxResponseSize = 1 << 20
 
 func (l *leader) handleRead(r request, read *wire.ReadRequest) {
-	if !l.tryStartRead(r, read.Ts, read.Ts) || l.startPreload(r, read.Keys, read.Ts) {
+	ts := l.chooseReadTS(read.Ts, read.SinceTs)
+	if ts == 0 || read.Ts == 0 && slices.ContainsFunc(read.Keys, l.hasUndecidedWrite) {
+		// Without a fixed timestamp, a waiting read could starve.
+		r.Reply(new(wire.Response))
 		return
 	}
-	if l.intents.coversKeys(read.Ts, read.Keys...) {
+	if !l.tryStartRead(r, ts, ts) || l.startPreload(r, read.Keys, ts) {
+		return
+	}
+	if l.intents.coversKeys(ts, read.Keys...) {
 		l.waitForIntents(r)
 		return
 	}
-	if blocker := l.readKeys(read); blocker != nil {
+	if blocker := l.readKeys(read.Keys, ts); blocker != nil {
 		l.waitForLock(r, blocker)
 	} else if values := l.responses.read.Values; !l.throttleRequest(&r, getReadCost(values)) {
 		l.counters.Reads += uint64(len(values))
-		r.Reply(l.responses.buildRead())
+		validity := l.startValidity(read.SinceTs, ts)
+		for _, key := range read.Keys[:len(values)] {
+			l.includeKey(validity, key)
+		}
+		r.Reply(l.responses.buildRead(validity))
 	}
 	l.responses.clearValues()
 }
 
+func (l *leader) hasUndecidedWrite(key []byte) bool {
+	for held := l.locks.getLocks(key); held != nil; held = held.next {
+		if held.txn.release == nil {
+			return true
+		}
+	}
+	return l.intents.coversKeys(math.MaxUint64, key)
+}
+
 // readKeys adds the values of one response to l.responses, or returns a lock as readKey does.
-func (l *leader) readKeys(read *wire.ReadRequest) *lock {
-	for size, valueCount := 0, 0; valueCount < len(read.Keys) && size < maxResponseSize; valueCount++ {
+func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp) *lock {
+	for size, valueCount := 0, 0; valueCount < len(keys) && size < maxResponseSize; valueCount++ {
 		value := l.responses.addValue()
-		if blocker := l.readKey(read.Keys[valueCount], read.Ts, value); blocker != nil {
+		if blocker := l.readKey(keys[valueCount], ts, value); blocker != nil {
 			return blocker
 		}
 		size += len(value.Value)

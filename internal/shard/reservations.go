@@ -15,21 +15,21 @@ const (
 
 type reservation struct {
 	key       string
-	owner     keyspace.Timestamp
+	owner     uint64
 	expiresAt time.Duration
 }
 
 // reservationTable keeps concurrent skip-locked scans from returning the same entries. It is
 // advisory: a lost reservation costs a conflict.
 type reservationTable struct {
-	owners   map[string]keyspace.Timestamp
+	owners   map[string]uint64
 	byExpiry []reservation // Includes released reservations until they expire.
 }
 
-// isTaken reports whether a skip-locked scan of the transaction startTS must skip key. The sweeper
+// isTaken reports whether a skip-locked scan of owner at ts must skip key. The sweeper
 // resolves the expired locks that it skips.
-func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
-	if l.reservations.isReservedByOther(key, startTS) {
+func (l *leader) isTaken(key []byte, ts keyspace.Timestamp, owner uint64) bool {
+	if l.reservations.isReservedByOther(key, owner) {
 		return true
 	}
 	for held := l.locks.getLocks(key); held != nil; held = held.next {
@@ -37,26 +37,24 @@ func (l *leader) isTaken(key []byte, startTS keyspace.Timestamp) bool {
 			return true
 		}
 	}
-	return l.intents.coversKeys(startTS, key)
+	return l.intents.coversKeys(ts, key)
 }
 
-// isFreeReleasedPut reports whether held is a committed put that a skip-locked scan of the transaction
-// startTS may return.
-func (l *leader) isFreeReleasedPut(held *lock, startTS keyspace.Timestamp) bool {
+// isFreeReleasedPut reports whether held is a committed put that a skip-locked scan of owner at ts may return.
+func (l *leader) isFreeReleasedPut(held *lock, ts keyspace.Timestamp, owner uint64) bool {
 	key := held.mutation.Key
-	return held.isReleasedPut() && held.txn.mayCommitBy(startTS) &&
-		!l.reservations.isReservedByOther(key, startTS) && !l.intents.coversKeys(startTS, key)
+	return held.isReleasedPut() && held.txn.mayCommitBy(ts) && !l.reservations.isReservedByOther(key, owner) && !l.intents.coversKeys(ts, key)
 }
 
-func (t *reservationTable) isReservedByOther(key []byte, startTS keyspace.Timestamp) bool {
-	owner, isReserved := t.owners[string(key)]
-	return isReserved && owner != startTS
+func (t *reservationTable) isReservedByOther(key []byte, owner uint64) bool {
+	current, isReserved := t.owners[string(key)]
+	return isReserved && current != owner
 }
 
-func (l *leader) reserveEntries(entries []*wire.KeyValue, owner keyspace.Timestamp) {
+func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
 	table := &l.reservations
 	if table.owners == nil {
-		table.owners = map[string]keyspace.Timestamp{}
+		table.owners = map[string]uint64{}
 	}
 	for _, entry := range entries[:min(len(entries), maxReservationCount-len(table.byExpiry))] {
 		key := string(entry.Key)
@@ -74,17 +72,11 @@ func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReser
 }
 
 // releaseReservation ends a reservation that no lock has replaced.
-func (l *leader) releaseReservation(key string, owner keyspace.Timestamp) {
-	if l.reservations.release(key, owner) {
+func (l *leader) releaseReservation(key string, owner uint64) {
+	if current, isReserved := l.reservations.owners[key]; isReserved && current == owner {
+		delete(l.reservations.owners, key)
 		l.notifyWatches(key, 0)
 	}
-}
-
-func (t *reservationTable) release(key string, owner keyspace.Timestamp) (wasReserved bool) {
-	if wasReserved = len(t.owners) > 0 && t.owners[key] == owner; wasReserved {
-		delete(t.owners, key)
-	}
-	return wasReserved
 }
 
 func (l *leader) expireReservations() {

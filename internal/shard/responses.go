@@ -19,6 +19,7 @@ type responseBuffer struct {
 	statusBody wire.Response_Status
 	read       wire.ReadResponse
 	readBody   wire.Response_Read
+	validity   wire.Validity
 	freeValues []*wire.Value // Each keeps the capacity of its Value.
 }
 
@@ -38,8 +39,8 @@ func (b *responseBuffer) addValue() *wire.Value {
 }
 
 // buildRead returns a response with the values since the last clearValues.
-func (b *responseBuffer) buildRead() *wire.Response {
-	b.readBody.Read = &b.read
+func (b *responseBuffer) buildRead(validity *wire.Validity) *wire.Response {
+	b.readBody.Read, b.read.Validity = &b.read, validity
 	b.response.Error, b.response.Body = nil, &b.readBody
 	return &b.response
 }

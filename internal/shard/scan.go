@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
@@ -12,8 +13,20 @@ import (
 // maxScanEntryCount bounds the time for which one scan occupies the loop.
 const maxScanEntryCount = 4096
 
-func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
-	if !l.tryStartRead(r, scan.Ts, scan.Ts) {
+// scanQuery is a scan with the defaults of its request resolved.
+type scanQuery struct {
+	*wire.ScanRequest
+	ts    keyspace.Timestamp
+	owner uint64
+}
+
+func (l *leader) handleScan(r request, body *wire.ScanRequest) {
+	scan := scanQuery{ScanRequest: body, ts: l.chooseReadTS(body.Ts, body.SinceTs), owner: cmp.Or(body.Owner, body.Ts)}
+	if scan.ts == 0 {
+		r.Reply(new(wire.Response))
+		return
+	}
+	if !l.tryStartRead(r, scan.ts, scan.ts) {
 		return
 	}
 	entries, pause := l.collectEntries(scan)
@@ -30,20 +43,25 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 		if remainder == nil {
 			entries, remainder = l.mergeReleasedPuts(scan, entries)
 		}
-		l.reserveEntries(entries, scan.Ts)
+		l.reserveEntries(entries, scan.owner)
 		if len(entries) == 0 && remainder == nil {
 			l.repeatOffer(aliasKey(scan.Range.GetStart()))
 		}
-	} else if blocker := l.findScanBlocker(scan.Ts, examined); blocker != nil {
+	} else if blocker := l.findScanBlocker(scan.ts, examined); blocker != nil {
 		l.waitForLock(r, blocker)
 		return
-	} else if l.intents.coversRange(scan.Ts, examined.GetStart(), examined.GetEnd()) {
+	} else if l.intents.coversRange(scan.ts, examined.GetStart(), examined.GetEnd()) {
 		l.waitForIntents(r)
 		return
 	}
 	l.counters.Scans++
 	response := &wire.ScanResponse{Entries: entries, Remainder: remainder}
-	if !scan.SkipLocked {
+	if scan.SkipLocked {
+		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
+		for _, entry := range entries {
+			l.includeKey(response.Validity, entry.Key)
+		}
+	} else {
 		_, response.Queued = l.turns.Get(aliasKey(keyspace.GetLowestKey(scan.Range.GetStart())))
 	}
 	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: response}})
@@ -51,15 +69,15 @@ func (l *leader) handleScan(r request, scan *wire.ScanRequest) {
 
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
 // part of the range from the rest.
-func (l *leader) collectEntries(scan *wire.ScanRequest) (entries []*wire.KeyValue, pause mvcc.Pause) {
+func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
-		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.Ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
+		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
 		ExpectedCount: limit,
 	}
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
-		if scan.SkipLocked && l.isTaken(key, scan.Ts) {
+		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
 			return true
 		}
 		if scan.KeysOnly {
@@ -105,10 +123,10 @@ func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange)
 // mergeReleasedPuts completes the last page of a skip-locked scan with the puts whose Finalize is not
 // applied yet, so that a worker finds the job whose enqueue was just acknowledged. Waiting for them
 // instead would make every waiting scan start again after each one. See journal/watches.md.
-func (l *leader) mergeReleasedPuts(scan *wire.ScanRequest, stored []*wire.KeyValue) (entries []*wire.KeyValue, remainder *wire.KeyRange) {
+func (l *leader) mergeReleasedPuts(scan scanQuery, stored []*wire.KeyValue) (entries []*wire.KeyValue, remainder *wire.KeyRange) {
 	entries = stored
 	for held := range l.locks.iterateReleasedPuts(scan.Range.GetStart(), scan.Range.GetEnd()) {
-		if l.isFreeReleasedPut(held, scan.Ts) {
+		if l.isFreeReleasedPut(held, scan.ts, scan.owner) {
 			entry := &wire.KeyValue{Key: held.mutation.Key}
 			if entries = append(entries, entry); !scan.KeysOnly {
 				entry.Value = held.mutation.Value
@@ -132,12 +150,12 @@ func (l *leader) mergeReleasedPuts(scan *wire.ScanRequest, stored []*wire.KeyVal
 	return entries, nil
 }
 
-func isPageFull(scan *wire.ScanRequest, entryCount, size int) bool {
+func isPageFull(scan scanQuery, entryCount, size int) bool {
 	return entryCount >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize
 }
 
 // getBoundaryAfter returns the bound that separates key from the keys that follow it in scan order.
-func getBoundaryAfter(scan *wire.ScanRequest, key []byte) []byte {
+func getBoundaryAfter(scan scanQuery, key []byte) []byte {
 	if scan.Reverse {
 		return key
 	}

@@ -1,20 +1,21 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
 // handleValidate succeeds if no other transaction has committed, or can still commit, a write to
-// the keys and ranges in (start_ts, commit_ts]. It also fails on a version above commit_ts, which
-// costs a rare retry and saves a walk through the key's history.
+// the keys and ranges in (start_ts, commit_ts], or to the keys above read_ts. It also fails on a version
+// above commit_ts, which costs a rare retry and saves a walk through the key's history.
 func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	if !l.tryStartRead(r, validate.StartTs, validate.CommitTs) {
 		return
 	}
 	for _, key := range validate.Keys {
-		if l.store.ChangedSince(key, validate.StartTs) {
+		if l.mayHaveChangedSince(key, cmp.Or(validate.ReadTs, validate.StartTs)) {
 			l.refuseStaleRead(r, key)
 			return
 		}
@@ -58,7 +59,7 @@ func (l *leader) refuseStaleRead(r request, key []byte) {
 
 func (l *leader) findValidationBlocker(validate *wire.ValidateRequest) *lock {
 	isBlocking := func(txn *preparedTxn) bool {
-		wasRead := txn.release != nil && txn.mayCommitBy(validate.StartTs)
+		wasRead := txn.release != nil && txn.mayCommitBy(cmp.Or(validate.ReadTs, validate.StartTs))
 		return txn.prewrite.StartTs != validate.StartTs && txn.mayCommitBy(validate.CommitTs) && !wasRead
 	}
 	for _, key := range validate.Keys {

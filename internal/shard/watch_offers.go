@@ -36,7 +36,7 @@ func (r *watchedRange) awaitsEntry() bool {
 // offerEntries offers the free entries of watched from start onward.
 func (l *leader) offerEntries(watched *watchedRange, start []byte) {
 	options := mvcc.ScanOptions{Start: start, End: []byte(watched.end), TS: math.MaxUint64}
-	if pause := l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0) || l.offerEntry(watched, key) }); pause.IsPaused() {
+	if pause := l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0, 0) || l.offerEntry(watched, key) }); pause.IsPaused() {
 		l.runAfterPause(pause, func() {
 			if l.isCurrent() && watched.awaitsEntry() {
 				l.offerEntries(watched, pause.GetResume(start))
@@ -45,7 +45,7 @@ func (l *leader) offerEntries(watched *watchedRange, start []byte) {
 		return
 	}
 	for held := range l.locks.iterateReleasedPuts([]byte(watched.start), options.End) {
-		if l.isFreeReleasedPut(held, math.MaxUint64) && !l.offerEntry(watched, held.mutation.Key) {
+		if l.isFreeReleasedPut(held, math.MaxUint64, 0) && !l.offerEntry(watched, held.mutation.Key) {
 			return
 		}
 	}
@@ -95,7 +95,7 @@ func (l *leader) repeatOffer(scanStart string) {
 
 func (l *leader) isFree(key []byte) bool {
 	held := l.locks.getLocks(key)
-	return held != nil && l.isFreeReleasedPut(held, math.MaxUint64) || !l.isTaken(key, 0)
+	return held != nil && l.isFreeReleasedPut(held, math.MaxUint64, 0) || !l.isTaken(key, 0, 0)
 }
 
 // findAcceptingWatch returns the oldest watch for which the entry at key is due. If there is none, it

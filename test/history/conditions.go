@@ -29,7 +29,7 @@ func checkMismatches(txns []Txn, events []replayEvent, states []model, outcomes 
 
 func holdsInAny(txn *Txn, states []model) bool {
 	for _, state := range states {
-		if _, err := state.execute(txn, nil); err == nil {
+		if _, err := state.execute(txn, []OperationKind{Expect}); err == nil {
 			return true
 		}
 	}

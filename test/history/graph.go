@@ -38,7 +38,7 @@ func (g *graph) addRealTimeEdges(txns []Txn, outcomes outcomeTable) {
 	}
 	for index, txn := range txns {
 		earlierCount, _ := slices.BinarySearchFunc(completions, txn.Invoked, func(c completion, at time.Duration) int { return cmp.Compare(c.at, at) })
-		if earlierCount > 0 {
+		if earlierCount > 0 && !outcomes.mayPrecedeStartTS(&txn) {
 			g.addEdge(len(txns)+earlierCount-1, index)
 		}
 	}

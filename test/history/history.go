@@ -73,6 +73,8 @@ type Txn struct {
 	Operations []Operation   // Those that succeeded, in order.
 	// HasNoSnapshot means that the transaction read nothing, and that StartTS may precede Invoked.
 	HasNoSnapshot bool
+	// IsUnconfirmed means that unless the transaction commits, its snapshot may be older than StartTS.
+	IsUnconfirmed bool
 	// Completed is after the last operation. A Report tells when a writer's outcome became known.
 	Completed time.Duration
 }

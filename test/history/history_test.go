@@ -14,6 +14,7 @@ type attempt struct {
 	state         State
 	isSnapshot    bool
 	hasNoSnapshot bool
+	isUnconfirmed bool
 	operations    []Operation
 }
 
@@ -22,7 +23,10 @@ func buildHistory(attempts ...attempt) *History {
 	for _, a := range attempts {
 		invoked := max(a.invoked, time.Duration(a.start))
 		completed := max(invoked, time.Duration(a.end))
-		h.RecordTxn(Txn{StartTS: a.start, Invoked: invoked, Completed: completed, IsSnapshot: a.isSnapshot, HasNoSnapshot: a.hasNoSnapshot, Operations: a.operations})
+		h.RecordTxn(Txn{
+			StartTS: a.start, Invoked: invoked, Completed: completed, Operations: a.operations,
+			IsSnapshot: a.isSnapshot, HasNoSnapshot: a.hasNoSnapshot, IsUnconfirmed: a.isUnconfirmed,
+		})
 		report := Report{StartTS: a.start, Invoked: completed, Returned: completed, State: a.state}
 		if a.state == Committed {
 			report.CommitTS = a.end
@@ -112,6 +116,28 @@ func TestStaleResultsWithoutSnapshotAreDetected(t *testing.T) {
 		h := buildHistory(attempts...)
 		require.Error(t, h.CheckReplay(), name)
 		require.Error(t, h.CheckLinearizable(time.Minute), name)
+	}
+}
+
+func TestUnconfirmedReadsMayMissOnlyConcurrentCommits(t *testing.T) {
+	for name, test := range map[string]struct {
+		acknowledgedAt time.Duration // Of the writer, which commits at 2.
+		state          State
+		x, y           string
+		isValid        bool
+	}{
+		"concurrent commit missed":          {9, Aborted, "", "", true},
+		"concurrent commit seen":            {9, Aborted, "1,", "1,", true},
+		"concurrent commit partly seen":     {9, Aborted, "", "1,", false},
+		"earlier commit missed":             {2, Aborted, "", "", false},
+		"earlier commit missed by a commit": {2, Committed, "", "", false},
+	} {
+		reader := newWriter(3, 4, test.state, readKey("x", test.x), readKey("y", test.y), addOne)
+		reader.isUnconfirmed = true
+		h := buildHistory(newWriter(1, 2, Committed, appendToBoth...), reader)
+		h.Reports[0].Returned = test.acknowledgedAt
+		require.Equal(t, test.isValid, h.Check() == nil, name)
+		require.Equal(t, test.isValid, h.CheckReplay() == nil, name)
 	}
 }
 

@@ -20,7 +20,11 @@ func (h *History) CheckLinearizable(timeout time.Duration) error {
 	var operations []porcupine.Operation
 	for index := range h.Txns {
 		if txn := &h.Txns[index]; outcomes[txn.StartTS].state != Aborted || !txn.hasWrites() {
-			operations = append(operations, porcupine.Operation{Input: txn, Call: int64(txn.Invoked), Return: int64(outcomes.getCompletion(txn))})
+			operation := porcupine.Operation{Input: txn, Call: int64(txn.Invoked), Return: int64(outcomes.getCompletion(txn))}
+			if outcomes.mayPrecedeStartTS(txn) {
+				operation.Call = 0
+			}
+			operations = append(operations, operation)
 		}
 	}
 	// Porcupine's interface is untyped.

@@ -45,7 +45,7 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 	if err != nil {
 		return err
 	}
-	return a.buildGraph(successors).checkAcyclic(txns)
+	return errors.Join(a.checkEarlierAppends(successors), a.buildGraph(successors).checkAcyclic(txns))
 }
 
 // expandReads returns the versions that operation saw. A scan also saw each missing key as absent.

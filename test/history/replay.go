@@ -28,7 +28,7 @@ func (h *History) CheckReplay() error {
 	var events []replayEvent
 	for index := range h.Txns {
 		txn := &h.Txns[index]
-		if !txn.HasNoSnapshot {
+		if !txn.HasNoSnapshot && !outcomes.mayPrecedeStartTS(txn) {
 			events = append(events, replayEvent{txn.StartTS, false, txn})
 		}
 		switch known := outcomes[txn.StartTS]; {
@@ -44,7 +44,7 @@ func (h *History) CheckReplay() error {
 	if err := errors.Join(checkRealTimeOrder(events, outcomes), err); err != nil {
 		return err
 	}
-	return checkMismatches(h.Txns, events, states, outcomes)
+	return errors.Join(checkMismatches(h.Txns, events, states, outcomes), checkUnconfirmedReads(h.Txns, events, states, outcomes))
 }
 
 // checkRealTimeOrder requires that no event is below a transaction that completed before its own began.

@@ -87,6 +87,9 @@ func (a *attempt) saveRecord() {
 
 // fail ends an attempt whose body met err. The reads so far must still be consistent.
 func (a *attempt) fail(err error) {
+	if a.record.IsUnconfirmed = a.record.IsUnconfirmed || a.txn.HasUnconfirmedRead(); a.record.IsUnconfirmed && errors.Is(err, coordinator.ErrConflict) {
+		a.sim.coverage["early read: failed its confirmation"]++
+	}
 	if a.recordStartTS() {
 		a.checkRetention(err)
 		a.saveRecord()
@@ -134,11 +137,14 @@ func (a *attempt) waitForStartTS(next func()) {
 
 func (a *attempt) end() {
 	a.endedAt, a.record.HasNoSnapshot = a.sim.readFastestClock(), a.txn.NeedsSnapshot()
-	a.recordEnd()
+	if a.record.IsUnconfirmed = a.txn.HasUnconfirmedRead(); a.record.IsUnconfirmed {
+		a.sim.coverage["early read: unconfirmed at the commit"]++
+	}
 	if len(a.writtenKeys) == 0 {
-		a.txn.Commit(func(error) { a.scheduleTxn() })
+		a.commitReads()
 		return
 	}
+	a.recordEnd()
 	defer a.waitForStartTS(func() {})
 	random := a.Rand()
 	if a.onEnd != nil {
@@ -163,7 +169,7 @@ func (a *attempt) end() {
 		task := a.commit()
 		a.After(drawDuration(random, 10*a.network.latency), func() { task.Cancel(errCancelled) })
 	case 7, 8:
-		if a.record.HasNoSnapshot {
+		if a.record.HasNoSnapshot || a.record.IsUnconfirmed {
 			a.commit()
 			return
 		}
@@ -172,6 +178,24 @@ func (a *attempt) end() {
 	default:
 		a.commit()
 	}
+}
+
+// commitReads ends an attempt without writes. Its commit confirms its reads.
+func (a *attempt) commitReads() {
+	if !a.record.IsUnconfirmed {
+		a.recordEnd()
+		a.txn.Commit(func(error) { a.scheduleTxn() })
+		return
+	}
+	a.txn.Commit(func(err error) {
+		if err != nil {
+			a.fail(err)
+			return
+		}
+		a.record.IsUnconfirmed = false
+		a.recordEnd()
+		a.scheduleTxn()
+	})
 }
 
 func (a *attempt) commit() coordinator.Task {

@@ -36,8 +36,8 @@ func TestRoundTrips(t *testing.T) {
 	}{
 		{"one shard", 3, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
 		{"conditional writes", 4, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
-		{"one read", 6, func(key string) []step { return addWrites(newAppendStep(key)) }},
-		{"scan and read", 7, func(key string) []step {
+		{"one read", 5, func(key string) []step { return addWrites(newAppendStep(key)) }},
+		{"scan and read", 6, func(key string) []step {
 			return addWrites(newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1, SkipLocked: true}), newAppendStep(key))
 		}},
 	} {
@@ -68,7 +68,7 @@ func (s *simulation) measureTxn(t *testing.T, body []step) (latency time.Duratio
 			done()
 		}
 		var err error
-		a.txn, err = s.operator.coordinator.BeginLazily(coordinator.Options{})
+		a.txn, err = s.operator.coordinator.BeginLazily(coordinator.Options{UsesRetry: true})
 		a.start(err)
 	})
 	return latency

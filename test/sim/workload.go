@@ -35,6 +35,9 @@ func drawKey(random *rand.Rand, prefix string) string {
 }
 
 func generateBody(random *rand.Rand) []step {
+	if random.IntN(5) == 0 {
+		return generateEarlyReadBody(random)
+	}
 	body := make([]step, 1+random.IntN(4))
 	isWriteOnly := random.IntN(3) == 0
 	for index := range body {

@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"math"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// reader is the part of a readRound that differs between reads and scans.
+type reader interface {
+	// findBottleneck extends b by the windows of the reader's shards.
+	findBottleneck(b bottleneck) bottleneck
+	// sendRequests discards any earlier responses. It calls readRound.complete once per shard, later.
+	sendRequests() (shardCount int)
+	// canReadEarly reports whether the result depends on at most maxEarlyKeyCount keys, and on no range.
+	canReadEarly() bool
+	// countItems returns the length of listItems, which returns those keys with the values in the responses.
+	countItems() int
+	listItems() []readItem
+}
+
+// readRound runs the parallel requests of one Fetch, on the loop.
+type readRound struct {
+	txn          *Txn
+	reader       reader
+	done         func(error) // Nil once called.
+	pendingCount int
+	// isConfirmation means that the round repeats the transaction's early read.
+	isConfirmation bool
+
+	ts, sinceTS keyspace.Timestamp // See wire.ReadRequest.
+	// The intersection of the responses' wire.Validity.
+	firstTS, lastTS, leaseEnd keyspace.Timestamp
+}
+
+func (r *readRound) start() {
+	t := r.txn
+	switch b := r.reader.findBottleneck(t.beginStep()); {
+	case b.gate != nil:
+		t.waitForCapacity(b, r.start, r.finish)
+	case t.startTS.Load() != 0:
+		r.readSnapshot()
+	case t.mayReadEarly() && r.reader.canReadEarly():
+		r.readEarly()
+	default:
+		t.waitForStartTS(r.start, r.finish)
+	}
+}
+
+// readSnapshot reads at the StartTS.
+func (r *readRound) readSnapshot() {
+	var sinceTS keyspace.Timestamp
+	if early := r.txn.earlyRead.Load(); early != nil && r.reader.canReadEarly() {
+		sinceTS = early.lastTS
+	}
+	r.send(r.txn.startTS.Load(), sinceTS)
+}
+
+func (r *readRound) send(ts, sinceTS keyspace.Timestamp) {
+	r.ts, r.sinceTS = ts, sinceTS
+	r.firstTS, r.lastTS, r.leaseEnd = 0, math.MaxUint64, math.MaxUint64
+	r.pendingCount += r.reader.sendRequests()
+}
+
+// recordValidity takes a nil validity as one that includes no timestamp.
+func (r *readRound) recordValidity(validity *wire.Validity) {
+	if validity == nil {
+		r.firstTS = math.MaxUint64
+		return
+	}
+	r.firstTS, r.lastTS, r.leaseEnd = max(r.firstTS, validity.FirstTs), min(r.lastTS, validity.LastTs), min(r.leaseEnd, validity.LeaseEnd)
+}
+
+// complete counts one result. The round continues after the last success, and ends at the first error.
+func (r *readRound) complete(err error) {
+	switch r.pendingCount--; {
+	case err != nil:
+		r.finish(err)
+	case r.pendingCount > 0 || r.done == nil:
+	case r.ts == 0:
+		r.completeEarlyRead()
+	default:
+		r.completeSnapshotRead()
+	}
+}
+
+func (r *readRound) finish(err error) {
+	if done := r.done; done != nil {
+		r.done = nil
+		r.txn.endStep()
+		done(err)
+	}
+}

@@ -1,0 +1,55 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+)
+
+// mayPrecedeStartTS reports whether txn need not have read the state at its StartTS.
+func (t outcomeTable) mayPrecedeStartTS(txn *Txn) bool {
+	return txn.IsUnconfirmed && t[txn.StartTS].state != Committed
+}
+
+// checkUnconfirmedReads requires that the reads of each such transaction match one state up to its
+// StartTS, which includes every write of those keys that had completed when it was invoked. states[index]
+// precedes events[index].
+func checkUnconfirmedReads(txns []Txn, events []replayEvent, states []model, outcomes outcomeTable) error {
+	for index := range txns {
+		txn := &txns[index]
+		if !outcomes.mayPrecedeStartTS(txn) {
+			continue
+		}
+		first, last := 0, 0
+		for eventIndex, event := range events {
+			if event.isCommit && outcomes.getCompletion(event.txn) < txn.Invoked && slices.ContainsFunc(event.txn.Operations, txn.readsWrite) {
+				first = eventIndex + 1
+			}
+			if event.ts <= txn.StartTS {
+				last = eventIndex + 1
+			}
+		}
+		if first > last || !holdsInAny(txn, states[first:last+1]) {
+			return fmt.Errorf("the unconfirmed reads of txn %d are inconsistent or miss an earlier commit", txn.StartTS)
+		}
+	}
+	return nil
+}
+
+// readsWrite reports whether write is a write of a key that the transaction has read or scanned.
+func (t *Txn) readsWrite(write Operation) bool {
+	return write.isWrite() && slices.ContainsFunc(t.Operations, func(read Operation) bool {
+		return read.Kind == Read && read.Key == write.Key || read.Kind == Scan && read.Key <= write.Key && write.Key < read.End
+	})
+}
+
+// checkEarlierAppends requires that no transaction misses an append that had completed when it was invoked.
+func (a *listAnalysis) checkEarlierAppends(successors map[listVersion]int) error {
+	for index, reads := range a.reads {
+		for _, version := range reads {
+			if successor, exists := successors[version]; exists && a.outcomes.getCompletion(&a.txns[successor]) < a.txns[index].Invoked {
+				return fmt.Errorf("txn %d missed the earlier append of txn %d to %q", a.txns[index].StartTS, a.txns[successor].StartTS, version.key)
+			}
+		}
+	}
+	return nil
+}
