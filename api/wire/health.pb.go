@@ -197,7 +197,7 @@ func (x *NodeHealth) GetPeerDelayUs() uint64 {
 	return 0
 }
 
-// HealthProbe measures the round trip between two nodes that share a group.
+// HealthProbe measures the round trip between two nodes.
 type HealthProbe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IsResponse bool                   `protobuf:"varint,1,opt,name=is_response,json=isResponse,proto3" json:"is_response,omitempty"`
@@ -206,13 +206,12 @@ type HealthProbe struct {
 	// The remaining fields describe the sender. run_id is random, and changes when it restarts.
 	RunId     uint64          `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Condition HealthCondition `protobuf:"varint,4,opt,name=condition,proto3,enum=primakv.wire.HealthCondition" json:"condition,omitempty"`
-	// The longest delay of any cause, in the short and in the long window. A bulk load raises both.
-	PeakDelayNs         int64 `protobuf:"varint,5,opt,name=peak_delay_ns,json=peakDelayNs,proto3" json:"peak_delay_ns,omitempty"`
-	LongTermPeakDelayNs int64 `protobuf:"varint,7,opt,name=long_term_peak_delay_ns,json=longTermPeakDelayNs,proto3" json:"long_term_peak_delay_ns,omitempty"`
+	// The reference for other nodes: the longest delay in the short and in the long window, and the median round trip.
+	PeakDelaysNs []int64 `protobuf:"varint,5,rep,packed,name=peak_delays_ns,json=peakDelaysNs,proto3" json:"peak_delays_ns,omitempty"`
 	// It has synced its log recently.
 	IsWriting bool `protobuf:"varint,6,opt,name=is_writing,json=isWriting,proto3" json:"is_writing,omitempty"`
-	// Its median round trip to its median peer, or 0 if it is no reference.
-	DistanceNs    int64 `protobuf:"varint,8,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
+	// It leads a group.
+	IsLeading     bool `protobuf:"varint,7,opt,name=is_leading,json=isLeading,proto3" json:"is_leading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,18 +274,11 @@ func (x *HealthProbe) GetCondition() HealthCondition {
 	return HealthCondition_HEALTH_NORMAL
 }
 
-func (x *HealthProbe) GetPeakDelayNs() int64 {
+func (x *HealthProbe) GetPeakDelaysNs() []int64 {
 	if x != nil {
-		return x.PeakDelayNs
+		return x.PeakDelaysNs
 	}
-	return 0
-}
-
-func (x *HealthProbe) GetLongTermPeakDelayNs() int64 {
-	if x != nil {
-		return x.LongTermPeakDelayNs
-	}
-	return 0
+	return nil
 }
 
 func (x *HealthProbe) GetIsWriting() bool {
@@ -296,11 +288,11 @@ func (x *HealthProbe) GetIsWriting() bool {
 	return false
 }
 
-func (x *HealthProbe) GetDistanceNs() int64 {
+func (x *HealthProbe) GetIsLeading() bool {
 	if x != nil {
-		return x.DistanceNs
+		return x.IsLeading
 	}
-	return 0
+	return false
 }
 
 var File_wire_health_proto protoreflect.FileDescriptor
@@ -313,20 +305,19 @@ const file_wire_health_proto_rawDesc = "" +
 	"\tcondition\x18\x01 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
-	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\xba\x02\n" +
+	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\x84\x02\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x02 \x01(\x03R\bsentAtNs\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12;\n" +
-	"\tcondition\x18\x04 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12\"\n" +
-	"\rpeak_delay_ns\x18\x05 \x01(\x03R\vpeakDelayNs\x124\n" +
-	"\x17long_term_peak_delay_ns\x18\a \x01(\x03R\x13longTermPeakDelayNs\x12\x1d\n" +
+	"\tcondition\x18\x04 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12$\n" +
+	"\x0epeak_delays_ns\x18\x05 \x03(\x03R\fpeakDelaysNs\x12\x1d\n" +
 	"\n" +
-	"is_writing\x18\x06 \x01(\bR\tisWriting\x12\x1f\n" +
-	"\vdistance_ns\x18\b \x01(\x03R\n" +
-	"distanceNs*J\n" +
+	"is_writing\x18\x06 \x01(\bR\tisWriting\x12\x1d\n" +
+	"\n" +
+	"is_leading\x18\a \x01(\bR\tisLeading*J\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +

@@ -49,10 +49,13 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.SentAtNs = m.SentAtNs
 	r.RunId = m.RunId
 	r.Condition = m.Condition
-	r.PeakDelayNs = m.PeakDelayNs
-	r.LongTermPeakDelayNs = m.LongTermPeakDelayNs
 	r.IsWriting = m.IsWriting
-	r.DistanceNs = m.DistanceNs
+	r.IsLeading = m.IsLeading
+	if rhs := m.PeakDelaysNs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PeakDelaysNs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -147,13 +150,13 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DistanceNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceNs))
+	if m.IsLeading {
 		i--
-		dAtA[i] = 0x40
-	}
-	if m.LongTermPeakDelayNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongTermPeakDelayNs))
+		if m.IsLeading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x38
 	}
@@ -167,10 +170,26 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.PeakDelayNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakDelayNs))
+	if len(m.PeakDelaysNs) > 0 {
+		var pksize2 int
+		for _, num := range m.PeakDelaysNs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.PeakDelaysNs {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x2a
 	}
 	if m.Condition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Condition))
@@ -241,17 +260,18 @@ func (m *HealthProbe) SizeVT() (n int) {
 	if m.Condition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Condition))
 	}
-	if m.PeakDelayNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakDelayNs))
+	if len(m.PeakDelaysNs) > 0 {
+		l = 0
+		for _, e := range m.PeakDelaysNs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsWriting {
 		n += 2
 	}
-	if m.LongTermPeakDelayNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongTermPeakDelayNs))
-	}
-	if m.DistanceNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DistanceNs))
+	if m.IsLeading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -482,23 +502,80 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeakDelayNs", wireType)
-			}
-			m.PeakDelayNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.PeakDelaysNs = append(m.PeakDelaysNs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeakDelayNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.PeakDelaysNs) == 0 {
+					m.PeakDelaysNs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PeakDelaysNs = append(m.PeakDelaysNs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakDelaysNs", wireType)
 			}
 		case 6:
 			if wireType != 0 {
@@ -522,9 +599,9 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 			m.IsWriting = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LongTermPeakDelayNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeading", wireType)
 			}
-			m.LongTermPeakDelayNs = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -534,30 +611,12 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DistanceNs", wireType)
-			}
-			m.DistanceNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DistanceNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.IsLeading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -805,23 +864,80 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeakDelayNs", wireType)
-			}
-			m.PeakDelayNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.PeakDelaysNs = append(m.PeakDelaysNs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeakDelayNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.PeakDelaysNs) == 0 {
+					m.PeakDelaysNs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PeakDelaysNs = append(m.PeakDelaysNs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakDelaysNs", wireType)
 			}
 		case 6:
 			if wireType != 0 {
@@ -845,9 +961,9 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsWriting = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LongTermPeakDelayNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeading", wireType)
 			}
-			m.LongTermPeakDelayNs = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -857,30 +973,12 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LongTermPeakDelayNs |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DistanceNs", wireType)
-			}
-			m.DistanceNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DistanceNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.IsLeading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

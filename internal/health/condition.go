@@ -1,6 +1,10 @@
 package health
 
-import "github.com/primakv/primakv/api/wire"
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
 
 const (
 	// confirmationTicks gives the peers time to report a stall that they shared with the node.
@@ -13,29 +17,41 @@ const (
 
 // conditionTracker turns the comparison at each tick into a condition that does not flap.
 type conditionTracker struct {
-	excessTicks   int // The consecutive ticks with an excessive delay.
-	cooldownTicks int // The length of the current or last cooldown, or 0.
-	elapsedTicks  int // Since the node was last slow.
+	excessTicks   int           // The consecutive ticks with an excessive delay.
+	cooldownTicks int           // The length of the current or last cooldown, or 0.
+	elapsedTicks  int           // Since the node was last slow.
+	peakExcess    time.Duration // The longest delay that has made the node slow since it was last normal.
 }
 
-func (t *conditionTracker) recordTick(isDelayExcessive bool) {
+// recordTick takes the node's delay if it is excessive, and otherwise 0.
+func (t *conditionTracker) recordTick(excessiveDelay time.Duration) {
 	t.elapsedTicks++
-	if t.excessTicks++; !isDelayExcessive {
+	if t.excessTicks++; excessiveDelay == 0 {
 		t.excessTicks = 0
 	}
 	if t.excessTicks >= confirmationTicks {
 		t.restartCooldown()
+		t.peakExcess = max(t.peakExcess, excessiveDelay)
 	}
 }
 
 func (t *conditionTracker) restartCooldown() {
 	switch normalTicks := t.elapsedTicks - t.cooldownTicks; {
 	case t.cooldownTicks == 0 || normalTicks > maxCooldownTicks:
-		t.cooldownTicks = minCooldownTicks
+		t.cooldownTicks, t.peakExcess = minCooldownTicks, 0
 	case normalTicks > 0:
-		t.cooldownTicks = min(2*t.cooldownTicks, maxCooldownTicks)
+		t.cooldownTicks, t.peakExcess = min(2*t.cooldownTicks, maxCooldownTicks), 0
 	}
 	t.elapsedTicks = 0
+}
+
+// getAllowance returns the lowest reference for the node's delay. A node leads during its cooldown only if the
+// other replicas were slow too. Another move would not help then, unless the node has become much slower.
+func (t *conditionTracker) getAllowance(isLeading bool) time.Duration {
+	if isLeading && t.getCondition() == wire.HealthCondition_HEALTH_COOLDOWN {
+		return t.peakExcess
+	}
+	return 0
 }
 
 func (t *conditionTracker) getCondition() wire.HealthCondition {

@@ -19,6 +19,10 @@ var causeTexts = map[wire.DelayCause]struct{ name, symptom string }{
 // GetCauseName returns "cpu", "disk" or "network", or "" for any other cause.
 func GetCauseName(cause wire.DelayCause) string { return causeTexts[cause].name }
 
+func getDelay(health *wire.NodeHealth) time.Duration {
+	return time.Duration(health.GetDelayUs()) * time.Microsecond
+}
+
 func roundDelay(microseconds uint64) time.Duration {
 	return (time.Duration(microseconds) * time.Microsecond).Round(time.Millisecond)
 }
@@ -40,5 +44,5 @@ func DescribeHealth(health *wire.NodeHealth) string {
 // IsStalled reports whether the node of health is so slow that its groups cannot serve without all of their
 // other replicas.
 func IsStalled(health *wire.NodeHealth) bool {
-	return health.GetCondition() == wire.HealthCondition_HEALTH_SLOW && health.DelayUs >= uint64(time.Second.Microseconds())
+	return health.GetCondition() == wire.HealthCondition_HEALTH_SLOW && getDelay(health) >= time.Second
 }

@@ -3,62 +3,33 @@ package health
 import (
 	"slices"
 	"time"
-
-	"github.com/primakv/primakv/api/wire"
 )
 
-// A transaction waits for the slowest of several leaders, twice. A leader whose every round trip takes a few
-// milliseconds longer therefore sets the latency of the cluster, although no single delay is excessive.
-// See journal/distant-leaders.md.
+// distanceLength is the number of ticks that a distanceWindow covers.
+const distanceLength = 5 * windowLength
 
-const (
-	// distanceSampleCount is the number of round trips whose median is the distance to a peer.
-	distanceSampleCount = 2 * windowLength
-	// minExcessDistance is too little to notice beside the two syncs of a commit.
-	minExcessDistance = time.Millisecond
-)
+// distanceWindow holds the round trip to the median peer at each of the latest ticks, the oldest first.
+type distanceWindow []time.Duration
 
-func (p *peer) recordDistance(roundTrip time.Duration) {
-	if p.distances = append(p.distances, roundTrip); len(p.distances) > distanceSampleCount {
-		p.distances = slices.Delete(p.distances, 0, 1)
-	}
-}
-
-// computeDistance returns the distance to the median peer, or 0 if it is unknown.
-func (m *Monitor) computeDistance() time.Duration {
-	var distances []time.Duration
-	for _, p := range m.peers {
-		if len(p.distances) == distanceSampleCount {
-			distances = append(distances, computeLowerMedian(slices.Clone(p.distances)))
+func (w *distanceWindow) recordTick(peers []*peer) {
+	var roundTrips []time.Duration
+	for _, p := range peers {
+		if p.isReachable() && p.latestRoundTrip > 0 {
+			roundTrips = append(roundTrips, p.latestRoundTrip)
 		}
 	}
-	return computeLowerMedian(distances)
+	if *w = append(*w, computeLowerMedian(roundTrips)); len(*w) > distanceLength {
+		*w = slices.Delete(*w, 0, 1)
+	}
 }
 
-// getReportedDistance returns 0 while the node stalls or runs a bulk load, when it is no reference for its peers.
-func (m *Monitor) getReportedDistance() time.Duration {
-	if m.delays[longTerm].allowance > 0 || m.delays[shortTerm].merge().sustained > minExcessDelay {
-		return 0
+// summarize orders the medians of the whole window and of its end. When all round trips change together, each
+// node's peak thus rises before, and falls after, the sustained value of any other.
+func (w distanceWindow) summarize() summary {
+	recent := computeLowerMedian(slices.Clone(w[max(0, len(w)-windowLength):]))
+	if len(w) <= distanceLength/2 {
+		return summary{peak: recent}
 	}
-	return m.distance
-}
-
-// findExcessDistance describes the local node's distance, or returns nil if it is near that of its median peer. The
-// tolerance is halved for a node that has passed on its leaderships, because their load would return with them.
-func (m *Monitor) findExcessDistance() *wire.NodeHealth {
-	var distances []time.Duration
-	for _, p := range m.peers {
-		if p.isReachable() && p.report.DistanceNs > 0 {
-			distances = append(distances, time.Duration(p.report.DistanceNs))
-		}
-	}
-	peerDistance := computeLowerMedian(distances)
-	tolerance := peerDistance/2 + minExcessDistance
-	if m.tracker.getCondition() != wire.HealthCondition_HEALTH_NORMAL {
-		tolerance /= 2
-	}
-	if len(distances) <= len(m.peers)/2 || m.distance <= peerDistance+tolerance {
-		return nil
-	}
-	return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_NETWORK, DelayUs: uint64(m.distance.Microseconds()), PeerDelayUs: uint64(peerDistance.Microseconds())}
+	overall := computeLowerMedian(slices.Clone(w))
+	return summary{sustained: min(recent, overall), peak: max(recent, overall)}
 }

@@ -15,9 +15,9 @@ func TestDistantNodeDeclinesLeadershipsWithHysteresis(t *testing.T) {
 		sendDelay time.Duration
 		expected  wire.HealthCondition
 	}{
-		{2500 * time.Microsecond, normal},
+		{3500 * time.Microsecond, normal},
 		{6 * time.Millisecond, cooldown},
-		{2500 * time.Microsecond, cooldown},
+		{3500 * time.Microsecond, cooldown},
 		{time.Millisecond, normal},
 	} {
 		nodes[1].sendDelay = step.sendDelay

@@ -15,8 +15,9 @@ type LoopMeter struct {
 	bulkLoads              history         // Only whether an interval has a delay matters.
 	syncStarts             []time.Duration // Of the syncs in progress, the oldest first.
 
-	mutex  sync.Mutex // Guards the delays as of the last tick.
-	delays [timescaleCount]nodeDelays
+	mutex       sync.Mutex // Guards the remaining fields, which are as of the last tick.
+	delays      [timescaleCount]nodeDelays
+	leaderCount int
 }
 
 // BeginSync records the start of a sync of the log.
@@ -41,8 +42,9 @@ func (m *LoopMeter) RecordBulkLoad() {
 	m.bulkLoads.recordDelay(now-1, now)
 }
 
-// RecordTick records that a timer with the period Config.Interval, which was due at dueAt, runs now.
-func (m *LoopMeter) RecordTick(dueAt time.Duration) {
+// RecordTick records that a timer with the period Config.Interval, which was due at dueAt, runs now, and
+// that leaderCount of the loop's replicas lead.
+func (m *LoopMeter) RecordTick(dueAt time.Duration, leaderCount int) {
 	now := m.loop.Now()
 	m.ticks.recordDelay(dueAt, now)
 	if len(m.syncStarts) > 0 {
@@ -50,6 +52,7 @@ func (m *LoopMeter) RecordTick(dueAt time.Duration) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.leaderCount = leaderCount
 	for scale := range timescaleCount {
 		m.delays[scale] = nodeDelays{cpu: m.ticks[scale].summarize(now), disk: m.syncs[scale].summarize(now), queueing: m.queueing[scale].summarize(now)}
 		if m.bulkLoads[scale].summarize(now).peak > 0 {
@@ -62,4 +65,10 @@ func (m *LoopMeter) getDelays(scale timescale) nodeDelays {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.delays[scale]
+}
+
+func (m *LoopMeter) isLeading() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.leaderCount > 0
 }

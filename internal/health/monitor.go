@@ -1,10 +1,10 @@
 // Package health decides which nodes are too slow to lead.
 //
 // A node measures what a request to it would wait for: its event loops, the syncs of its log, and the
-// round trips to its peers, which are the nodes that share a group with it. It is slow if its sustained
-// delay far exceeds the peak delay of its median peer, so a load that delays all nodes makes none slow.
+// round trips to its peers. It is slow if its sustained delay far exceeds the peak delay of the median
+// leader among its peers, so a load that delays all leaders makes none slow.
 // A stalled node cannot report, so each node also judges its peers by their round trips.
-// See journal/slow-nodes.md.
+// See journal/slow-nodes.md and journal/leadership-stability.md.
 //
 // The package performs no I/O, and is deterministic under eventloop.Scheduler.
 package health
@@ -12,6 +12,7 @@ package health
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,19 +20,9 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 )
 
-const (
-	// speedFactor is the ratio of delays that machines in working order may have.
-	speedFactor = 2
-	// minExcessDelay is about what a leadership transfer costs the requests that meet it.
-	minExcessDelay = 20 * time.Millisecond
-	// bulkLoadDelay is what a node in working order may have during a bulk load, in which the nodes stall
-	// in turn as they allocate and collect memory.
-	bulkLoadDelay = 500 * time.Millisecond
-)
-
-func isExcessive(delay, reference time.Duration) bool {
-	return delay > speedFactor*reference+minExcessDelay
-}
+// bulkLoadDelay is what a node in working order may have during a bulk load, in which the nodes stall
+// in turn as they allocate and collect memory.
+const bulkLoadDelay = 500 * time.Millisecond
 
 // Config holds the dependencies of a Monitor.
 type Config struct {
@@ -44,13 +35,16 @@ type Config struct {
 
 // Monitor assesses one node and its peers. Its methods run on Config.Loop, unless they state otherwise.
 type Monitor struct {
-	config   Config
-	runID    uint64 // Random, and 0 before the first probe.
-	meters   []*LoopMeter
-	peers    []*peer
-	delays   [timescaleCount]nodeDelays // As of the last tick.
-	distance time.Duration              // As of the last tick.
-	tracker  conditionTracker
+	config    Config
+	runID     uint64 // Random, and 0 before the first probe.
+	meters    []*LoopMeter
+	peers     []*peer
+	distances distanceWindow
+	tracker   conditionTracker
+
+	// As of the last tick.
+	readings             [signalCount]reading
+	isWriting, isLeading bool
 
 	assessment atomic.Pointer[assessment]
 }
@@ -67,8 +61,11 @@ type nodeDelays struct {
 	allowance                    time.Duration // bulkLoadDelay or 0.
 }
 
-// getPeak includes the delays that come from the load.
-func (d nodeDelays) getPeak() time.Duration { return max(d.merge().peak, d.queueing.peak, d.allowance) }
+// getReading includes the delays that come from the load in the peak alone.
+func (d nodeDelays) getReading() reading {
+	own := d.merge()
+	return reading{sustained: own.sustained, peak: max(own.peak, d.queueing.peak, d.allowance), allowance: d.allowance, cause: d.findCause()}
+}
 
 // merge combines the delays for which the node is responsible.
 func (d nodeDelays) merge() summary { return d.cpu.merge(d.disk).merge(d.network) }
@@ -115,16 +112,11 @@ func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own 
 // Tick updates the conditions and probes the peers.
 func (m *Monitor) Tick() {
 	now := m.config.Loop.Now()
-	for scale := range timescaleCount {
-		m.delays[scale] = m.collectDelays(scale, now)
-	}
-	m.distance = m.computeDistance()
+	m.updateReadings(now)
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
-	// The local node's own delays are part of each round trip.
-	reference := m.delays[shortTerm].getPeak()
 	for _, p := range m.peers {
-		p.tracker.recordTick(isExcessive(p.getDelay(now), reference))
+		p.tracker.recordTick(m.findPeerExcess(p, now))
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
 	}
 	m.assessment.Store(next)
@@ -137,6 +129,22 @@ func (m *Monitor) sendProbes() {
 	for _, p := range m.peers {
 		p.unansweredTicks++
 		m.config.SendProbe(p.nodeID, probe)
+	}
+}
+
+func (m *Monitor) updateReadings(now time.Duration) {
+	short, long := m.collectDelays(shortTerm, now), m.collectDelays(longTerm, now)
+	m.isWriting, m.isLeading = short.disk.peak > 0, slices.ContainsFunc(m.meters, (*LoopMeter).isLeading)
+	m.distances.recordTick(m.peers)
+	roundTrips := m.distances.summarize()
+	// On a stalling or saturated node, round trips measure the backlog, which moves from node to node.
+	if delay := short.merge().merge(short.queueing).sustained; delay > minExcessDelay {
+		roundTrips.peak = max(roundTrips.peak, delay)
+	}
+	m.readings = [signalCount]reading{
+		currentStalls:   short.getReading(),
+		recurringStalls: long.getReading(),
+		distance:        {roundTrips.sustained, max(roundTrips.peak, long.allowance), long.allowance, wire.DelayCause_DELAY_NETWORK},
 	}
 }
 
@@ -160,37 +168,9 @@ func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays node
 	return delays
 }
 
-// getPeerDelay returns the peak delay of the median peer among those with a recent response. An idle
-// peer says nothing about the speed of a disk, so it counts only if all are idle.
-func (m *Monitor) getPeerDelay(scale timescale) (delay time.Duration, isKnown bool) {
-	var all, writing []time.Duration
-	for _, p := range m.peers {
-		if p.report == nil || p.unansweredTicks > windowLength {
-			continue
-		}
-		if all = append(all, p.getReportedPeak(scale)); p.report.IsWriting {
-			writing = append(writing, p.getReportedPeak(scale))
-		}
-	}
-	if len(writing) > 0 {
-		return computeLowerMedian(writing), true
-	}
-	return computeLowerMedian(all), len(all) > 0
-}
-
-// findExcessDelay describes the local node's delay in a window, or returns nil if it is not excessive.
-func (m *Monitor) findExcessDelay(scale timescale) *wire.NodeHealth {
-	delay := m.delays[scale].merge().sustained
-	peerDelay, isKnown := m.getPeerDelay(scale)
-	if !isKnown || !isExcessive(delay, max(peerDelay, m.delays[scale].allowance)) {
-		return nil
-	}
-	return &wire.NodeHealth{Cause: m.delays[scale].findCause(), DelayUs: uint64(delay.Microseconds()), PeerDelayUs: uint64(peerDelay.Microseconds())}
-}
-
 func (m *Monitor) assessLocalNode() *wire.NodeHealth {
-	current, intermittent, previous := m.findExcessDelay(shortTerm), cmp.Or(m.findExcessDelay(longTerm), m.findExcessDistance()), m.GetHealth()
-	m.tracker.recordTick(current != nil)
+	current, intermittent, previous := m.findExcess(currentStalls), cmp.Or(m.findExcess(recurringStalls), m.findExcess(distance)), m.GetHealth()
+	m.tracker.recordTick(getDelay(current))
 	if intermittent != nil {
 		m.tracker.restartCooldown()
 	}

@@ -23,6 +23,7 @@ const (
 type testNode struct {
 	*Monitor
 	syncDelay, sendDelay time.Duration
+	leaderCount          int
 	isDisconnected       bool
 }
 
@@ -43,7 +44,7 @@ func startNodes() (*eventloop.Scheduler, []*testNode) {
 		meter := node.AddLoop(scheduler)
 		var tick func()
 		tick = func() {
-			meter.RecordTick(scheduler.Now())
+			meter.RecordTick(scheduler.Now(), node.leaderCount)
 			if node.syncDelay > 0 && len(meter.syncStarts) == 0 {
 				meter.BeginSync()
 				scheduler.After(node.syncDelay, meter.EndSync)
@@ -161,10 +162,10 @@ func TestCooldownDoublesAfterRelapse(t *testing.T) {
 	var tracker conditionTracker
 	measureCooldown := func() (tickCount int) {
 		for tracker.getCondition() != slow {
-			tracker.recordTick(true)
+			tracker.recordTick(time.Second)
 		}
 		for ; tracker.getCondition() != normal; tickCount++ {
-			tracker.recordTick(false)
+			tracker.recordTick(0)
 		}
 		return tickCount
 	}
@@ -172,7 +173,32 @@ func TestCooldownDoublesAfterRelapse(t *testing.T) {
 		require.Equal(t, expected, measureCooldown())
 	}
 	for range maxCooldownTicks {
-		tracker.recordTick(false)
+		tracker.recordTick(0)
 	}
 	require.Equal(t, minCooldownTicks, measureCooldown())
+}
+
+func TestLeaderIsComparedWithLeaders(t *testing.T) {
+	scheduler, nodes := startNodes()
+	for _, leader := range nodes[:2] {
+		leader.leaderCount, leader.syncDelay = 1, 50*time.Millisecond
+	}
+	scheduler.Advance(5 * time.Second)
+	require.Equal(t, []wire.HealthCondition{normal, normal, normal}, listConditions(nodes[2]))
+	nodes[2].leaderCount = 1
+	scheduler.Advance(time.Second)
+	require.Equal(t, []wire.HealthCondition{slow, slow, normal}, listConditions(nodes[2]))
+}
+
+func TestLeaderInCooldownIsSlowOnlyAtALongerDelay(t *testing.T) {
+	scheduler, nodes := startNodes()
+	nodes[0].leaderCount = 1
+	for _, step := range []struct {
+		syncDelay time.Duration
+		expected  wire.HealthCondition
+	}{{50 * time.Millisecond, slow}, {time.Millisecond, cooldown}, {90 * time.Millisecond, cooldown}, {190 * time.Millisecond, slow}} {
+		nodes[0].syncDelay = step.syncDelay
+		scheduler.Advance(2500 * time.Millisecond)
+		require.Equal(t, step.expected, nodes[1].GetCondition(0), "sync delay %v", step.syncDelay)
+	}
 }

@@ -16,7 +16,7 @@ type peer struct {
 	report *wire.HealthProbe // The latest probe from the peer, or nil.
 
 	roundTrips      history
-	distances       []time.Duration // The latest round trips.
+	latestRoundTrip time.Duration
 	unansweredTicks int
 	// connectedAt is the end of the last outage. Probes from before it measure the outage, not the link.
 	connectedAt time.Duration
@@ -25,10 +25,6 @@ type peer struct {
 
 func (p *peer) isReachable() bool { return p.report != nil && p.unansweredTicks <= maxUnansweredTicks }
 
-func (p *peer) getReportedPeak(scale timescale) time.Duration {
-	return time.Duration([...]int64{shortTerm: p.report.PeakDelayNs, longTerm: p.report.LongTermPeakDelayNs}[scale])
-}
-
 func (p *peer) recordResponse(sentAt, now time.Duration) {
 	if p.unansweredTicks > windowLength {
 		p.connectedAt = now
@@ -36,7 +32,7 @@ func (p *peer) recordResponse(sentAt, now time.Duration) {
 	p.unansweredTicks = 0
 	if sentAt >= p.connectedAt {
 		p.roundTrips.recordDelay(sentAt, now)
-		p.recordDistance(now - sentAt)
+		p.latestRoundTrip = now - sentAt
 	}
 }
 
@@ -73,11 +69,11 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	if m.runID == 0 {
 		m.runID = m.config.Loop.Rand().Uint64() | 1
 	}
-	return &wire.HealthProbe{
-		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.delays[shortTerm].disk.peak > 0,
-		PeakDelayNs: int64(m.delays[shortTerm].getPeak()), LongTermPeakDelayNs: int64(m.delays[longTerm].getPeak()),
-		DistanceNs: int64(m.getReportedDistance()),
+	probe := &wire.HealthProbe{SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.isWriting, IsLeading: m.isLeading}
+	for _, own := range m.readings {
+		probe.PeakDelaysNs = append(probe.PeakDelaysNs, int64(own.peak))
 	}
+	return probe
 }
 
 // SetPeers replaces the nodes that the monitor probes and compares its own with.

@@ -51,10 +51,14 @@ func (w *worker) tickHealth() {
 	}
 	w.bulkCostExcess = min(w.bulkCostExcess, 0) * 9 / 10 // The small writes of about a second must be outweighed.
 	w.writer.meter.RecordQueueing(w.queue.GetDelay())
+	leaderCount := 0
 	for _, r := range w.replicas {
 		r.recordEntryDelay()
+		if r.leadership != nil {
+			leaderCount++
+		}
 	}
-	if w.writer.meter.RecordTick(w.nextTickAt); w.index == 0 {
+	if w.writer.meter.RecordTick(w.nextTickAt, leaderCount); w.index == 0 {
 		w.host.health.Tick()
 	}
 }
@@ -82,11 +86,21 @@ func (r *replica) recordEntryDelay() {
 	}
 }
 
-// listPeers returns the other nodes that should hold a replica of a group of nodeID.
+// minPeerGroupCount gives a node five leaders of other groups to compare itself with.
+const minPeerGroupCount = 6
+
+// listPeers returns the other nodes that should hold a replica of a group of nodeID. If those are fewer than
+// minPeerGroupCount groups, it adds the preferred leaders of the following groups.
 func (t *topology) listPeers(nodeID uint32) (peers []uint32) {
-	for _, placement := range t.groups {
+	groupCount, lastGroup := 0, 0
+	for group, placement := range t.groups {
 		if slices.Contains(placement.GetNodeIds(), nodeID) {
-			peers = append(peers, placement.NodeIds...)
+			peers, groupCount, lastGroup = append(peers, placement.NodeIds...), groupCount+1, group
+		}
+	}
+	for offset := range min(minPeerGroupCount, len(t.groups)) - groupCount {
+		if nodeIDs := t.groups[(lastGroup+1+offset)%len(t.groups)].GetNodeIds(); len(nodeIDs) > 0 {
+			peers = append(peers, nodeIDs[0])
 		}
 	}
 	slices.Sort(peers)

@@ -13,8 +13,8 @@ import (
 func startWithHungLeaderDisk(t *testing.T, seed uint64, nodeCount uint32) *testCluster {
 	c := startCluster(t, seed, Timing{}, nodeCount, threeNodes)
 	c.filter = func(message *wire.RaftMessage) bool {
-		if message.Probe != nil {
-			message.Probe.PeakDelayNs, message.Probe.LongTermPeakDelayNs = int64(time.Hour), int64(time.Hour)
+		for index := range message.Probe.GetPeakDelaysNs() {
+			message.Probe.PeakDelaysNs[index] = int64(time.Hour)
 		}
 		return true
 	}

@@ -27,7 +27,8 @@ type network struct {
 	latency    time.Duration // The most that an ordinary message takes.
 	faults     networkFaults
 	packetLoss packetLoss
-	cuts       map[link]int // The number of partitions that include each link.
+	sendDelays map[string]time.Duration // Added to the frames from an address.
+	cuts       map[link]int             // The number of partitions that include each link.
 	endpoints  []*endpoint
 	trace      *xxh3.Hasher // Of every frame and the time at which it was sent.
 	observer   *observer
@@ -73,7 +74,7 @@ func (n *network) transmit(route link, frame *wire.Frame, deliver func(*wire.Fra
 		return
 	}
 	for isCopyDue := true; isCopyDue; isCopyDue = random.Float64() < n.faults.duplication {
-		delay := n.minLatency + drawDuration(random, n.latency-n.minLatency) + n.drawRetransmissionDelay(route)
+		delay := n.minLatency + drawDuration(random, n.latency-n.minLatency) + n.sendDelays[route.from] + n.drawRetransmissionDelay(route)
 		if random.Float64() < n.faults.longDelay {
 			delay = drawDuration(random, 2*time.Second>>random.IntN(8))
 		}

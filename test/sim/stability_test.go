@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file tests that leaderships move only if that lowers the latency. The simulator has no CPU time, so
+// each test derives a node's delay from the shards that it leads.
+
+func (r *latencyRun) countLedShards(m *machine) (count int) {
+	for shard := range keyspace.GroupID(r.settings.shardCount) {
+		if r.network.observer.groups[shard+1].getLeaderAddress() == m.address {
+			count++
+		}
+	}
+	return count
+}
+
+// countElections advances the time by duration.
+func (r *latencyRun) countElections(duration time.Duration) int {
+	initialCount := r.coverage["raft: new leader"]
+	r.scheduler.Advance(duration)
+	return r.coverage["raft: new leader"] - initialCount
+}
+
+// starveWhile pauses each node for up to 100 ms after every 20 ms in which isLoaded holds for it.
+func (r *latencyRun) starveWhile(isLoaded func(*machine) bool) {
+	for _, m := range r.machines {
+		var endTimeSlice func()
+		endTimeSlice = func() {
+			pause := drawDuration(r.scheduler.Rand(), 100*time.Millisecond)
+			m.endpoint.isPaused = isLoaded(m)
+			r.scheduler.After(pause, m.endpoint.resume)
+			r.scheduler.After(pause+20*time.Millisecond, endTimeSlice)
+		}
+		endTimeSlice()
+	}
+}
+
+func forEachSeed(t *testing.T, nodeCount, shardCount int, test func(t *testing.T, r *latencyRun)) {
+	for seed := range *degradationSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, startLatencyRun(t, seed, nodeCount, shardCount))
+		})
+	}
+}
+
+func TestOverloadOfAllLeadersMovesNoLeadership(t *testing.T) {
+	forEachSeed(t, 24, 8, func(t *testing.T, r *latencyRun) {
+		r.starveWhile(func(m *machine) bool { return r.countLedShards(m) > 0 })
+		require.Zero(t, r.countElections(30*time.Second))
+	})
+}
+
+func TestOverloadedShardMovesLessAndLessOften(t *testing.T) {
+	forEachSeed(t, 3, 1, func(t *testing.T, r *latencyRun) {
+		r.starveWhile(func(m *machine) bool { return r.countLedShards(m) > 0 })
+		initialCount := r.countElections(40 * time.Second)
+		require.Less(t, r.countElections(40*time.Second), initialCount*2/3)
+	})
+}
+
+func TestVaryingHostSpeedsMoveNoLeadership(t *testing.T) {
+	forEachSeed(t, 12, 32, func(t *testing.T, r *latencyRun) {
+		// The round trips of a leader on a busy host take 1.9 times as long as the others.
+		var busyHosts []int
+		electionCount := 0
+		for second := range 40 {
+			if second%8 == 0 {
+				busyHosts = r.scheduler.Rand().Perm(len(r.machines))[:3]
+			}
+			r.network.sendDelays = map[string]time.Duration{}
+			for _, index := range busyHosts {
+				m := r.machines[index]
+				r.network.sendDelays[m.address] = time.Duration(min(r.countLedShards(m), 3)) * 900 * time.Microsecond
+			}
+			electionCount += r.countElections(time.Second)
+		}
+		require.Zero(t, electionCount)
+	})
+}
+
+func TestPersistentlySlowHostLeadsNothing(t *testing.T) {
+	forEachSeed(t, 6, 16, func(t *testing.T, r *latencyRun) {
+		victim := r.findLeader(1)
+		r.network.sendDelays = map[string]time.Duration{victim.address: 6 * time.Millisecond} // It triples the round trip.
+		r.scheduler.Advance(10 * time.Second)
+		require.Zero(t, r.countLedShards(victim))
+		r.network.sendDelays[victim.address] = 4 * time.Millisecond
+		require.Zero(t, r.countElections(15*time.Second))
+	})
+}
