@@ -138,8 +138,8 @@ func (m *Monitor) updateReadings(now time.Duration) {
 	m.distances.recordTick(m.peers)
 	roundTrips := m.distances.summarize()
 	// On a stalling or saturated node, round trips measure the backlog, which moves from node to node.
-	if delay := short.merge().merge(short.queueing).sustained; delay > minExcessDelay {
-		roundTrips.peak = max(roundTrips.peak, delay)
+	if short.merge().merge(short.queueing).sustained > minExcessDelay {
+		roundTrips.peak = max(roundTrips.peak, short.getReading().peak)
 	}
 	m.readings = [signalCount]reading{
 		currentStalls:   short.getReading(),
