@@ -142,7 +142,7 @@ func (r *replica) tickLeader() {
 	r.raft.Tick()
 	r.worker.markDirty(r)
 	if l.isTransferring {
-		l.isTransferring = r.raft.BasicStatus().LeadTransferee != raft.None
+		r.tickTransfer()
 	}
 	for _, p := range l.peers {
 		p.ticksSinceResponse++

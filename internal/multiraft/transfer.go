@@ -21,22 +21,32 @@ func (r *replica) transferIfSlow() bool {
 	if !r.leadership.isServing && r.hasApplyBacklog() {
 		condition = wire.HealthCondition_HEALTH_SLOW
 	}
-	return r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && r.getCondition(p.id) < condition && r.isDesired(p.id) })
+	return r.transferToBest(func(p *peer) bool {
+		isReady := r.isSettled(p) || p.readyTicks > 0 && condition == wire.HealthCondition_HEALTH_SLOW
+		return isReady && r.getCondition(p.id) < condition && r.isDesired(p.id)
+	})
 }
 
-// transferToPreferred returns the leadership to the node preferredNodeID once that has been ready for long enough.
-func (r *replica) transferToPreferred(preferredNodeID uint32) {
+// isSettled reports whether p has been ready for LeaderTransferDelay. Until then its node may have just
+// restarted, and the clients that it refused during its start may not have redialed it.
+func (r *replica) isSettled(p *peer) bool {
 	timing := r.worker.config.Timing
+	return p.readyTicks >= timing.countTicks(timing.LeaderTransferDelay)
+}
+
+// transferToPreferred returns the leadership to the node preferredNodeID.
+func (r *replica) transferToPreferred(preferredNodeID uint32) {
 	r.transferToBest(func(p *peer) bool {
-		return keyspace.GetNodeID(p.id) == preferredNodeID && p.readyTicks >= timing.countTicks(timing.LeaderTransferDelay) &&
-			r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL
+		return keyspace.GetNodeID(p.id) == preferredNodeID && r.isSettled(p) && r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL
 	})
 }
 
 // resign transfers the leadership to the best responsive voter, and reports whether there is one.
 func (r *replica) resign() bool {
 	isEligible := func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown || r.needsRepair() }
-	return r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && isEligible(p) }) || r.transferToBest(isEligible)
+	isSettled := func(p *peer) bool { return r.isSettled(p) && r.getCondition(p.id) != wire.HealthCondition_HEALTH_SLOW }
+	return r.transferToBest(func(p *peer) bool { return isSettled(p) && isEligible(p) }) ||
+		r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && isEligible(p) }) || r.transferToBest(isEligible)
 }
 
 // transferToBest starts a transfer to the responsive, eligible voter with the lowest rank, unless one is
@@ -57,6 +67,14 @@ func (r *replica) transferToBest(isEligible func(*peer) bool) bool {
 		r.worker.markDirty(r)
 	}
 	return l.isTransferring
+}
+
+// tickTransfer ends a transfer to an unresponsive successor, for which Raft would refuse proposals until its timeout.
+func (r *replica) tickTransfer() {
+	if successor := r.leadership.getPeer(r.raft.BasicStatus().LeadTransferee); successor != nil && !successor.isResponsive() {
+		r.raft.TransferLeader(r.id) // It cancels the transfer in progress.
+	}
+	r.leadership.isTransferring = r.raft.BasicStatus().LeadTransferee != raft.None
 }
 
 // acceptTransfer handles a RAFT_TIMEOUT_NOW.

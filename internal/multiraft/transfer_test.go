@@ -81,3 +81,24 @@ func TestTransferEndsThePreVoteOfItsTarget(t *testing.T) {
 	c.waitUntilConverged()
 	require.Len(t, c.histories[0], 6)
 }
+
+func TestTransferToCrashedSuccessorIsCancelled(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.Advance(time.Second)
+	c.getReplica(1, 0).resign()
+	c.crash(2)
+	c.Advance(500 * time.Millisecond)
+	require.True(t, c.getReplica(1, 0).mayPropose())
+}
+
+func TestShutdownAvoidsASuccessorThatHasJustRestarted(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.Advance(3 * time.Second)
+	c.crash(2)
+	c.Advance(time.Second)
+	c.start(2)
+	c.Advance(time.Second)
+	c.getNode(1).process.host.TransferLeaderships(func() {})
+	c.Advance(100 * time.Millisecond)
+	require.EqualValues(t, 3, c.findLeader(0))
+}
