@@ -139,7 +139,7 @@ func TestLearnerDoesNotVoteInATermThatHasALeader(t *testing.T) {
 
 // Node 3 forgets its vote for node 2 and elects node 1 in the same term. It returns to the disk with the
 // first vote and catches up with node 1, so that it is trusted again when the probe of node 2 arrives.
-func TestFollowerOfAnotherLeaderOfTheTermProvesNoVote(t *testing.T) {
+func TestFollowerOfAnotherLeaderOfTheTermConfirmsNoVote(t *testing.T) {
 	s := startScript(t, 5, 1, 2, 3, 4, 5)
 	restore := s.copyDisk(3)
 	s.campaign(2, 3, 4)
@@ -161,7 +161,7 @@ func TestFollowerOfAnotherLeaderOfTheTermProvesNoVote(t *testing.T) {
 
 // Nodes 3 and 4 forget their votes in turn, the second after its probe response. Node 3 is trusted again when a copy
 // of the request makes it vote again, so neither its disk nor its trust shows that it had no vote in between.
-func TestRepeatedVoteDoesNotProveAForgottenOne(t *testing.T) {
+func TestRepeatedVoteDoesNotConfirmAForgottenOne(t *testing.T) {
 	s := startScript(t, 5, 1, 2, 3, 4, 5)
 	restore3 := s.copyDisk(3)
 	s.campaign(2, 3, 4)

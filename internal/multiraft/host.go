@@ -5,6 +5,12 @@
 // streams snapshots, and moves each group to the nodes that the cluster map names. Package recovery
 // decides when a restarted replica counts, because its disk may be a stale copy.
 //
+// A [Host] has one worker per loop, and a worker has one replica per group. A replica joins a raft.RawNode,
+// its store and its [StateMachine]. Messages enter at worker.routeMessage and replica.receive, and mark
+// the replica dirty. At the end of the loop's batch, replica.process takes Raft's output, applies committed
+// entries and proposes new ones. One sync then covers the worker's records, and releases the votes and
+// acknowledgements that replica.runWhenDurable has held.
+//
 // Time, randomness and concurrency come from the loops alone, so a Host is deterministic under
 // eventloop.Scheduler. It ends when its loops stop.
 package multiraft

@@ -210,3 +210,19 @@ func TestReplicaResumesAfterAKillDuringSnapshotInstallation(t *testing.T) {
 		c.write(0, 1)
 	}
 }
+
+func TestRejoinDoesNotWaitForTheNextHeartbeat(t *testing.T) {
+	for name, stop := range map[string]func(*testCluster){
+		"reboot": func(c *testCluster) { c.crash(3) },
+		"kill":   func(c *testCluster) { c.killProcess(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 3, threeNodes)
+			stop(c)
+			clear(c.sentCounts)
+			c.start(3)
+			c.waitUntil(time.Second, func() bool { return c.sentCounts[wire.RaftMessageType_RAFT_REJOIN] > 0 })
+			c.waitUntil(20*time.Millisecond, c.getReplica(3, 0).recovery.IsTrusted)
+		})
+	}
+}

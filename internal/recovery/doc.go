@@ -26,5 +26,6 @@
 //  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //
-// [State.Force] lets an operator override invariants 1, 2 and 4.
+// [State.Force] lets an operator override invariants 1, 2 and 4. The caller also refuses a pre-vote for a term
+// that it has reached, takes a heartbeat's commit index only if its log ends in that term, and keeps tombstones.
 package recovery

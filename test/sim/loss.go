@@ -11,7 +11,7 @@ import (
 )
 
 // Any machine may lose its state, but only once the loss of the previous one is repaired, as
-// "Replicas that lost state" in docs/architecture.md defines it. That of a whole machine
+// "Restarts and lost disks" in docs/replication.md defines it. That of a whole machine
 // is repaired only if the operator removes its node.
 
 // chooseDamaged returns target, or the previous damaged machine if its loss is not repaired.

@@ -16,7 +16,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-func TestAdmissionPrecedesBuffering(t *testing.T) {
+func TestRequestIsRefusedBeforeItIsBuffered(t *testing.T) {
 	const bodySize = 4 << 20
 	for name, test := range map[string]struct {
 		freeSize, contentLength int64
