@@ -60,3 +60,21 @@ func TestRemovedReplicaWithTheLongestLogDoesNotBlockAnElection(t *testing.T) {
 	require.True(t, c.getReplica(3, 0).isJoint())
 	c.write(0, 1)
 }
+
+// A new RawNode takes its whole log for durable, so it would apply the entry before the sync.
+func TestCommitIndexIsAdoptedOnlyOnceTheLogIsDurable(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	follower := c.getReplica(3, 0)
+	c.getNode(3).syncDelay = 300 * time.Millisecond
+	c.getReplica(1, 0).appendEntry(nil)
+	c.getNode(3).isIsolated = true
+	c.Advance(time.Millisecond)
+	follower.forgetLeader()
+	last := follower.store.getLast()
+	for _, expectedIndex := range []uint64{last.Index - 1, last.Index} {
+		follower.adoptCommit(&wire.RaftMessage{Commit: last.Index, CommitTerm: last.Term})
+		c.Advance(2 * maxApplyDelay)
+		require.Equal(t, expectedIndex, follower.applied.AppliedIndex)
+		c.waitUntil(time.Second, func() bool { return !follower.lastWrite.isPending() })
+	}
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 )
 
-// probeTicks is how long a transfer waits for an acknowledgement before it asks for one.
-const probeTicks = 3
+// snapshotProbeTicks is how long a transfer waits for an acknowledgement before it asks for one.
+const snapshotProbeTicks = 3
 
 // outgoingSnapshot sends the leader's last checkpoint to one peer.
 type outgoingSnapshot struct {
@@ -111,7 +111,7 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 	transfer.waitTicks++
 	if p.ticksSinceResponse > 2*r.worker.host.electionTicks {
 		r.endOutgoingSnapshot(p)
-	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= probeTicks {
+	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= snapshotProbeTicks {
 		transfer.waitTicks = 0
 		r.sendChunk(p, &wire.SnapshotChunk{
 			TransferId: transfer.id, State: transfer.state, IsProbe: true,

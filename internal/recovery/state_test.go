@@ -130,3 +130,12 @@ func TestResponseCancelsAPendingFence(t *testing.T) {
 		require.Zero(t, r.peer.GetPendingFenceIndex())
 	}
 }
+
+func TestRecoveryQuorumWaitsForTheVoteOfTheCandidate(t *testing.T) {
+	r := startTestReplica()
+	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, recovering, confirmed, confirmed, confirmed))
+	for id := uint64(2); id <= 5; id++ {
+		require.False(t, r.deliverVote(r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, id, confirmed)))
+	}
+	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, recovering))
+}

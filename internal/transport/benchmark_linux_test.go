@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // latencyRecorder is the rpc.Receiver of requests whose IDs start at 1.
@@ -85,12 +85,15 @@ func startEchoProcess(b *testing.B, serverCount int) (addresses []string, stop f
 	require.NoError(b, err)
 	output, err := command.StdoutPipe()
 	require.NoError(b, err)
-	require.NoError(b, command.Start())
+	process, err := subprocess.Start(command)
+	require.NoError(b, err)
 	for lines := bufio.NewScanner(output); len(addresses) < serverCount && lines.Scan(); {
 		addresses = append(addresses, lines.Text())
 	}
 	return addresses, func() time.Duration {
-		require.NoError(b, errors.Join(input.Close(), command.Wait()))
+		require.NoError(b, input.Close())
+		<-process.Exited()
+		require.True(b, command.ProcessState.Success(), command.ProcessState)
 		return command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	}
 }
