@@ -97,3 +97,25 @@ func TestPersistentlySlowHostLeadsNothing(t *testing.T) {
 		require.Zero(t, r.countElections(15*time.Second))
 	})
 }
+
+func TestFinalizeLostInTransferDelaysNoTransactionUntilExpiry(t *testing.T) {
+	forEachSeed(t, 3, 6, func(t *testing.T, r *latencyRun) {
+		var longestLatency time.Duration
+		for worker := range 8 {
+			var runTxn func()
+			runTxn = func() {
+				start := r.scheduler.Now()
+				r.updateKeys([][]byte{fmt.Append(nil, "x", worker), fmt.Append(nil, "y", worker), fmt.Append(nil, "z", worker)}, func() {
+					longestLatency = max(longestLatency, r.scheduler.Now()-start)
+					runTxn()
+				})
+			}
+			runTxn()
+		}
+		r.scheduler.Advance(time.Second)
+		baseline := longestLatency
+		r.restartGracefully(r.findLeader(r.findShardLedByOther(r.findLeader(keyspace.MetadataGroup))))
+		r.scheduler.Advance(time.Second)
+		require.Less(t, longestLatency, baseline*7/4)
+	})
+}
