@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -15,6 +16,15 @@ type Lock struct {
 	Age time.Duration
 }
 
+// maxLockPageCount bounds the pages, of up to 1 MiB each, that a LockScan has requested but not consumed.
+const maxLockPageCount = 32
+
+// lockPage is a request for locks. It is confined to the loop.
+type lockPage struct {
+	response   *wire.Response       // Nil until it arrives.
+	onResponse func(*wire.Response) // Nil unless a Fetch waits.
+}
+
 // LockScan iterates over the locks of all shards, one shard after the other. A caller may drop it
 // at any time, and must after an error.
 type LockScan struct {
@@ -24,6 +34,8 @@ type LockScan struct {
 	minStartTS keyspace.Timestamp
 	page       []*wire.TxnLocks
 	keyIndex   int // In page[0].
+	// firstPages holds the first pages of the shards that the scan has not reached. It is confined to the loop.
+	firstPages []*lockPage
 }
 
 // NewLockScan prepares a listing of all locks.
@@ -46,15 +58,45 @@ func (s *LockScan) Next() (Lock, Progress) {
 
 // Fetch reads the next page.
 func (s *LockScan) Fetch(done func(error)) {
-	shard, body := s.shard, &wire.ListLocksRequest{MinStartTs: s.minStartTS}
+	shard, minStartTS := s.shard, s.minStartTS
 	s.coordinator.loop.Post(func() {
-		s.coordinator.call(&wire.Request{Group: shard, Body: &wire.Request_ListLocks{ListLocks: body}}, func(response *wire.Response) {
+		page := s.takePage(shard, minStartTS)
+		page.onResponse = func(response *wire.Response) {
 			if s.page = response.GetLocks().GetTransactions(); response.GetLocks().GetMore() && len(s.page) > 0 {
 				s.minStartTS = s.page[len(s.page)-1].StartTs + 1
 			} else {
 				s.shard, s.minStartTS = shard+1, 0
 			}
 			done(convertError(shard, response.Error))
-		})
+		}
+		page.deliverResponse()
 	})
+}
+
+// takePage also requests the first pages of the following shards, since each costs a round of Raft heartbeats.
+func (s *LockScan) takePage(shard keyspace.GroupID, minStartTS keyspace.Timestamp) *lockPage {
+	if minStartTS != 0 {
+		return s.requestPage(shard, minStartTS)
+	}
+	for next := shard + keyspace.GroupID(len(s.firstPages)); len(s.firstPages) < maxLockPageCount && !s.coordinator.isUnknownShard(next); next++ {
+		s.firstPages = append(s.firstPages, s.requestPage(next, 0))
+	}
+	page := s.firstPages[0]
+	s.firstPages = slices.Delete(s.firstPages, 0, 1)
+	return page
+}
+
+func (s *LockScan) requestPage(shard keyspace.GroupID, minStartTS keyspace.Timestamp) *lockPage {
+	page, body := new(lockPage), &wire.ListLocksRequest{MinStartTs: minStartTS}
+	s.coordinator.call(&wire.Request{Group: shard, Body: &wire.Request_ListLocks{ListLocks: body}}, func(response *wire.Response) {
+		page.response = response
+		page.deliverResponse()
+	})
+	return page
+}
+
+func (p *lockPage) deliverResponse() {
+	if p.response != nil && p.onResponse != nil {
+		p.onResponse(p.response)
+	}
 }
