@@ -21,6 +21,8 @@ import (
 var connectionInterferences = []interference{
 	{name: "discarded-connections", usesProxies: true, apply: applyToVictim(discardConnections)},
 	{name: "all-discarded-connections", usesProxies: true, apply: discardAllConnections},
+	{name: "dropped-syns", apply: connectPastDroppedSYNs},
+	{name: "slow-lookup", apply: connectWithSlowLookups},
 	{name: "incomplete-frames", serverArguments: smallMemoryArguments, apply: applyToVictim(sendIncompleteFrames)},
 	{name: "stalled-uploads", serverArguments: smallMemoryArguments, apply: applyToVictim(stallUploads)},
 	{name: "reconnection-storm", apply: applyToVictim(restartUnderDials)},

@@ -39,10 +39,12 @@ func runCoordinatorCrash(r *run) error {
 	if err := coordinator.waitUntilReady(r.ctx); err != nil {
 		return err
 	}
+	listedAt := readClock()
 	lockCount, err := r.countLocks(r.ctx, prefix, math.MaxUint64)
 	if err != nil {
 		return err
 	}
+	r.raiseDuration("list_locks_ms", listedAt)
 	r.addFigure("locks_before_kill", float64(lockCount))
 	r.logger.Print("kill the coordinator")
 	killedAt := readClock()
@@ -50,13 +52,15 @@ func runCoordinatorCrash(r *run) error {
 	if err := r.deliverWithheld(coordinator.withheld); err != nil {
 		return err
 	}
+	r.raiseDuration("withheld_delivered_ms", killedAt)
 	_, err = r.waitUntilUnlocked(prefix, math.MaxUint64)
 	r.raiseDuration("locks_gone_ms", killedAt)
 	return errors.Join(err, sleep(r.ctx, time.Second))
 }
 
 // deliverWithheld splits the stalled transactions into thirds. One is aborted at the primary alone
-// before its withheld requests arrive, one just gets these requests, and one gets nothing.
+// before its withheld requests arrive, one just gets these requests, and one gets nothing. All transactions
+// proceed concurrently, as their requests in flight would: each prewrite creates a lock with a full TTL.
 func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 	requestsByTxn := map[uint64][]*wire.Request{}
 	for _, encoded := range encodedRequests {
@@ -70,7 +74,6 @@ func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 	cluster := caller.Dial(r.Endpoints, nil)
 	defer cluster.Close()
 	var group errgroup.Group
-	group.SetLimit(256)
 	for _, startTS := range slices.Sorted(maps.Keys(requestsByTxn)) {
 		requests := requestsByTxn[startTS]
 		switch r.random.IntN(3) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bench"
 	"github.com/primakv/primakv/test/diskfault/syncfault"
 	"github.com/primakv/primakv/test/partition"
@@ -17,12 +18,13 @@ import (
 const slowSyncDelay = 300 * time.Millisecond
 
 var slowNodeInterferences = []interference{
-	{name: "slow-sync", variant: syncFaultBuild, apply: applyToVictim(delaySyncs(slowSyncDelay))},
-	{name: "hung-sync", variant: syncFaultBuild, apply: applyToVictim(delaySyncs(time.Hour))},
-	{name: "short-pauses", apply: applyToVictim(throttleProcess(40*time.Millisecond, 200*time.Millisecond))},
-	{name: "long-pauses", apply: applyToVictim(throttleProcess(100*time.Millisecond, 500*time.Millisecond))},
+	{name: "no-interference", apply: func(context.Context, *run) error { return nil }}, // It shows how much p99 varies by itself.
+	{name: "slow-sync", variant: syncFaultBuild, apply: applyToVictim(requireDiagnosis(wire.DelayCause_DELAY_DISK, delaySyncs(slowSyncDelay)))},
+	{name: "hung-sync", variant: syncFaultBuild, apply: applyToVictim(requireDiagnosis(wire.DelayCause_DELAY_DISK, delaySyncs(time.Hour)))},
+	{name: "short-pauses", apply: applyToVictim(requireDiagnosis(wire.DelayCause_DELAY_CPU, throttleProcess(40*time.Millisecond, 200*time.Millisecond)))},
+	{name: "long-pauses", apply: applyToVictim(requireDiagnosis(wire.DelayCause_DELAY_CPU, throttleProcess(100*time.Millisecond, 500*time.Millisecond)))},
 	{name: "alternating-sync", variant: syncFaultBuild, apply: applyToVictim(alternateSyncDelay)},
-	{name: "retransmissions", usesProxies: true, apply: applyToVictim(stallLinks)},
+	{name: "retransmissions", usesProxies: true, apply: applyToVictim(requireDiagnosis(wire.DelayCause_DELAY_NETWORK, stallLinks))},
 	{name: "oracle-link", usesProxies: true, variant: syncFaultBuild, apply: blockOracleLink},
 	{name: "leader-link", usesProxies: true, apply: applyToVictim(blockLeaderLink)},
 	{name: "isolation", usesProxies: true, apply: applyToVictim(isolateVictim)},
