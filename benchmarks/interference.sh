@@ -17,7 +17,7 @@ trap 'rm -rf "$directory"' EXIT
 go build -o "$directory" ./cmd/primakv ./test/cmd/chaos
 
 run_scenario() {
-  [[ $1 =~ $pattern ]] || return 0
+  [[ $* =~ $pattern ]] || return 0
   "$directory/chaos" --executable "$directory/primakv" --seed "$pass" --json --scenario "$@" | jq -r --arg run "$*" '
     . + .figures | (.failed + .violations == 0 and .after_p99_ms <= 2 * .before_p99_ms) as $is_met |
     "\(if $is_met then "met   " else "MISSED" end) \($run): p99 \(.before_p99_ms) ms, then \(.after_p99_ms); back after" +

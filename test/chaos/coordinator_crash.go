@@ -59,8 +59,7 @@ func runCoordinatorCrash(r *run) error {
 }
 
 // deliverWithheld splits the stalled transactions into thirds. One is aborted at the primary alone
-// before its withheld requests arrive, one just gets these requests, and one gets nothing. All transactions
-// proceed concurrently, as their requests in flight would: each prewrite creates a lock with a full TTL.
+// before its withheld requests arrive, one just gets these requests, and one gets nothing.
 func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 	requestsByTxn := map[uint64][]*wire.Request{}
 	for _, encoded := range encodedRequests {
@@ -74,6 +73,7 @@ func (r *run) deliverWithheld(encodedRequests [][]byte) error {
 	cluster := caller.Dial(r.Endpoints, nil)
 	defer cluster.Close()
 	var group errgroup.Group
+	group.SetLimit(256)
 	for _, startTS := range slices.Sorted(maps.Keys(requestsByTxn)) {
 		requests := requestsByTxn[startTS]
 		switch r.random.IntN(3) {
