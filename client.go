@@ -45,6 +45,10 @@ func (c *Client) Close() error {
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //
+// The first read of the first attempt does not wait for the snapshot's timestamp. If a concurrent
+// commit makes it differ from that snapshot, a later read may fail with ErrConflict, and Update reruns fn
+// even if it wrote nothing or returned an error.
+//
 // A transaction waits for an overloaded shard. If too little time would then remain until the deadline
 // of ctx, Update fails with ErrOverloaded and does not rerun fn.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {

@@ -74,7 +74,16 @@ func (t *Txn) confirmReads() error {
 	if !t.txn.HasUnconfirmedRead() {
 		return nil
 	}
-	return t.client.fetch(t.runContext, fetchFunc(t.txn.ConfirmReads))
+	return t.fetch(t.runContext, fetchFunc(t.txn.ConfirmReads))
+}
+
+// fetch requires t.mutex. A conflict aborts the attempt, so that Run repeats it whatever its body does next.
+func (t *Txn) fetch(ctx context.Context, read fetcher) error {
+	err := t.client.fetch(ctx, read)
+	if errors.Is(err, coordinator.ErrConflict) {
+		t.txn.Discard(err)
+	}
+	return err
 }
 
 type fetchFunc func(done func(error))
@@ -113,7 +122,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.client.fetch(ctx, read); err != nil {
+	if err := t.fetch(ctx, read); err != nil {
 		return nil, err
 	}
 	return read.TakeValues()
@@ -169,7 +178,7 @@ func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator
 		if progress != coordinator.NeedsFetch {
 			return entry, err
 		}
-		if err := t.client.fetch(ctx, scan); err != nil {
+		if err := t.fetch(ctx, scan); err != nil {
 			return coordinator.KeyValue{}, err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +41,12 @@ type attempt struct {
 	ctx    context.Context
 	txn    *primakv.Txn
 	record history.Txn
+	// element is what the attempt appends to lists: its StartTS, which is even, or a unique odd number.
+	element uint64
 }
+
+// unidentifiedAttemptCount counts the attempts of updateWithoutID.
+var unidentifiedAttemptCount atomic.Uint64
 
 // update runs body in Client.Update.
 func (s session) update(ctx context.Context, body func(*attempt) error) error {
@@ -59,6 +66,37 @@ func (s session) update(ctx context.Context, body func(*attempt) error) error {
 		s.recordCommitResult(latest, invoked, err)
 	}
 	return err
+}
+
+// updateWithoutID is update without a call of Txn.ID during an attempt, which would prevent its early
+// read. It records an attempt only once that has ended, so the process must hold the history itself.
+func (s session) updateWithoutID(ctx context.Context, body func(*attempt) error) error {
+	invoked := readClock()
+	var latest *attempt
+	recordLatest := func(err error) {
+		if latest == nil {
+			return
+		}
+		if latest.record.StartTS, latest.record.IsUnconfirmed = latest.txn.ID().StartTS, err != nil; latest.record.StartTS != 0 {
+			s.recordAttempt(latest)
+			s.recordCommitResult(latest, invoked, err)
+		}
+	}
+	err := s.client.Update(ctx, func(txn *primakv.Txn) error {
+		recordLatest(primakv.ErrTxnAborted)
+		latest = &attempt{ctx: ctx, txn: txn, record: history.Txn{Invoked: invoked}, element: 2*unidentifiedAttemptCount.Add(1) + 1}
+		return body(latest)
+	})
+	recordLatest(err)
+	return err
+}
+
+// chooseUpdate returns update or, in half of the cases in which it can, updateWithoutID.
+func (s session) chooseUpdate() func(context.Context, func(*attempt) error) error {
+	if _, holdsHistory := s.recorder.(*history.History); holdsHistory && rand.IntN(2) == 0 {
+		return s.updateWithoutID
+	}
+	return s.update
 }
 
 // begin starts a transaction that the caller must pass to recordAttempt before it commits.
@@ -141,7 +179,8 @@ func listWrittenKeys(txn *history.Txn) (keys [][]byte) {
 }
 
 func newAttempt(ctx context.Context, txn *primakv.Txn, invoked time.Duration) *attempt {
-	return &attempt{ctx: ctx, txn: txn, record: history.Txn{StartTS: txn.ID().StartTS, Invoked: invoked}}
+	startTS := txn.ID().StartTS
+	return &attempt{ctx: ctx, txn: txn, record: history.Txn{StartTS: startTS, Invoked: invoked}, element: startTS}
 }
 
 func (a *attempt) addOperation(operation history.Operation) {
@@ -170,7 +209,7 @@ func (a *attempt) appendToLists(keys ...string) error {
 		return err
 	}
 	for index, key := range keys {
-		list := history.AppendElement(string(lists[index]), a.record.StartTS)
+		list := history.AppendElement(string(lists[index]), a.element)
 		if err := a.txn.Put([]byte(key), []byte(list)); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func (w *workload) runRandomTxn(ctx context.Context, random *rand.Rand) (isWrite
 	}
 	switch draw := random.IntN(100); {
 	case draw < mix.Reads:
-		return false, w.session.update(ctx, func(a *attempt) error {
+		return false, w.session.chooseUpdate()(ctx, func(a *attempt) error {
 			_, err := a.readKeys(append(layout.formatListKeys(bucket, lists), layout.formatCounterKey(counter))...)
 			return err
 		})
@@ -53,7 +53,7 @@ func (w *workload) runRandomTxn(ctx context.Context, random *rand.Rand) (isWrite
 	case draw < mix.Reads+mix.Scans+mix.Races+mix.Abandons:
 		return false, ignoreContention(w.abandonCommit(ctx, random, write))
 	}
-	return true, w.session.update(ctx, write)
+	return true, w.session.chooseUpdate()(ctx, write)
 }
 
 // runScan scans one or all shards of bucket, and in half of the cases also writes.
@@ -63,7 +63,7 @@ func (w *workload) runScan(ctx context.Context, random *rand.Rand, bucket int, w
 		prefix = w.Layout.getBucketPrefix(bucket)
 	}
 	isWriter = random.IntN(2) == 0
-	return isWriter, w.session.update(ctx, func(a *attempt) error {
+	return isWriter, w.session.chooseUpdate()(ctx, func(a *attempt) error {
 		if err := a.scanPrefix(prefix); err != nil || !isWriter {
 			return err
 		}

@@ -45,7 +45,7 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.checkEarlierAppends(successors), a.buildGraph(successors).checkAcyclic(txns))
+	return errors.Join(a.buildGraph(successors).checkAcyclic(txns), a.checkEarlierAppends(successors))
 }
 
 // expandReads returns the versions that operation saw. A scan also saw each missing key as absent.

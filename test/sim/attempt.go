@@ -200,7 +200,10 @@ func (a *attempt) commitReads() {
 
 func (a *attempt) commit() coordinator.Task {
 	invoked := a.scheduler.Now()
-	return a.txn.Commit(a.newCompletion(func() { a.sim.recordReport(a.txn.ID(), invoked, history.Committed, a.txn.Prepared().CommitTS) }))
+	return a.txn.Commit(a.newCompletion(func() {
+		a.sim.recordReport(a.txn.ID(), invoked, history.Committed, a.txn.Prepared().CommitTS)
+		a.readAfterCommit()
+	}))
 }
 
 // newCompletion returns the callback of Commit, Prepare or Abandon. Every error but an unknown

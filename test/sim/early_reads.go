@@ -24,6 +24,21 @@ func generateEarlyReadBody(random *rand.Rand) []step {
 	})
 }
 
+// readAfterCommit makes a random client read some of the keys whose commit was just acknowledged. That
+// client may use a deposed leader, or overtake the Finalize.
+func (a *attempt) readAfterCommit() {
+	if a.onEnd != nil || a.sim.isWorkloadStopped {
+		return
+	}
+	keys := []string{string(drawOne(a.Rand(), a.writtenKeys)), string(drawOne(a.Rand(), a.writtenKeys))}
+	discard := func(reader *attempt, _ func()) { reader.fail(errCancelled) }
+	reader := drawOne(a.Rand(), a.sim.clients).newAttempt([]step{newReadStep(keys...), discard}, false)
+	reader.onEnd = func(error) {}
+	var err error
+	reader.txn, err = reader.coordinator.BeginLazily(coordinator.Options{UsesRetry: true})
+	reader.start(err)
+}
+
 // confirmReads is the step of a caller that asks for the ID.
 func confirmReads(a *attempt, next func()) {
 	a.txn.ConfirmReads(func(err error) {

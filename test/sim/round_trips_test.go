@@ -25,29 +25,34 @@ func TestRoundTrips(t *testing.T) {
 	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
 	require.NoError(t, s.createCluster())
 	require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
-	s.operator.coordinator = coordinator.New(coordinator.Config{
-		Loop: s.operator.process, Router: s.operator.router, ShardCount: s.settings.shardCount, LoadShare: coordinator.NewLoadShare(s.settings.nodeCount),
-	})
 
+	scan := newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1, SkipLocked: true})
 	for _, test := range []struct {
-		name     string
-		expected float64
-		getBody  func(key string) []step
+		name              string
+		direct, delegated float64
+		getBody           func(key string) []step
 	}{
-		{"one shard", 3, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
-		{"conditional writes", 4, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
-		{"one read", 5, func(key string) []step { return addWrites(newAppendStep(key)) }},
-		{"scan and read", 6, func(key string) []step {
-			return addWrites(newScanStep(queuePrefix, coordinator.ScanOptions{Limit: 1, SkipLocked: true}), newAppendStep(key))
-		}},
+		{"one shard", 3, 5, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
+		{"conditional writes", 4, 5, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
+		{"one read", 5, 7, func(key string) []step { return addWrites(newAppendStep(key)) }},
+		{"validated read", 6, 8, func(key string) []step { return addWrites(newReadStep(key)) }},
+		{"scan and read", 6, 9, func(key string) []step { return addWrites(scan, newAppendStep(key)) }},
+		{"two reads", 6, 9, func(key string) []step { return addWrites(newAppendStep(key), newAppendStep(key+"/second")) }},
 	} {
-		var latencies []time.Duration
-		for index := range 21 {
-			latencies = append(latencies, s.measureTxn(t, test.getBody(fmt.Sprint(test.name, index))))
-		}
-		slices.Sort(latencies)
-		require.InDelta(t, test.expected, float64(latencies[len(latencies)/2])/float64(roundTrip), 0.01, test.name)
+		require.InDelta(t, test.direct, float64(s.measureMedian(t, neverDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
+		require.InDelta(t, test.delegated, float64(s.measureMedian(t, alwaysDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
 	}
+}
+
+// measureMedian returns the median latency of transactions on new keys. nodeCount selects their path.
+func (s *simulation) measureMedian(t *testing.T, nodeCount int, getBody func(key string) []step) time.Duration {
+	s.operator = s.startClientWithShare(nodeCount)
+	latencies := make([]time.Duration, 21)
+	for index := range latencies {
+		latencies[index] = s.measureTxn(t, getBody(fmt.Sprint(s.operator.address, "/", index)))
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
 }
 
 // addWrites extends body by writes on several shards.
