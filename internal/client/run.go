@@ -74,6 +74,7 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.txn.Discard(err)
+		t.txn.RecycleWrites()
 	}()
 	if err = body(t); err != nil {
 		return t.confirmError(err)

@@ -41,7 +41,7 @@ func (t *Txn) writeIf(operation wire.Operation, key, value, expected []byte) err
 	case len(expected) > keyspace.MaxValueSize:
 		return fmt.Errorf("expected value of key %q is %w: %d bytes, the limit is %d", string(key), ErrTooLarge, len(expected), keyspace.MaxValueSize)
 	case use.mutation == nil:
-		return t.bufferWrite(operation, key, value, &wire.Condition{Found: expected != nil, Value: t.keys.copyBytes(expected)})
+		return t.bufferWrite(operation, key, value, t.keys.newCondition(expected))
 	case !use.isOverwritten():
 		return fmt.Errorf("%w: cannot put a condition on key %q after an Add to it", ErrInvalidArgument, string(key))
 	case (use.mutation.Operation == wire.Operation_PUT) != (expected != nil) || !bytes.Equal(use.mutation.Value, expected):

@@ -29,40 +29,28 @@ func (u keyUse) isOverwritten() bool {
 type keyTable struct {
 	keyMap
 	writeCount int
-	writeSize  int // The sum of the written keys and values, and the expected values.
-
-	// The unused ends of the latest chunks.
-	freeBytes     []byte
-	freeMutations []wire.Mutation
+	writeSize  int           // The sum of the written keys and values, and the expected values.
+	writes     *writeStorage // Nil until getStorage.
 }
-
-// Mutations and their bytes are allocated in chunks that suffice for a typical transaction.
-const (
-	mutationsPerChunk = 5
-	bytesPerChunk     = 512
-)
 
 // newMutation copies key and value.
 func (k *keyTable) newMutation(operation wire.Operation, key, value []byte) *wire.Mutation {
-	if len(k.freeMutations) == 0 {
-		k.freeMutations = make([]wire.Mutation, mutationsPerChunk)
-	}
-	mutation := &k.freeMutations[0]
-	k.freeMutations = k.freeMutations[1:]
+	mutation := &k.getStorage().mutations.allocate(1)[0]
 	mutation.Operation, mutation.Key, mutation.Value = operation, k.copyBytes(key), k.copyBytes(value)
 	return mutation
 }
 
+// newCondition copies expected.
+func (k *keyTable) newCondition(expected []byte) *wire.Condition {
+	condition := &k.getStorage().conditions.allocate(1)[0]
+	condition.Found, condition.Value = expected != nil, k.copyBytes(expected)
+	return condition
+}
+
+// copyBytes returns a copy that is valid until Txn.RecycleWrites.
 func (k *keyTable) copyBytes(source []byte) []byte {
-	size := len(source)
-	if size > len(k.freeBytes) {
-		if size > bytesPerChunk/2 {
-			return bytes.Clone(source)
-		}
-		k.freeBytes = make([]byte, bytesPerChunk)
-	}
-	copied := k.freeBytes[:size:size]
-	k.freeBytes = k.freeBytes[copy(copied, source):]
+	copied := k.getStorage().bytes.allocate(len(source))
+	copy(copied, source)
 	return copied
 }
 
@@ -96,7 +84,7 @@ func (t *Txn) bufferWrite(operation wire.Operation, key, value []byte, condition
 	}
 	t.queueScans.recordMutation(mutation)
 	if t.primary == nil {
-		t.primary = mutation.Key
+		t.primary = bytes.Clone(key)
 	}
 	return nil
 }

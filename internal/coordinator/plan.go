@@ -44,6 +44,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	byKey := slices.Grow(make([]keyUse, 0, 2*typicalKeyCount), t.keys.writeCount)
 	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), primaryShard)
 	var digest uint64
+	conditionCount := 0
 	hasSnapshot := !t.NeedsSnapshot() && !t.options.HasOldStartTS
 	t.keys.iterate(func(_ string, use keyUse) bool {
 		if use.mutation != nil {
@@ -54,17 +55,21 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 			slots, shards = append(slots, newShardSlot(shard, len(byKey))), append(shards, shard)
 			byKey, digest = append(byKey, use), extendDigest(digest, use)
 		}
+		if use.condition != nil {
+			conditionCount++
+		}
 		return true
 	})
 	slices.Sort(slots)
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
 
-	participants := make([]participant, len(shards))
-	byShard := make([]*wire.Mutation, 0, len(slots))
+	storage := t.keys.getStorage()
+	participants := storage.participants.allocate(len(shards))
+	byShard, conditions := storage.mutationLists.allocate(len(slots))[:0], storage.conditionLists.allocate(conditionCount)[:0]
 	for index, shard := range shards {
 		p, start := &participants[index], len(byShard)
-		var conditions []*wire.Condition
+		conditions = conditions[len(conditions):]
 		for ; len(slots) > 0 && slots[0].getShard() == shard; slots = slots[1:] {
 			use := byKey[slots[0].getIndex()]
 			if use.condition != nil {

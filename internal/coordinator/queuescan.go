@@ -102,7 +102,7 @@ func (q *queueScanTable) findLiveKey(keys *keyTable, start, end []byte) []byte {
 		first = min(first, key)
 		return false
 	})
-	return aliasBytes(first)
+	return []byte(first) // The scan's request may outlive the write buffer.
 }
 
 func (r KeyRange) endsAfter(other KeyRange) bool {

@@ -66,9 +66,11 @@ type Txn struct {
 	state      txnState
 	failure    error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
 	prepared   PreparedTxn // CommitTS is 0 until the transaction is validated.
-	keys       keyTable    // Invariant: immutable once the state is not stateOpen.
+	keys       keyTable    // Invariant: once the state is not stateOpen, only RecycleWrites changes it.
 	ranges     []*scannedRange
 	queueScans queueScanTable
+	// canRecycleWrites means that the transaction has committed and that all its prewrites are answered.
+	canRecycleWrites bool
 
 	// These fields belong to the loop.
 

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecycledTransactionKeepsItsIDAndOutcome(t *testing.T) {
+	h := newHarness(t)
+	txn := h.put(h.begin(Options{}), key1, key2)
+	committed, _ := h.commit(txn)
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	h.answer(committedResponse, "commit@1")
+	committed.expect()
+	txn.RecycleWrites()
+	require.Nil(t, txn.keys.writes)
+
+	h.put(h.begin(Options{}), key3, key4)
+	require.Equal(t, key1, txn.ID().Primary)
+	require.Equal(t, key1, txn.Prepared().ID.Primary)
+	require.Equal(t, []uint32{1, 2}, txn.Prepared().Participants)
+	repeated, _ := h.commit(txn)
+	repeated.expect()
+}
+
+func TestWritesOfAnUnansweredPrewriteAreNotRecycled(t *testing.T) {
+	h := newHarness(t)
+	txn := h.put(h.begin(Options{}), key1, key2)
+	committed, task := h.commit(txn)
+	prewrite := h.expectSent("prewrite@1", "prewrite@2")[1]
+	task.Cancel(context.Canceled)
+	h.loop.Advance(0)
+	committed.expect(context.Canceled)
+	txn.RecycleWrites()
+	require.Equal(t, key2, prewrite.GetPrewrite().Mutations[0].Key)
+}
+
+func TestSlabReturnsDisjointZeroedSlicesAndKeepsABoundedChunk(t *testing.T) {
+	s := slab[int]{minChunkLength: 2}
+	for range 2 {
+		var allocated [][]int
+		for count := range 3 * maxChunkGrowth {
+			elements := s.allocate(count)
+			require.Equal(t, count, cap(elements))
+			for index := range elements {
+				elements[index] += count
+			}
+			allocated = append(allocated, elements)
+		}
+		for count, elements := range allocated {
+			for _, element := range elements {
+				require.Equal(t, count, element)
+			}
+		}
+		s.reset()
+		require.LessOrEqual(t, cap(s.chunk), 2*maxChunkGrowth)
+	}
+}
