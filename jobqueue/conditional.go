@@ -14,7 +14,7 @@ import (
 // lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
 // lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
 func (q *Queue) HeartbeatIf(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
-	return q.renewLease(ctx, txn, lease, encodeLease(lease), now)
+	return q.renewLease(ctx, txn, lease, appendLease(nil, lease), now)
 }
 
 // CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
@@ -34,11 +34,13 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	if err := checkEnded(entry.State); err != nil {
 		return err
 	}
-	stored := storedEntry{Entry: entry, key: q.encodeEntryKey(entry)}
-	if err := txn.DeleteIf(stored.key, encodeEntryValue(entry)); err != nil {
+	stored := storedEntry{Entry: entry, key: q.appendEntryKey(nil, entry)}
+	if err := txn.DeleteIf(stored.key, appendEntryValue(buffers.expected, entry)); err != nil {
 		return err
 	}
 	return q.deleteJob(ctx, txn, stored)
@@ -46,14 +48,16 @@ func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 
 // endAttemptIf is endAttempt on the condition that claimed is stored.
 func (q *Queue) endAttemptIf(ctx context.Context, txn Txn, claimed ClaimedJob, ended Job) error {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	if claimed.Lease.JobID != claimed.Job.ID {
 		return fmt.Errorf("the lease is for job %v, expected %v: %w", claimed.Lease.JobID, claimed.Job.ID, primakv.ErrInvalidArgument)
 	}
-	if err := txn.PutIf(q.encodeRecordKey(kindJob, ended.ID[:]), encodeJob(ended), encodeJob(claimed.Job)); err != nil {
+	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, ended.ID[:]), appendJob(buffers.value, ended), appendJob(buffers.expected, claimed.Job)); err != nil {
 		return err
 	}
 	if err := q.moveEntry(ctx, txn, q.locateLease(claimed.Lease), ended.Entry()); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.DeleteIf(q.encodeRecordKey(kindLease, ended.ID[:]), encodeLease(claimed.Lease)))
+	return checkWrites(ctx, txn, txn.DeleteIf(q.appendRecordKey(buffers.key, kindLease, ended.ID[:]), appendLease(buffers.expected, claimed.Lease)))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -43,14 +44,14 @@ const (
 
 var indexKinds = [...]byte{Ready: 'r', Running: 'x', Finished: 'f', Dead: 'd'}
 
-func (q *Queue) encodeRecordKey(kind byte, idPrefix []byte) []byte {
-	key := make([]byte, 0, len(q.config.Prefix)+1+len(idPrefix))
+func (q *Queue) appendRecordKey(buffer []byte, kind byte, idPrefix []byte) []byte {
+	key := slices.Grow(buffer, len(q.config.Prefix)+1+len(idPrefix))
 	return append(append(append(key, q.config.Prefix...), kind), idPrefix...)
 }
 
-// encodeTag returns the key prefix that ends with a hash tag, with spare capacity for any suffix.
-func (q *Queue) encodeTag(kind byte, tenant string, partition int) []byte {
-	key := make([]byte, 0, len(q.config.Prefix)+len("{k0000:}")+len(tenant)+maxEntrySuffixSize)
+// appendTag appends the key prefix that ends with a hash tag, and leaves capacity for any suffix.
+func (q *Queue) appendTag(buffer []byte, kind byte, tenant string, partition int) []byte {
+	key := slices.Grow(buffer, len(q.config.Prefix)+len("{k0000:}")+len(tenant)+maxEntrySuffixSize)
 	key = strconv.AppendInt(append(append(key, q.config.Prefix...), '{', kind), int64(partition), 10)
 	if tenant != "" {
 		key = append(append(key, ':'), tenant...)
@@ -58,16 +59,16 @@ func (q *Queue) encodeTag(kind byte, tenant string, partition int) []byte {
 	return append(key, '}')
 }
 
-func (q *Queue) encodeIndexPrefix(state State, tenant string, partition int) []byte {
+func (q *Queue) appendIndexPrefix(buffer []byte, state State, tenant string, partition int) []byte {
 	if state != Ready {
 		tenant = ""
 	}
-	return q.encodeTag(indexKinds[state], tenant, partition)
+	return q.appendTag(buffer, indexKinds[state], tenant, partition)
 }
 
-// encodeEntryKey returns a new key for each call with a Ready entry, so only a scan finds that key again.
-func (q *Queue) encodeEntryKey(entry Entry) []byte {
-	key := q.encodeIndexPrefix(entry.State, entry.Tenant, q.LocateEntry(entry))
+// appendEntryKey appends a new key for each call with a Ready entry, so only a scan finds that key again.
+func (q *Queue) appendEntryKey(buffer []byte, entry Entry) []byte {
+	key := q.appendIndexPrefix(buffer, entry.State, entry.Tenant, q.LocateEntry(entry))
 	key = binary.BigEndian.AppendUint64(key, encodeTime(entry.Time))
 	if entry.State == Ready {
 		key = binary.BigEndian.AppendUint64(key, encodeTime(readIncreasingClock()))
@@ -75,10 +76,12 @@ func (q *Queue) encodeEntryKey(entry Entry) []byte {
 	return append(key, entry.JobID[:]...)
 }
 
-func encodeEntryValue(entry Entry) []byte { return []byte(entryHeader + entry.Tenant) }
+func appendEntryValue(buffer []byte, entry Entry) []byte {
+	return append(append(buffer, entryHeader...), entry.Tenant...)
+}
 
-func (q *Queue) encodeCounterKey(state State, tenant string, partition int) []byte {
-	return append(q.encodeTag(kindCounter, tenant, partition), indexKinds[state])
+func (q *Queue) appendCounterKey(buffer []byte, state State, tenant string, partition int) []byte {
+	return append(q.appendTag(buffer, kindCounter, tenant, partition), indexKinds[state])
 }
 
 func (q *Queue) encodePartitionCountKey(tenant string) []byte {
@@ -120,8 +123,8 @@ func decodeTime(data []byte) time.Time {
 	return time.Time{}
 }
 
-func encodeJob(job Job) []byte {
-	value := append(make([]byte, 0, jobHeaderSize+len(job.Tenant)+len(job.Payload)), jobVersion, byte(job.State))
+func appendJob(buffer []byte, job Job) []byte {
+	value := append(slices.Grow(buffer, jobHeaderSize+len(job.Tenant)+len(job.Payload)), jobVersion, byte(job.State))
 	value = binary.BigEndian.AppendUint32(value, job.Attempt)
 	value = binary.BigEndian.AppendUint32(value, job.MaxAttempts)
 	value = binary.BigEndian.AppendUint64(value, encodeTime(job.ReadyAt))
@@ -152,8 +155,8 @@ func decodeJob(id ID, value []byte) (Job, error) {
 	}, nil
 }
 
-func encodeLease(lease Lease) []byte {
-	value := append(make([]byte, 0, leaseHeaderSize+integerSize+len(lease.Tenant)), leaseVersion)
+func appendLease(buffer []byte, lease Lease) []byte {
+	value := append(slices.Grow(buffer, leaseHeaderSize+integerSize+len(lease.Tenant)), leaseVersion)
 	value = binary.BigEndian.AppendUint32(value, lease.Attempt)
 	value = binary.BigEndian.AppendUint64(value, encodeTime(lease.Expiry))
 	return append(binary.BigEndian.AppendUint64(value, lease.Token), lease.Tenant...)

@@ -20,7 +20,7 @@ type indexedJob struct {
 // takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
 // ErrEmpty. It repairs the invalid entries that precede them, so that those block no job.
 func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
-	prefix := q.encodeIndexPrefix(state, tenant, partition)
+	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
 	start, end := prefix, binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
 	for {
 		var entries []storedEntry
@@ -50,9 +50,9 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 func (q *Queue) listRecordKeys(keys [][]byte, entry storedEntry) [][]byte {
 	switch {
 	case entry.State == Running:
-		return append(keys, q.encodeRecordKey(kindJob, entry.JobID[:]), q.encodeRecordKey(kindLease, entry.JobID[:]))
+		return append(keys, q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendRecordKey(nil, kindLease, entry.JobID[:]))
 	case entry.State == Ready || entry.isVersion1:
-		return append(keys, q.encodeRecordKey(kindJob, entry.JobID[:]))
+		return append(keys, q.appendRecordKey(nil, kindJob, entry.JobID[:]))
 	}
 	return keys
 }
@@ -120,6 +120,8 @@ func checkEntry(entry storedEntry, values [][]byte) (indexedJob, entryDefect) {
 // repairEntry removes an invalid entry, with its lease if it has one. An unreadable record stays as
 // it is and enters the Dead index, where an operator can find it.
 func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, defect entryDefect, now time.Time) error {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	from, to := indexed.entry, Entry{}
 	if defect == unreadableRecord {
 		to = Entry{Dead, now, from.JobID, from.Tenant}
@@ -127,49 +129,57 @@ func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, de
 	if err := q.moveEntry(ctx, txn, from, to); err != nil || indexed.lease == (Lease{}) {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindLease, from.JobID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindLease, from.JobID[:])))
 }
 
 func (q *Queue) locateLease(lease Lease) storedEntry {
-	return storedEntry{Entry: lease.Entry(), key: q.encodeEntryKey(lease.Entry())}
+	return storedEntry{Entry: lease.Entry(), key: q.appendEntryKey(nil, lease.Entry())}
 }
 
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
 // new job, and to is zero for a deleted one.
 func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry) error {
 	err := q.recordPartitionCount(ctx, txn, max(from.Tenant, to.Tenant)) // They are equal, or one is empty.
-	var counters [][]byte
-	var deltas []int64
+	buffers := acquireBuffers()
+	defer buffers.release()
+	changes := make([]counterChange, 0, 2)
 	if from.State != 0 && err == nil {
-		err = txn.Delete(from.key)
-		counters, deltas = append(counters, q.locateCounter(from.Entry)), append(deltas, -1)
+		err, changes = txn.Delete(from.key), append(changes, counterChange{from.Entry, -1})
 	}
 	if to.State != 0 && err == nil {
-		err = txn.Put(q.encodeEntryKey(to), encodeEntryValue(to))
-		counters, deltas = append(counters, q.locateCounter(to)), append(deltas, 1)
+		err, changes = txn.Put(q.appendEntryKey(buffers.key, to), appendEntryValue(buffers.value, to)), append(changes, counterChange{to, 1})
 	}
 	if err == nil {
-		err = q.addToCounters(ctx, txn, counters, deltas)
+		err = q.addToCounters(ctx, txn, changes, buffers.key)
 	}
 	return checkWrites(ctx, txn, err)
 }
 
-func (q *Queue) locateCounter(entry Entry) []byte {
-	return q.encodeCounterKey(entry.State, entry.Tenant, entry.JobID.selectPartition(q.PartitionCount(entry.Tenant)))
+// counterChange adds delta to the counter that includes entry.
+type counterChange struct {
+	entry Entry
+	delta int64
 }
 
-func (q *Queue) addToCounters(ctx context.Context, txn Txn, keys [][]byte, deltas []int64) error {
-	if !q.config.Plain {
-		for index, key := range keys {
-			if err := txn.Add(key, deltas[index]); err != nil {
-				return err
-			}
+func (q *Queue) appendEntryCounterKey(buffer []byte, entry Entry) []byte {
+	return q.appendCounterKey(buffer, entry.State, entry.Tenant, entry.JobID.selectPartition(q.PartitionCount(entry.Tenant)))
+}
+
+func (q *Queue) addToCounters(ctx context.Context, txn Txn, changes []counterChange, keyBuffer []byte) error {
+	var keys [][]byte
+	for _, change := range changes {
+		if q.config.Plain {
+			keys = append(keys, q.appendEntryCounterKey(nil, change.entry))
+		} else if err := txn.Add(q.appendEntryCounterKey(keyBuffer, change.entry), change.delta); err != nil {
+			return err
 		}
+	}
+	if !q.config.Plain {
 		return nil
 	}
 	counts, err := readCounters(ctx, txn, keys)
 	for index := 0; index < len(counts) && err == nil; index++ {
-		err = txn.Put(keys[index], binary.LittleEndian.AppendUint64(nil, uint64(counts[index]+deltas[index])))
+		err = txn.Put(keys[index], binary.LittleEndian.AppendUint64(nil, uint64(counts[index]+changes[index].delta)))
 	}
 	return err
 }

@@ -12,7 +12,7 @@ type Counts [Dead + 1]int64
 
 // GetJob returns the job with id, or an error that matches primakv.ErrNotFound.
 func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error) {
-	value, err := txn.Get(ctx, q.encodeRecordKey(kindJob, id[:]))
+	value, err := txn.Get(ctx, q.appendRecordKey(nil, kindJob, id[:]))
 	if err != nil {
 		return Job{}, err
 	}
@@ -32,7 +32,7 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 	var states []State
 	for partition := range max(q.PartitionCount(tenant), storedCount) {
 		for state := Ready; state <= Dead; state++ {
-			keys, states = append(keys, q.encodeCounterKey(state, tenant, partition)), append(states, state)
+			keys, states = append(keys, q.appendCounterKey(nil, state, tenant, partition)), append(states, state)
 		}
 	}
 	values, err := readCounters(ctx, txn, keys)
@@ -46,12 +46,12 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 // ListJobs iterates over the jobs whose ID starts with idPrefix, which may be empty. It yields
 // ErrCorrupt for an unreadable record, and then continues. Any other error ends the sequence.
 func (q *Queue) ListJobs(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Job, error] {
-	return listRecords(ctx, txn, q.encodeRecordKey(kindJob, idPrefix), len(idPrefix), decodeJob)
+	return listRecords(ctx, txn, q.appendRecordKey(nil, kindJob, idPrefix), len(idPrefix), decodeJob)
 }
 
 // ListLeases is like ListJobs for the leases.
 func (q *Queue) ListLeases(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Lease, error] {
-	return listRecords(ctx, txn, q.encodeRecordKey(kindLease, idPrefix), len(idPrefix), decodeLease)
+	return listRecords(ctx, txn, q.appendRecordKey(nil, kindLease, idPrefix), len(idPrefix), decodeLease)
 }
 
 // ListIndex iterates in time order over one partition of the index of state. tenant is ignored
@@ -60,7 +60,7 @@ func (q *Queue) ListIndex(ctx context.Context, txn *primakv.Txn, state State, te
 	if err := q.checkPartition(state, tenant, partition); err != nil {
 		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
 	}
-	prefix := q.encodeIndexPrefix(state, tenant, partition)
+	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
 	return func(yield func(Entry, error) bool) {
 		for pair, err := range scanPrefix(ctx, txn, prefix) {
 			if err != nil {

@@ -27,6 +27,8 @@ type ClaimedJob struct {
 // Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
 // transaction fails with primakv.ErrConditionFailed.
 func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	if job.ID == (ID{}) {
 		return job, errors.New("job ID is zero, expected a result of NewID")
 	}
@@ -37,7 +39,7 @@ func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	if job.ReadyAt.IsZero() {
 		job.ReadyAt = readIncreasingClock()
 	}
-	if err := txn.PutIf(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job), nil); err != nil {
+	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job), nil); err != nil {
 		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
 	}
 	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry())
@@ -100,6 +102,8 @@ func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, part
 
 // startAttempt leases or expires a Ready job.
 func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, now time.Time) (ClaimedJob, error) {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	job := indexed.job
 	if !job.canRunAt(now) {
 		job.State, job.EndedAt = Dead, now
@@ -111,12 +115,12 @@ func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, n
 	if err := q.putJob(ctx, txn, job, indexed.entry, lease.Entry()); err != nil {
 		return ClaimedJob{}, err
 	}
-	return ClaimedJob{job, lease}, checkWrites(ctx, txn, txn.Put(q.encodeRecordKey(kindLease, job.ID[:]), encodeLease(lease)))
+	return ClaimedJob{job, lease}, checkWrites(ctx, txn, txn.Put(q.appendRecordKey(buffers.key, kindLease, job.ID[:]), appendLease(buffers.value, lease)))
 }
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
 func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
-	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindLease, lease.JobID[:])})
+	values, err := txn.BatchGet(ctx, [][]byte{q.appendRecordKey(nil, kindLease, lease.JobID[:])})
 	if err != nil {
 		return Lease{}, err
 	}
@@ -129,14 +133,16 @@ func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Ti
 
 // renewLease replaces stored, on the condition that its record is storedValue.
 func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedValue []byte, now time.Time) (Lease, error) {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
-	if err := txn.PutIf(q.encodeRecordKey(kindLease, stored.JobID[:]), encodeLease(renewed), storedValue); err != nil {
+	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindLease, stored.JobID[:]), appendLease(buffers.value, renewed), storedValue); err != nil {
 		return Lease{}, err
 	}
 	return renewed, checkWrites(ctx, txn,
-		txn.Delete(q.encodeEntryKey(stored.Entry())),
-		txn.Put(q.encodeEntryKey(renewed.Entry()), encodeEntryValue(renewed.Entry())))
+		txn.Delete(q.appendEntryKey(buffers.key, stored.Entry())),
+		txn.Put(q.appendEntryKey(buffers.key, renewed.Entry()), appendEntryValue(buffers.value, renewed.Entry())))
 }
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
@@ -211,7 +217,9 @@ func checkEnded(state State) error {
 }
 
 func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry storedEntry) error {
-	if err := checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindJob, entry.JobID[:]))); err != nil {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	if err := checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindJob, entry.JobID[:]))); err != nil {
 		return err
 	}
 	return q.moveEntry(ctx, txn, entry, Entry{})
@@ -228,7 +236,7 @@ func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
 
 // readLeasedJob returns the job and the stored form of lease, in one round trip.
 func (q *Queue) readLeasedJob(ctx context.Context, txn Txn, lease Lease) (job Job, stored Lease, err error) {
-	values, err := txn.BatchGet(ctx, [][]byte{q.encodeRecordKey(kindJob, lease.JobID[:]), q.encodeRecordKey(kindLease, lease.JobID[:])})
+	values, err := txn.BatchGet(ctx, [][]byte{q.appendRecordKey(nil, kindJob, lease.JobID[:]), q.appendRecordKey(nil, kindLease, lease.JobID[:])})
 	if err != nil {
 		return Job{}, Lease{}, err
 	}
@@ -251,14 +259,18 @@ func checkLease(held Lease, storedValue []byte) (Lease, error) {
 
 // endAttempt stores job, which is no longer Running, and deletes its lease.
 func (q *Queue) endAttempt(ctx context.Context, txn Txn, job Job, leaseEntry storedEntry) error {
+	buffers := acquireBuffers()
+	defer buffers.release()
 	if err := q.putJob(ctx, txn, job, leaseEntry, job.Entry()); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.encodeRecordKey(kindLease, job.ID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindLease, job.ID[:])))
 }
 
 func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from storedEntry, to Entry) error {
-	if err := checkWrites(ctx, txn, txn.Put(q.encodeRecordKey(kindJob, job.ID[:]), encodeJob(job))); err != nil {
+	buffers := acquireBuffers()
+	defer buffers.release()
+	if err := checkWrites(ctx, txn, txn.Put(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job))); err != nil {
 		return err
 	}
 	return q.moveEntry(ctx, txn, from, to)

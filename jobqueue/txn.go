@@ -7,7 +7,8 @@ import (
 	"github.com/primakv/primakv"
 )
 
-// Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts.
+// Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts. In particular,
+// the methods must copy the keys and values that they retain.
 type Txn interface {
 	ID() primakv.TxnID
 	BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error)

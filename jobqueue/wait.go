@@ -72,7 +72,7 @@ func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant s
 		storedCount, _ := q.partitions.getCount(tenant)
 		prefixes := make([][]byte, max(q.PartitionCount(tenant), storedCount))
 		for partition := range prefixes {
-			prefixes[partition] = q.encodeIndexPrefix(Ready, tenant, partition)
+			prefixes[partition] = q.appendIndexPrefix(nil, Ready, tenant, partition)
 		}
 		partition, err := client.WaitForDueEntry(waitCtx, prefixes...)
 		unsubscribe()

@@ -106,34 +106,34 @@ func (t *Txn) scanPage(ctx context.Context, request *api.ScanRequest) (*api.Scan
 
 // Put buffers a put.
 func (t *Txn) Put(key, value []byte) error {
-	return t.bufferMutation(&api.Mutation{KeyBytes: key, Operation: &api.Mutation_PutBytes{PutBytes: value}})
+	return t.bufferMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_PutBytes{PutBytes: bytes.Clone(value)}})
 }
 
 // Delete buffers a delete.
 func (t *Txn) Delete(key []byte) error {
-	return t.bufferMutation(&api.Mutation{KeyBytes: key, Operation: &api.Mutation_Delete{Delete: true}})
+	return t.bufferMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Delete{Delete: true}})
 }
 
 // Add buffers an add.
 func (t *Txn) Add(key []byte, delta int64) error {
-	return t.bufferMutation(&api.Mutation{KeyBytes: key, Operation: &api.Mutation_Add{Add: delta}})
+	return t.bufferMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Add{Add: delta}})
 }
 
 // PutIf buffers a conditional put.
 func (t *Txn) PutIf(key, value, expected []byte) error {
-	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: key, Operation: &api.Mutation_PutBytes{PutBytes: value}}, expected)
+	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_PutBytes{PutBytes: bytes.Clone(value)}}, expected)
 }
 
 // DeleteIf buffers a conditional delete.
 func (t *Txn) DeleteIf(key, expected []byte) error {
-	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: key, Operation: &api.Mutation_Delete{Delete: true}}, expected)
+	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Delete{Delete: true}}, expected)
 }
 
 func (t *Txn) bufferConditionalMutation(mutation *api.Mutation, expected []byte) error {
 	if expected == nil {
 		mutation.Condition = &api.Mutation_ExpectAbsent{ExpectAbsent: true}
 	} else {
-		mutation.Condition = &api.Mutation_ExpectedBytes{ExpectedBytes: expected}
+		mutation.Condition = &api.Mutation_ExpectedBytes{ExpectedBytes: bytes.Clone(expected)}
 	}
 	return t.bufferMutation(mutation)
 }
