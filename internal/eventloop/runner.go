@@ -107,7 +107,7 @@ func (r *Runner) Stop() {
 }
 
 // SetYielding makes the runner's goroutine yield before each batch, so that the goroutines that are
-// runnable can post to that batch. It may be called from any goroutine.
+// runnable can post to that batch, and makes Dispatch behave like Post. It may be called from any goroutine.
 func (r *Runner) SetYielding(isYielding bool) { r.isYielding.Store(isYielding) }
 
 // SetBatchRecorder makes each batch end with a call of record. It is called on the loop.
@@ -131,7 +131,7 @@ func (r *Runner) Dispatch(callback func()) {
 	if !r.enqueue(callback) {
 		return
 	}
-	if time.Since(r.origin) >= r.inlinePauseEnd && r.takeBatch() {
+	if !r.isYielding.Load() && time.Since(r.origin) >= r.inlinePauseEnd && r.takeBatch() {
 		r.runBatch()
 		if r.tryDeactivate() {
 			return
