@@ -89,7 +89,7 @@ func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringCon
 	attached := &attachedNode{
 		node: started,
 		transport: transport.NewServer(transport.ServerConfig{
-			Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger, BufferLimit: n.bufferLimit,
+			Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger, BufferLimit: n.bufferLimit, Pool: n.pool,
 		}),
 		mux: http.NewServeMux(),
 	}

@@ -36,9 +36,17 @@ func (c *connection) readBody(reader io.Reader, size int) ([]byte, error) {
 // It requires s.mutex.
 func (s *Server) divideSendMemory() {
 	backloggedCount := int64(1) // One more may begin before the next call.
-	for c := range s.connections {
+	countBacklog := func(c *connection) {
 		if c.queue.unsentSize.Load() >= minSendShare {
 			backloggedCount++
+		}
+	}
+	for c := range s.connections {
+		countBacklog(c.connection)
+	}
+	if pool := s.config.Pool; pool != nil {
+		for _, c := range *pool.connections.Load() {
+			countBacklog(c)
 		}
 	}
 	s.sendShare.Store(min(max(s.config.BufferLimit/sendShareOverdraft/backloggedCount, minSendShare), maxSendShare))
@@ -46,11 +54,11 @@ func (s *Server) divideSendMemory() {
 
 // IsFull reports that the connection's reads should wait until its peer has received earlier responses.
 func (c *acceptedConnection) IsFull() bool {
-	return c.queue.unsentSize.Load() >= c.sendShare.Load() && c.ctx.Err() == nil
+	return c.queue.unsentSize.Load() >= c.server.sendShare.Load() && c.ctx.Err() == nil
 }
 
 // mustDefer reports whether response should be replaced with BLOCKED. The peer receives that after its
 // backlog and then repeats the read, so it is slowed to the speed of its link.
 func (c *acceptedConnection) mustDefer(response *wire.Response) bool {
-	return (response.GetRead() != nil || response.GetScan() != nil) && c.queue.unsentSize.Load() >= sendShareOverdraft*c.sendShare.Load()
+	return (response.GetRead() != nil || response.GetScan() != nil) && c.queue.unsentSize.Load() >= sendShareOverdraft*c.server.sendShare.Load()
 }

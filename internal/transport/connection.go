@@ -42,8 +42,6 @@ type connection struct {
 	// ctx ends, with the first failure as its cause, when the socket must be closed at once.
 	ctx   context.Context
 	abort context.CancelCauseFunc
-	// writerWakeup passes the write token to the writer goroutine, which has it at the start.
-	writerWakeup chan struct{}
 	// isIdentified means that a Pool has queued its wire.SenderIdentity.
 	isIdentified atomic.Bool
 	lookupEnded  chan struct{} // A Pool closes it once it has resolved the peer's name.
@@ -51,22 +49,23 @@ type connection struct {
 	peerID        string // The peer's cluster ID at the time of the handshake.
 	activity      activity
 	pacer         pacer
-	receiveBudget *bufferbudget.Budget // Nil on a Pool, which receives only what it has asked for.
+	receiveBudget *bufferbudget.Budget // Nil on a Pool that receives only what it has asked for.
 
-	// The remaining fields belong to the holder of the write token.
-	direct       *directSocket  // Nil if only the writer goroutine can write, as with TLS.
+	// The remaining fields belong to the holder of the write token, which is run at the start.
+	socket       net.Conn
+	direct       *directSocket  // Nil if only a writer goroutine can write, as with TLS.
 	unsent       []*frameBuffer // Taken from queue, and not completely written.
 	unsentOffset int            // The written bytes of unsent[0].
 }
 
 func newConnection(parent context.Context) *connection {
 	ctx, abort := context.WithCancelCause(parent)
-	return &connection{flusher: ProcessFlusher, ctx: ctx, abort: abort, writerWakeup: make(chan struct{}, 1), lookupEnded: make(chan struct{})}
+	return &connection{flusher: ProcessFlusher, ctx: ctx, abort: abort, lookupEnded: make(chan struct{})}
 }
 
 // newReader returns the reader of socket that run needs.
 func (c *connection) newReader(socket net.Conn) *bufio.Reader {
-	c.activity.socket, c.activity.answerTimer = socket, time.NewTimer(livenessInterval)
+	c.activity.socket = socket
 	return bufio.NewReaderSize(&c.activity, readBufferSize)
 }
 
@@ -94,14 +93,12 @@ func (c *connection) finishSend(hasToken bool, err error) error {
 	return err
 }
 
-// close drops later messages. The writer goroutine sends the earlier ones.
+// close drops later messages. A writer goroutine sends the earlier ones.
 func (c *connection) close() {
 	if c.queue.close() {
-		c.wakeWriter()
+		go c.runWriter()
 	}
 }
-
-func (c *connection) wakeWriter() { c.writerWakeup <- struct{}{} }
 
 // attach configures socket and closes it when the connection is aborted.
 func (c *connection) attach(socket net.Conn) error {
@@ -121,16 +118,11 @@ func (c *connection) attach(socket net.Conn) error {
 
 // run exchanges frames on socket until the connection ends, and returns the cause.
 func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func(*wire.Frame) error) error {
+	c.socket = socket
 	c.direct, _ = socket.(*directSocket)
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		if err := c.runWriter(socket); err != nil {
-			c.abort(err)
-		}
-	})
+	go c.runWriter()
 	c.abort(c.readFrames(reader, handleFrame))
 	c.close()
-	writer.Wait()
 	c.queue.take(nil) // A retained rpc.Responder must not retain the unsent frames.
 	return context.Cause(c.ctx)
 }
@@ -155,7 +147,7 @@ func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) 
 }
 
 // flush writes what the socket accepts without blocking, and leaves the rest, and any failure, to
-// the writer goroutine. It consumes the caller's write token.
+// a writer goroutine. It consumes the caller's write token.
 func (c *connection) flush() {
 	if c.direct != nil {
 		if isClosed, err := c.writeQueued(c.direct.tryWrite); err == nil && !isClosed {
@@ -163,7 +155,7 @@ func (c *connection) flush() {
 			return
 		}
 	}
-	c.wakeWriter()
+	go c.runWriter()
 }
 
 func (c *connection) releaseToken() {
@@ -199,23 +191,18 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	return isClosed, nil
 }
 
-// runWriter does the writes that may block, until the queue is closed and empty.
-func (c *connection) runWriter(socket net.Conn) error {
-	for {
-		isClosed, err := c.writeQueued(socket.Write)
-		if err != nil {
-			c.unsent = nil
-			return err
-		}
-		if isClosed {
-			return closeWrite(socket)
-		}
+// runWriter is flush with writes that may block. It is the only task of a writer goroutine, so that an
+// idle connection has none for the garbage collector to scan.
+func (c *connection) runWriter() {
+	isClosed, err := c.writeQueued(c.socket.Write)
+	if err == nil && isClosed {
+		err = closeWrite(c.socket)
+	}
+	if err != nil {
+		c.unsent = nil
+		c.abort(err)
+	} else if !isClosed {
 		c.releaseToken()
-		select {
-		case <-c.writerWakeup:
-		case <-c.ctx.Done():
-			return nil
-		}
 	}
 }
 

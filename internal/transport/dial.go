@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"time"
 )
 
@@ -78,10 +79,19 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 		socket = tls.Client(socket, p.newTLSConfig(address))
 	}
 	reader, start := c.newReader(socket), time.Now()
-	if c.peerID, err = requestUpgrade(socket, reader, address, p.config.Name, p.config.ClusterID()); err != nil {
+	if c.peerID, err = requestUpgrade(socket, reader, address, p.newUpgradeHeader()); err != nil {
 		return upgradedSocket{}, fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	return upgradedSocket{socket, reader, time.Since(start)}, nil
+}
+
+func (p *Pool) newUpgradeHeader() http.Header {
+	header := NewUpgradeHeader(p.config.ClusterID())
+	header.Set(SenderHeader, p.config.Name)
+	if p.server.Load() != nil {
+		header.Set(sharingHeader, "true")
+	}
+	return header
 }
 
 func (p *Pool) newTLSConfig(address string) *tls.Config {

@@ -16,7 +16,7 @@ var ProcessFlusher = new(Flusher)
 // event loop's batch, or of the handling of a frame, are written at its end by the same goroutine:
 // one write per connection, and no thread wake-up.
 //
-// Other messages wake their connection's writer goroutine. In both cases a
+// Other messages start a writer goroutine. In both cases a
 // connection that lingers waits for a shared timer. See journal/thread-wakeups.md.
 type Flusher struct {
 	// The flusher holds the write tokens of the connections in pending and lingering.
@@ -63,7 +63,7 @@ func (f *Flusher) schedule(c *connection) {
 	case f.batchCount > 0:
 		f.pending = append(f.pending, c)
 	default:
-		c.wakeWriter()
+		go c.runWriter()
 	}
 }
 

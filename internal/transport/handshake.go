@@ -25,19 +25,21 @@ const (
 	// protocol is the value of the Upgrade header. It contains the version of the wire format.
 	protocol        = "primakv/2"
 	clusterIDHeader = "Primakv-Cluster-Id"
+	// sharingHeader means that the connecting side also serves requests and Raft messages on the connection.
+	sharingHeader = "Primakv-Sharing"
 
 	handshakeTimeout = 5 * time.Second
 	maxRefusalSize   = 1024
 )
 
-// requestUpgrade performs the connecting side's handshake and returns the peer's cluster ID.
-func requestUpgrade(socket net.Conn, reader *bufio.Reader, address, senderName, clusterID string) (string, error) {
+// requestUpgrade performs the connecting side's handshake and returns the peer's cluster ID. header
+// includes NewUpgradeHeader.
+func requestUpgrade(socket net.Conn, reader *bufio.Reader, address string, header http.Header) (string, error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
 		return "", err
 	}
-	request.Header = NewUpgradeHeader(clusterID)
-	request.Header.Set(SenderHeader, senderName)
+	request.Header = header
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}

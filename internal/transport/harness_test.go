@@ -80,14 +80,18 @@ func startServer(t testing.TB, tlsConfig *tls.Config, clusterID string, handler 
 	mux.Handle(Path, server)
 	listener := httptest.NewUnstartedServer(mux)
 	listener.Config.ErrorLog = log.New(warnings, "", 0)
+	startListener(t, listener, tlsConfig)
+	t.Cleanup(server.Close)
+	return &testServer{server, listener.Listener.Addr().String(), warnings}
+}
+
+func startListener(t testing.TB, listener *httptest.Server, tlsConfig *tls.Config) {
 	if listener.TLS = tlsConfig; tlsConfig != nil {
 		listener.StartTLS()
 	} else {
 		listener.Start()
 	}
 	t.Cleanup(listener.Close)
-	t.Cleanup(server.Close)
-	return &testServer{server, listener.Listener.Addr().String(), warnings}
 }
 
 // dialRaw returns a socket that has completed the handshake.
@@ -95,7 +99,7 @@ func dialRaw(t *testing.T, address string) net.Conn {
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	_, err = requestUpgrade(socket, bufio.NewReader(socket), address, "", "")
+	_, err = requestUpgrade(socket, bufio.NewReader(socket), address, NewUpgradeHeader(""))
 	require.NoError(t, err)
 	return socket
 }
@@ -106,8 +110,12 @@ type testClient struct {
 	disconnects chan error
 }
 
+func newTestClient() *testClient {
+	return &testClient{responses: make(chan *wire.Response, 1<<16), disconnects: make(chan error, 100)}
+}
+
 func startClient(t *testing.T, tlsConfig *tls.Config, getClusterID func() string) *testClient {
-	client := &testClient{responses: make(chan *wire.Response, 1<<16), disconnects: make(chan error, 100)}
+	client := newTestClient()
 	client.Pool = NewPool(PoolConfig{TLS: tlsConfig, Receiver: client, ClusterID: getClusterID})
 	t.Cleanup(client.Close)
 	return client

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,12 +31,13 @@ type activity struct {
 	readPhase atomic.Uint64
 	// hasWritten means that a write has begun since the last read ended.
 	hasWritten atomic.Bool
-	// answerTimer runs only while hasWritten is true, so that an idle connection wakes no goroutine.
+	// answerTimer runs only while hasWritten is true, so that an idle connection wakes no goroutine. It is
+	// nil until tickWhileUnanswered.
 	answerTimer *time.Timer
 }
 
 func (a *activity) recordWrite() {
-	if !a.hasWritten.Swap(true) {
+	if !a.hasWritten.Swap(true) && a.answerTimer != nil {
 		a.answerTimer.Reset(livenessInterval)
 	}
 }
@@ -43,7 +45,9 @@ func (a *activity) recordWrite() {
 func (a *activity) Read(buffer []byte) (int, error) {
 	a.readPhase.Add(1)
 	count, err := a.socket.Read(buffer)
-	a.answerTimer.Stop()
+	if a.answerTimer != nil {
+		a.answerTimer.Stop()
+	}
 	a.hasWritten.Store(false)
 	a.readPhase.Add(1)
 	return count, err
@@ -52,18 +56,21 @@ func (a *activity) Read(buffer []byte) (int, error) {
 // isPeersTurn reports whether the connection has answered all data that arrived, and waits for more.
 func (a *activity) isPeersTurn() bool { return a.readPhase.Load()%2 == 1 && a.hasWritten.Load() }
 
-// tickWhileUnanswered calls tick once per livenessInterval while a write awaits its answer, until ctx ends.
+// tickWhileUnanswered makes a timer call tick once per livenessInterval while a write awaits its answer, until ctx
+// ends. It precedes the first write.
 func (a *activity) tickWhileUnanswered(ctx context.Context, tick func()) {
-	for {
-		select {
-		case <-a.answerTimer.C:
-			if tick(); a.hasWritten.Load() {
-				a.answerTimer.Reset(livenessInterval)
-			}
-		case <-ctx.Done():
+	var mutex sync.Mutex // A write may restart the timer while tick waits for a probe.
+	a.answerTimer = time.AfterFunc(time.Hour, func() {
+		if ctx.Err() != nil || !mutex.TryLock() {
 			return
 		}
-	}
+		tick()
+		mutex.Unlock()
+		if a.hasWritten.Load() {
+			a.answerTimer.Reset(livenessInterval)
+		}
+	})
+	a.answerTimer.Stop()
 }
 
 // runTicker calls tick once per livenessInterval until ctx ends. A stall of the process counts as one interval.
@@ -86,7 +93,7 @@ func (c *acceptedConnection) sendAcknowledgement() {
 	}
 }
 
-// watchConnection aborts c, whose handshake took handshakeTime, once its data is being discarded.
+// watchConnection makes a timer abort c, whose handshake took handshakeTime, once its data is being discarded.
 func (p *Pool) watchConnection(c *connection, address string, handshakeTime time.Duration) {
 	var readPhase uint64
 	isUnanswered := func() bool { return c.activity.isPeersTurn() && c.activity.readPhase.Load() == readPhase }

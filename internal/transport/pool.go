@@ -56,6 +56,9 @@ type Pool struct {
 
 	// connections is replaced under mutex and never modified, so that senders share no written memory.
 	connections atomic.Pointer[connectionMap]
+	// sharedConnections take precedence over connections. server has accepted them, and replaces the map.
+	sharedConnections atomic.Pointer[connectionMap]
+	server            atomic.Pointer[Server] // Nil unless this is a ServerConfig.Pool.
 
 	mutex    sync.Mutex
 	backoffs map[string]redialBackoff // For the addresses whose latest connection has ended.
@@ -72,6 +75,7 @@ func NewPool(config PoolConfig) *Pool {
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, backoffs: map[string]redialBackoff{}}
 	p.connections.Store(&connectionMap{})
+	p.sharedConnections.Store(&connectionMap{})
 	return p
 }
 
@@ -146,6 +150,9 @@ func (p *Pool) getIdentifiedConnection(address string) *connection {
 
 // getConnection returns the connection to address, which it starts if needed, or nil after Close.
 func (p *Pool) getConnection(address string) *connection {
+	if shared := (*p.sharedConnections.Load())[address]; shared != nil {
+		return shared
+	}
 	if existing := (*p.connections.Load())[address]; existing != nil {
 		return existing
 	}
@@ -199,14 +206,18 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 	if err != nil {
 		return err
 	}
-	p.goroutines.Go(func() { p.watchConnection(connection, address, opened.handshakeTime) })
+	p.watchConnection(connection, address, opened.handshakeTime)
+	served := p.serveDialedConnection(connection, opened.socket)
 	return connection.run(opened.socket, opened.reader, guardClusterID(p.config.ClusterID, connection.peerID, func(frame *wire.Frame) error {
-		if count := len(frame.Requests) + len(frame.RaftMessages); count > 0 {
+		if count := len(frame.Requests) + len(frame.RaftMessages); count > 0 && served == nil {
 			return fmt.Errorf("%w: received %d messages that are not responses", errProtocol, count)
 		}
 		if len(frame.Responses) > 0 {
 			p.config.Receiver.ReceiveResponses(address, frame.Responses)
 		}
-		return nil
+		if served == nil {
+			return nil
+		}
+		return served.serveFrame(frame)
 	}))
 }

@@ -32,6 +32,9 @@ type ServerConfig struct {
 	// BufferLimit bounds the bytes of unsent responses, and separately those of incomplete frames, which get
 	// at least 64 MiB. The default is 64 MiB.
 	BufferLimit int64
+	// Pool, unless it is nil, is the same node's, and shares connections with the Server. It must not have
+	// connected yet, and must be closed after the Server.
+	Pool *Pool
 }
 
 // Server accepts the connections of pools. It is the http.Handler for Path.
@@ -60,18 +63,22 @@ func NewServer(config ServerConfig) *Server {
 		config: config, ctx: ctx, abortAll: abortAll, connections: map[*acceptedConnection]struct{}{},
 		receiveBudget: bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
 	}
+	if config.Pool != nil {
+		config.Pool.server.Store(s)
+	}
 	s.tick()
 	go runTicker(ctx, s.tick)
 	return s
 }
 
 func (s *Server) tick() {
+	s.mutex.Lock()
 	// The end of this batch also writes the messages that wait for the batch of a blocked handler.
 	ProcessFlusher.BeginBatch()
 	defer ProcessFlusher.EndBatch()
-	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.divideSendMemory()
+	s.updateSharedConnections()
 	for accepted := range s.connections {
 		accepted.sendAcknowledgement()
 	}
@@ -93,8 +100,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.refuse(writer, request, http.StatusHTTPVersionNotSupported, fmt.Errorf("the upgrade needs HTTP/1.1: %w", err))
 		return
 	}
-	accepted := &acceptedConnection{connection: newConnection(s.ctx), role: role, sendShare: &s.sendShare}
-	accepted.peerID, accepted.receiveBudget = request.Header.Get(clusterIDHeader), s.receiveBudget
+	accepted := s.newAcceptedConnection(newConnection(s.ctx), role)
+	accepted.peerID, accepted.sharing.peerAddress = request.Header.Get(clusterIDHeader), s.getSharingPeer(request, role)
 	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
 		accepted.abort(err)
 		s.logDisconnect(socket, err)
@@ -125,27 +132,10 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 	}
 	s.connections[accepted] = struct{}{}
 	s.goroutines.Go(func() {
-		handleFrame := guardClusterID(s.config.ClusterID, accepted.peerID, func(frame *wire.Frame) error {
-			return s.handleFrame(frame, accepted)
-		})
-		s.logDisconnect(socket, accepted.run(socket, accepted.newReader(socket), handleFrame))
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, accepted)
+		cause := accepted.run(socket, accepted.newReader(socket), guardClusterID(s.config.ClusterID, accepted.peerID, accepted.handleFrame))
+		s.logDisconnect(socket, cause)
+		s.removeConnection(accepted, cause)
 	})
-}
-
-func (s *Server) handleFrame(frame *wire.Frame, accepted *acceptedConnection) error {
-	if count := len(frame.Responses); count > 0 {
-		return fmt.Errorf("%w: received %d responses, expected requests or Raft messages", errProtocol, count)
-	}
-	if err := authorizeFrame(frame, accepted.role, accepted); err != nil {
-		return err
-	}
-	if len(frame.Requests)+len(frame.RaftMessages) > 0 {
-		s.config.Handler.HandleFrame(frame, accepted)
-	}
-	return nil
 }
 
 func (s *Server) refuse(writer http.ResponseWriter, request *http.Request, status int, reason error) {
@@ -170,11 +160,39 @@ func (s *Server) logDisconnect(socket net.Conn, cause error) {
 	s.config.Logger.Log(context.Background(), level, "closed a connection", "peer", socket.RemoteAddr().String(), "cause", cause)
 }
 
-// acceptedConnection implements rpc.Responder.
+// acceptedConnection is a connection from which server accepts requests. It implements rpc.Responder.
 type acceptedConnection struct {
 	*connection
-	role      security.Role
-	sendShare *atomic.Int64
+	server  *Server
+	role    security.Role
+	sharing sharingState
+}
+
+func (s *Server) newAcceptedConnection(c *connection, role security.Role) *acceptedConnection {
+	c.receiveBudget = s.receiveBudget
+	return &acceptedConnection{connection: c, server: s, role: role}
+}
+
+func (c *acceptedConnection) handleFrame(frame *wire.Frame) error {
+	if count := len(frame.Responses); count > 0 {
+		if c.sharing.peerAddress == "" {
+			return fmt.Errorf("%w: received %d responses, expected requests or Raft messages", errProtocol, count)
+		}
+		c.server.config.Pool.config.Receiver.ReceiveResponses(c.sharing.peerAddress, frame.Responses)
+	}
+	c.sharing.requestCount.Add(int64(len(frame.Requests)))
+	return c.serveFrame(frame)
+}
+
+// serveFrame passes the requests and Raft messages of frame to the Handler.
+func (c *acceptedConnection) serveFrame(frame *wire.Frame) error {
+	if err := authorizeFrame(frame, c.role, c); err != nil {
+		return err
+	}
+	if len(frame.Requests)+len(frame.RaftMessages) > 0 && c.server.ctx.Err() == nil {
+		c.server.config.Handler.HandleFrame(frame, c)
+	}
+	return nil
 }
 
 // Respond replaces a response above MaxFrameSize with TOO_LARGE.
