@@ -18,7 +18,8 @@ type delegateWorker struct {
 func (n *Node) addDelegateWorker() {
 	w := &n.delegateWorker
 	w.loop = n.config.Loops[len(n.config.Loops)-1]
-	w.router = router.New(router.Config{Loop: w.loop, Sender: n.config.Sender, IDPrefix: uint8(len(n.workers)), UsesRelays: true})
+	sender := &loopbackSender{Sender: n.config.Sender, node: n, loop: w.loop}
+	w.router = router.New(router.Config{Loop: w.loop, Sender: sender, IDPrefix: uint8(len(n.workers)), UsesRelays: true})
 	n.workers = append(n.workers, &w.worker)
 }
 

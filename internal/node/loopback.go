@@ -1,0 +1,39 @@
+package node
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// loopbackSender delivers the requests of one loop to its own node in memory, and passes all other
+// messages to Sender. It copies each message, because a sender may reuse it and a receiver may retain it.
+type loopbackSender struct {
+	rpc.Sender
+	node     *Node
+	loop     eventloop.Loop
+	requests []*wire.Request // Invariant: flush is deferred if it is not empty.
+}
+
+// SendRequest implements rpc.Sender, but may be called only on s.loop.
+func (s *loopbackSender) SendRequest(address string, request *wire.Request) {
+	if address != s.node.config.Address {
+		s.Sender.SendRequest(address, request)
+		return
+	}
+	if len(s.requests) == 0 {
+		s.loop.Defer(s.flush)
+	}
+	s.requests = append(s.requests, request.CloneVT())
+}
+
+func (s *loopbackSender) flush() {
+	frame := &wire.Frame{Requests: s.requests}
+	s.requests = nil
+	s.node.HandleFrame(frame, s)
+}
+
+// Respond implements rpc.Responder.
+func (s *loopbackSender) Respond(response *wire.Response) {
+	s.node.ReceiveResponses(s.node.config.Address, []*wire.Response{response.CloneVT()})
+}
