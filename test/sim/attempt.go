@@ -202,7 +202,7 @@ func (a *attempt) commit() coordinator.Task {
 	invoked := a.scheduler.Now()
 	return a.txn.Commit(a.newCompletion(func() {
 		a.sim.recordReport(a.txn.ID(), invoked, history.Committed, a.txn.Prepared().CommitTS)
-		a.readAfterCommit()
+		a.scheduler.After(time.Nanosecond, a.readAfterCommit) // The history treats equal times as concurrent.
 	}))
 }
 
