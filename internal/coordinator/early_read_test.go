@@ -162,3 +162,11 @@ func TestEarlyScanKeepsItsReservationOwner(t *testing.T) {
 	txn.Discard(errRolledBack)
 	require.Equal(t, early.Owner, h.expectSent("releasereservations@1")[0].GetReleaseReservations().StartTs)
 }
+
+func TestReadAfterDroppedEarlyReadWaitsForStartTS(t *testing.T) {
+	h := newHarness(t)
+	txn := h.beginLazily()
+	h.startRead(txn, key1)
+	h.startRead(txn, key2)
+	require.Equal(t, firstStartTS, h.expectSent("read@1", "read@2")[1].GetRead().Ts)
+}
