@@ -42,18 +42,18 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 	}
 }
 
-// beginFirstAttempt defers the snapshot to the first read, unless the transaction must wait in any case.
-// Unless isDone, there is no txn to retry.
+// beginFirstAttempt defers the snapshot to the first read. Unless isDone, there is no txn to retry.
 func (c *Client) beginFirstAttempt(ctx context.Context, options coordinator.Options) (txn *coordinator.Txn, isDone bool, err error) {
 	chosen := c.chooseCoordinator()
-	if mustWait, err := chosen.CheckLoad(options.Timeout); err != nil {
+	mustWait, err := chosen.CheckLoad(options.Timeout)
+	if err != nil {
 		return nil, false, err
-	} else if !mustWait {
-		txn, err = chosen.BeginLazily(options)
+	}
+	if txn, err = chosen.BeginLazily(options); err != nil || !mustWait {
 		return txn, true, err
 	}
 	w := c.newWaiter()
-	txn = chosen.Begin(options, w.done)
+	txn.WaitToStart(w.done)
 	isDone, err = c.waitForBegin(ctx, w, txn)
 	return txn, isDone, err
 }

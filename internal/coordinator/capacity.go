@@ -10,18 +10,19 @@ import (
 )
 
 // A step of a transaction is a read, a scan, a commit or the taking of a snapshot. Before it sends anything,
-// and so without locks, a step may wait at a loadcontrol.Gate: the client's window if the transaction has no
-// snapshot yet, and then the fullest window of its shards. A transaction waits for at most one shard, because
+// and so without locks, a step may wait at a loadcontrol.Gate: the client's window if the transaction is
+// new, and then the fullest window of its shards. A transaction waits for at most one shard, because
 // its snapshot would otherwise age at each step until it could only conflict.
 
 // txnLoad is a transaction's part in the load control. It belongs to the loop.
 type txnLoad struct {
-	mayStart  bool // It has passed the client's window.
+	mayStart  bool // It has passed the client's window, or another coordinator's.
+	isCounted bool // By the client's window.
 	hasWaited bool // For a shard.
 
-	isInStep       bool // The client's window counts it.
-	stepStart      time.Duration
-	longestLatency time.Duration // Of its steps.
+	deadline  time.Duration // 0 until the first step, and without Options.Timeout.
+	isInStep  bool
+	stepStart time.Duration
 
 	window         *loadcontrol.Window // One that the latest step needs, or nil.
 	hasReservation bool                // See reserveWindow.
@@ -30,34 +31,64 @@ type txnLoad struct {
 // anyShard is the shard of a bottleneck that affects all of them.
 const anyShard keyspace.GroupID = math.MaxUint32
 
+// gate is the client's window or that of a shard.
+type gate interface {
+	GetUsage() float64
+	Wait(timeout time.Duration, start func(*wire.Error))
+}
+
 // bottleneck is the gate at which a step must wait.
 type bottleneck struct {
-	shard keyspace.GroupID  // anyShard for the client's window.
-	gate  *loadcontrol.Gate // Nil if the step may proceed.
+	shard keyspace.GroupID // anyShard for the client's window.
+	gate  gate             // Nil if the step may proceed.
+}
+
+// enterClientWindow may be repeated. Unless the result has a gate, the window counts t until it is released.
+func (t *Txn) enterClientWindow() bottleneck {
+	load, window := &t.load, t.coordinator.clientWindow
+	if load.isCounted || t.isReleased {
+		return bottleneck{}
+	}
+	if load.deadline == 0 && t.options.Timeout > 0 {
+		load.deadline = t.coordinator.loop.Now() + min(t.options.Timeout, maxPinDuration)
+	}
+	t.coordinator.loadShare.recordDemand(window.CountDemand())
+	if !load.mayStart && !window.IsOpen() {
+		return bottleneck{anyShard, window}
+	}
+	load.mayStart, load.isCounted = true, true
+	window.Enter()
+	return bottleneck{}
+}
+
+func (t *Txn) leaveClientWindow() {
+	if t.endStep(); t.load.isCounted {
+		t.load.isCounted = false
+		t.coordinator.clientWindow.Leave()
+	}
+}
+
+// getRemainingTime returns 0 only if t has no timeout.
+func (t *Txn) getRemainingTime() time.Duration {
+	if t.load.deadline == 0 {
+		return 0
+	}
+	return max(t.load.deadline-t.coordinator.loop.Now(), time.Nanosecond)
 }
 
 // beginStep may be repeated until endStep. The step has begun unless the result has a gate.
 func (t *Txn) beginStep() bottleneck {
-	load, window := &t.load, t.coordinator.clientWindow
-	t.coordinator.loadShare.recordDemand(window.CountDemand())
-	if !load.mayStart && t.startTS.Load() == 0 && !window.IsOpen() {
-		return bottleneck{anyShard, &window.Gate}
+	b := t.enterClientWindow()
+	if b.gate == nil && !t.load.isInStep {
+		t.load.isInStep, t.load.stepStart = true, t.coordinator.loop.Now()
 	}
-	if load.mayStart = true; !load.isInStep {
-		load.isInStep, load.stepStart = true, t.coordinator.loop.Now()
-		window.Enter()
-	}
-	return bottleneck{}
+	return b
 }
 
 func (t *Txn) endStep() {
-	if load, c := &t.load, t.coordinator; load.isInStep {
-		if latency := c.loop.Now() - load.stepStart; latency > 0 {
-			load.longestLatency = max(load.longestLatency, latency)
-			c.clientWindow.RecordStep(load.stepStart, load.longestLatency)
-		}
-		load.isInStep = false
-		c.clientWindow.Leave()
+	if t.load.isInStep {
+		t.load.isInStep = false
+		t.coordinator.clientWindow.RecordStep(t.load.stepStart)
 	}
 }
 
@@ -68,7 +99,7 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 	}
 	switch window := t.coordinator.router.GetWindow(shard); {
 	case !window.IsOpen() && (b.gate == nil || window.GetUsage() > b.gate.GetUsage()):
-		*b, t.load.window = bottleneck{shard, &window.Gate}, window
+		*b, t.load.window = bottleneck{shard, window}, window
 	case b.gate == nil:
 		t.load.window = window
 	}
@@ -78,16 +109,16 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 	// The client's window counts no wait for a shard, or one slow shard would fill it.
-	if t.load.isInStep {
-		t.load.isInStep = false // resume begins the step again.
-		t.coordinator.clientWindow.Leave()
-	}
-	b.gate.Wait(t.options.Timeout, func(failure *wire.Error) {
+	t.load.isInStep = false // resume begins the step again.
+	t.leaveClientWindow()
+	b.gate.Wait(t.getRemainingTime(), func(failure *wire.Error) {
 		switch {
 		case t.isReleased || t.coordinator.isClosed:
 			fail(ErrClosed)
 		case failure == loadcontrol.Refusal:
 			fail(refusalError(b.shard))
+		case failure != nil && b.shard == anyShard:
+			fail(convertError(keyspace.MetadataGroup, failure))
 		case failure != nil:
 			fail(convertError(b.shard, failure))
 		default:
@@ -95,6 +126,15 @@ func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 			resume()
 		}
 	})
+}
+
+// passClientWindow calls done once the client's window counts t.
+func (t *Txn) passClientWindow(done func(error)) {
+	if b := t.enterClientWindow(); b.gate != nil {
+		t.waitForCapacity(b, func() { t.passClientWindow(done) }, done)
+	} else {
+		done(nil)
+	}
 }
 
 // takeSnapshot is ensureStartTS as a step of its own.
@@ -126,12 +166,17 @@ func (t *Txn) endReservation(window *loadcontrol.Window) {
 }
 
 // CheckLoad may be called before a new transaction with timeout. It fails if the transaction cannot start in
-// time. If the transaction must wait, Begin does so before its caller has spent any time on it.
+// time. If the transaction must wait, Txn.WaitToStart does so before its caller has spent any time on it.
 func (c *Coordinator) CheckLoad(timeout time.Duration) (mustWait bool, err error) {
 	if mustWait = c.clientWindow.HasWaiters(); mustWait && c.clientWindow.TryRefuse(timeout) {
 		err = refusalError(anyShard)
 	}
 	return mustWait, err
+}
+
+// WaitToStart may follow BeginLazily. Its done is like that of Begin.
+func (t *Txn) WaitToStart(done func(error)) {
+	t.coordinator.loop.Post(func() { t.start(done) })
 }
 
 // failWaitingTxns ends the waits of a closed coordinator.

@@ -86,31 +86,50 @@ func TestTxnOccupiesTheWindowWhileItWaitsForItsSnapshot(t *testing.T) {
 	require.Zero(t, h.windows[1].GetUsage())
 }
 
-func TestNewTxnsWaitWhileMostStepsAreSlow(t *testing.T) {
-	h := newHarness(t)
-	_, slow, _ := h.reachCommit()
-	begun := h.put(h.begin(Options{}), key3)
-	h.coordinator.clientWindow.RecordStep(0, time.Millisecond)
-	for range 2 {
-		h.coordinator.clientWindow.RecordStep(0, time.Second)
-	}
-	h.advance(200 * time.Millisecond)
-	h.answer(committedResponse, "commit@1")
-	slow.expect()
-	h.skipSent()
-
-	window := h.coordinator.clientWindow
-	for count := 0; window.IsOpen(); count++ {
-		require.Less(t, count, 1000, "the window has no limit")
+func (h *harness) fillClientWindow() {
+	for window := h.coordinator.clientWindow; window.IsOpen(); {
 		window.Enter()
 	}
-	waiting := h.newResult()
-	h.coordinator.Begin(Options{}, waiting.set)
+}
+
+func TestFullClientWindowHoldsOnlyNewTxns(t *testing.T) {
+	h := newHarness(t)
+	begun := h.put(h.begin(Options{}), key3)
+	h.fillClientWindow()
+	first, second := h.newResult(), h.newResult()
+	lazy, err := h.coordinator.BeginLazily(Options{})
+	require.NoError(t, err)
+	lazy.WaitToStart(first.set)
+	h.coordinator.Begin(Options{}, second.set)
 	committed, _ := h.commit(begun)
+	h.advance(time.Millisecond)
+	require.False(t, first.isDone)
+
 	h.answer(committedResponse, "prewrite@3")
 	committed.expect()
-	require.False(t, waiting.isDone)
-	window.Leave()
-	h.loop.Advance(0)
-	waiting.expect()
+	first.expect()
+	require.True(t, lazy.NeedsSnapshot())
+	require.False(t, second.isDone, "a transaction is counted before its first step")
+	lazy.Discard(context.Canceled)
+	h.advance(0)
+	second.expect()
+}
+
+func TestWaitForAShardUsesTheRemainingTime(t *testing.T) {
+	h := newHarness(t)
+	txn := h.put(h.begin(Options{Timeout: time.Second}), key1)
+	h.advance(400 * time.Millisecond)
+	h.fillWindow(1)
+	committed, _ := h.commit(txn)
+	h.advance(400 * time.Millisecond)
+	h.windows[1].Leave()
+	h.advance(0)
+	committed.expect(ErrOverloaded)
+}
+
+func TestOpenTxnsDelayNoNewOne(t *testing.T) {
+	h := newHarness(t)
+	for range 5000 {
+		require.False(t, h.begin(Options{}).NeedsSnapshot())
+	}
 }

@@ -235,7 +235,7 @@ func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {
 		m.conclude(decided, decided.checkState(Committed))
 	})
 	// The next holder's read waits for this transaction's lock, which overlaps its start with Commit.
-	m.txn.releaseAll()
+	m.txn.releaseSnapshot()
 }
 
 // conclude finalizes the secondaries and reports decided. abortCause explains it if it is Aborted.
@@ -281,7 +281,7 @@ func (m *commit) stopInDoubt(cause error) {
 // report hands the transaction back to its caller, unless that has happened.
 func (m *commit) report(state txnState, err error) {
 	m.isStopped = true
-	m.txn.endStep()
+	m.txn.leaveClientWindow()
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
 		done(err)

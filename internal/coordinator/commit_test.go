@@ -116,7 +116,7 @@ func TestOracleFailureAfterPrewriteAborts(t *testing.T) {
 	h.expectSent("prewrite@1", "prewrite@2", "abort@1", "finalize(ABORTED)@2")
 
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
-	h.advance(resendDelay)
+	h.advance(minResendDelay)
 	h.expectSent("abort@1")
 }
 
@@ -142,7 +142,7 @@ func TestUnansweredCommitIsRepeatedUntilCancelled(t *testing.T) {
 	commitTS := h.oracleTS
 	for _, code := range []wire.ErrorCode{wire.ErrorCode_UNAVAILABLE, wire.ErrorCode_OVERLOADED} {
 		h.answer(newFailure(code), "commit@1")
-		h.advance(resendDelay)
+		h.advance(minResendDelay)
 		require.Equal(t, commitTS, h.expectSent("commit@1")[0].GetCommit().CommitTs)
 		require.False(t, committed.isDone)
 	}
@@ -360,7 +360,7 @@ func TestRepeatedOnePhaseCommitReturnsTheOutcome(t *testing.T) {
 			txn := h.cancelOnePhaseCommit()
 			unanswered, task := h.commit(txn)
 			h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
-			h.advance(resendDelay)
+			h.advance(minResendDelay)
 			require.False(t, unanswered.isDone)
 			task.Cancel(context.Canceled)
 			h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")

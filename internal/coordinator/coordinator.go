@@ -136,8 +136,10 @@ func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
 }
 
 func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
+	c.clientWindow.BeginOracleRequest()
+	startedAt := c.loop.Now()
 	c.router.GetTimestamp(0, RequestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
-		if failure != nil {
+		if c.clientWindow.EndOracleRequest(startedAt, failure); failure != nil {
 			done(0, convertError(keyspace.MetadataGroup, failure))
 			return
 		}
@@ -147,7 +149,7 @@ func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 }
 
 func (c *Coordinator) recordTimestamp(ts keyspace.Timestamp) {
-	c.clientWindow.RecordTimestamp((max(ts, c.latestTS) - c.latestTS) / keyspace.TimestampStep)
+	c.clientWindow.RecordTimestamp(ts)
 	c.latestTS = max(c.latestTS, ts)
 	c.loadShare.recordTimestamp(ts)
 }

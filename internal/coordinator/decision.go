@@ -8,8 +8,11 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// resendDelay separates the repetitions of a Commit or an Abort that was not answered.
-const resendDelay = 20 * time.Millisecond
+// The bound of the random delay between the repetitions of a Commit or an Abort doubles in this range.
+const (
+	minResendDelay = 20 * time.Millisecond
+	maxResendDelay = time.Second
+)
 
 // State is what the primary record says about a transaction.
 type State int
@@ -101,6 +104,10 @@ func newInspectRequest(shard keyspace.GroupID, id TxnID) *wire.Request {
 
 // callUntilAnswered repeats request after UNAVAILABLE and OVERLOADED, unless isCancelled reports true.
 func (c *Coordinator) callUntilAnswered(request *wire.Request, isCancelled func() bool, done func(*wire.Response)) {
+	c.callWithBackoff(request, minResendDelay, isCancelled, done)
+}
+
+func (c *Coordinator) callWithBackoff(request *wire.Request, maxDelay time.Duration, isCancelled func() bool, done func(*wire.Response)) {
 	group, body := request.Group, request.Body
 	c.call(request, func(response *wire.Response) {
 		code := response.Error.GetCode()
@@ -108,7 +115,9 @@ func (c *Coordinator) callUntilAnswered(request *wire.Request, isCancelled func(
 			done(response)
 			return
 		}
-		c.loop.After(resendDelay, func() { c.callUntilAnswered(&wire.Request{Group: group, Body: body}, isCancelled, done) })
+		c.loop.After(time.Duration(c.loop.Rand().Int64N(int64(maxDelay))), func() {
+			c.callWithBackoff(&wire.Request{Group: group, Body: body}, min(2*maxDelay, maxResendDelay), isCancelled, done)
+		})
 	})
 }
 

@@ -174,7 +174,7 @@ func (r *delegatedCommit) planCommit(c *Coordinator, request *wire.DelegateCommi
 	t, m := &r.txn, &r.commit
 	t.coordinator, t.isResumed, t.primary = c, true, request.Primary
 	t.options = Options{LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
-	t.options.Retry.Attempt = int(request.Attempt)
+	t.options.Retry.Attempt, t.load.mayStart = int(request.Attempt), true
 	t.startTS.Store(request.StartTs)
 	*m = commit{
 		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: c.locateKey(request.Primary), done: done,

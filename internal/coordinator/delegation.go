@@ -33,7 +33,7 @@ func (m *commit) newDelegateRequest() *wire.DelegateCommitRequest {
 	request := &wire.DelegateCommitRequest{
 		StartTs: m.prepared.ID.StartTS, Primary: m.prepared.ID.Primary, Participants: m.prepared.Participants,
 		Prewrites: make([]*wire.PrewriteRequest, len(m.participants)), HasOldStartTs: m.hasOldStartTS,
-		LockTtlMs: countMilliseconds(m.txn.options.LockTTL), Attempt: uint32(m.txn.options.Retry.Attempt), TimeoutMs: countMilliseconds(m.txn.options.Timeout),
+		LockTtlMs: countMilliseconds(m.txn.options.LockTTL), Attempt: uint32(m.txn.options.Retry.Attempt), TimeoutMs: countMilliseconds(m.txn.getRemainingTime()),
 	}
 	for index := range m.participants {
 		request.Prewrites[index] = m.participants[index].body.Prewrite

@@ -43,11 +43,11 @@ func (c *Coordinator) BeginLazily(options Options) (*Txn, error) {
 
 // start completes Begin or Retry.
 func (t *Txn) start(done func(error)) {
+	begin := (*Txn).takeSnapshot
 	if t.isLazy && !t.isReleased {
-		done(nil)
-		return
+		begin = (*Txn).passClientWindow
 	}
-	t.takeSnapshot(func(err error) {
+	begin(t, func(err error) {
 		if err != nil {
 			t.state, t.failure = stateAborted, err
 			t.releaseAll()

@@ -105,6 +105,7 @@ func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func
 	id.Primary, options.Primary = bytes.Clone(id.Primary), nil
 	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary, turn: options.Retry.getTurn()}
 	t.startTS.Store(id.StartTS)
+	t.load.mayStart = !options.HasOldStartTS
 	if err := cmp.Or(id.checkComplete(), options.check(), t.importReadSet(reads)); err != nil {
 		done(err)
 		return t
@@ -178,8 +179,14 @@ func (t *Txn) recordOutcome(outcome Outcome, abortCause error) {
 	}
 }
 
-// releaseAll frees the pin, the turn, the reservations and the pending reads. It may be repeated.
+// releaseAll frees what the transaction holds besides locks. It may be repeated.
 func (t *Txn) releaseAll() {
+	t.releaseSnapshot()
+	t.leaveClientWindow()
+}
+
+// releaseSnapshot frees the pin, the turn, the reservations and the pending reads. It may be repeated.
+func (t *Txn) releaseSnapshot() {
 	t.isReleased = true
 	t.coordinator.removePin(t)
 	t.releaseTurn()

@@ -1,120 +1,133 @@
 package loadcontrol
 
 import (
-	"math"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
-	// stepsPerNode, in flight from all clients together, fill the batches of a node.
-	stepsPerNode = 512
-	// minSlowLatency exceeds a step's latency below saturation on a fast network.
-	minSlowLatency = 50 * time.Millisecond
-	growthFactor   = 1.0625
-	checkInterval  = time.Second
-	// peakRateLifetime is the time constant of its decay, which outlasts a slow node.
-	peakRateLifetime = 20 * time.Second
-	// maxTimestampGap is below the range that a new leader of the oracle skips.
-	maxTimestampGap = 1 << 20
+	// minTargetLatency lets a transaction of a few steps end before its reservations expire, after 500 ms.
+	minTargetLatency = 100 * time.Millisecond
+	// roundTripsPerStep covers a commit, with its waits for batches, on a distant network.
+	roundTripsPerStep = 8
+	// minRoundTripCount samples include one that hardly waited, even if the client started during an overload.
+	minRoundTripCount = 1024
+	// txnsPerNode, in progress in all clients together, fill the batches of a node.
+	txnsPerNode = 512
+	// initialTxnLimit keeps thousands of new clients from flooding the cluster before their first steps end.
+	initialTxnLimit = 16
+	// baseTxnLimit transactions fill the batches of a client.
+	baseTxnLimit = 1024
+	// stallTimeout is the time without the end of a step after which a full window grows.
+	stallTimeout = time.Second
 )
 
-// ClientWindow is the Gate for the new transactions of one coordinator. It counts the reads, scans and
-// commits in progress, called steps, and has a limit only while most transactions are slow.
+// ClientWindow is the Gate for the transactions of one coordinator. Its limit follows the latency of their
+// reads, scans and commits, called steps.
 //
-// It covers what a Window cannot: a shortage of the client's own CPU or link, and so many clients that one
-// request from each to each shard is too much. Latency may have other causes, so the limits of all clients
-// together never fall below stepsPerNode for each node. Nor does a limit fall below what the client's recent
-// demand needs without being slow: its share would shrink with the limit, and the limit with the share.
+// That covers the queues that no leader can measure, such as those for a processor or a link. Latency may
+// have other causes than load, so it counts only while the whole cluster has more than txnsPerNode
+// transactions per node in progress. The progress of the timestamps tells that to all clients alike.
 type ClientWindow struct {
 	Gate
-	clusterLimit float64
-	// The coordinator's share of the cluster's load is the ratio of these recent counts of timestamps.
-	ownCount, issuedCount float64
+	activeLimit adaptiveLimit
+	// The steps of the round, and the sum of their latencies.
+	stepCount  int
+	latencySum time.Duration
 
-	txnCount              int     // The transactions that have started in round, less those that waited at its start.
-	averageRate, peakRate float64 // Arrivals per second.
+	lowestRoundTrip                     time.Duration // Of roundTripCount requests to the oracle, which bypass the nodes' queues.
+	roundTripCount, pendingRequestCount int
 
-	lowestLatency                   time.Duration
-	round                           round
-	stepCount, slowCount, fastCount int // In round.
-	lastStepAt                      time.Duration
-	isCheckScheduled                bool
+	clusterTxnLimit uint64
+	// turnoverTime is the time in which the cluster starts clusterTxnLimit transactions. By Little's law,
+	// it has more in progress if their latency is higher. It is the lower of two measurements, because the
+	// pause after a burst would otherwise raise the limits for the next burst.
+	turnoverTime, latestTurnoverTime time.Duration
+	// The measurement of the next turnoverTime began with this timestamp.
+	firstTS   keyspace.Timestamp
+	firstTSAt time.Duration
+
+	isCheckScheduled bool
+	hasStepEnded     bool // Since the check was scheduled.
 }
 
 // NewClientWindow returns an open window for a cluster in which nodeCount nodes lead shards.
 func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
-	return &ClientWindow{Gate: Gate{loop: loop, limit: math.Inf(1)}, clusterLimit: float64(stepsPerNode * nodeCount), lowestLatency: time.Hour}
+	return &ClientWindow{
+		Gate:            Gate{loop: loop, limit: initialTxnLimit},
+		activeLimit:     adaptiveLimit{value: initialTxnLimit, base: baseTxnLimit},
+		lowestRoundTrip: time.Hour,
+		clusterTxnLimit: uint64(txnsPerNode * nodeCount),
+	}
 }
 
-// RecordTimestamp counts a timestamp of this coordinator, which is issuedCount timestamps above its previous one.
-func (w *ClientWindow) RecordTimestamp(issuedCount uint64) {
-	if w.txnCount++; issuedCount > maxTimestampGap {
+// BeginOracleRequest must be followed by EndOracleRequest.
+func (w *ClientWindow) BeginOracleRequest() { w.pendingRequestCount++ }
+
+// EndOracleRequest records the end of a request for a timestamp.
+func (w *ClientWindow) EndOracleRequest(startedAt time.Duration, failure *wire.Error) {
+	if w.pendingRequestCount--; failure != nil {
+		w.FailWaiters(failure)
+	} else {
+		w.lowestRoundTrip, w.roundTripCount = min(w.lowestRoundTrip, w.loop.Now()-startedAt), w.roundTripCount+1
+	}
+}
+
+// RecordTimestamp records a timestamp that the oracle has just issued.
+func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
+	if ts <= w.firstTS {
 		return
 	}
-	w.ownCount, w.issuedCount = w.ownCount+1, w.issuedCount+float64(issuedCount)
-	if w.issuedCount > 4*w.clusterLimit {
-		w.ownCount, w.issuedCount = w.ownCount*2*w.clusterLimit/w.issuedCount, 2*w.clusterLimit
+	issuedCount, elapsed := (ts-w.firstTS)/keyspace.TimestampStep, w.loop.Now()-w.firstTSAt
+	if issuedCount < w.clusterTxnLimit {
+		w.turnoverTime = max(w.turnoverTime, elapsed/2)
+		return
 	}
+	latest := elapsed / time.Duration(issuedCount) * time.Duration(w.clusterTxnLimit)
+	w.turnoverTime, w.latestTurnoverTime = min(latest, w.latestTurnoverTime), latest
+	w.firstTS, w.firstTSAt = ts, w.loop.Now()
 }
 
-// RecordStep adapts the limit to a step that started at startedAt and has not left yet. longestLatency is
-// that of the transaction's steps so far.
-func (w *ClientWindow) RecordStep(startedAt, longestLatency time.Duration) {
+// RecordStep adapts the limit to a step that started at startedAt, and whose transaction has not left yet.
+func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	now := w.loop.Now()
-	w.lowestLatency, w.lastStepAt = min(w.lowestLatency, longestLatency), now
-	// On a distant network, a commit with its batching takes many round trips.
-	slowLatency := minSlowLatency + min(16*w.lowestLatency, minSlowLatency+4*w.lowestLatency)
-	if w.stepCount++; longestLatency > slowLatency {
-		w.slowCount++
-	} else if longestLatency < slowLatency/2 {
-		w.fastCount++
+	target := max(minTargetLatency, w.turnoverTime)
+	if w.roundTripCount >= minRoundTripCount {
+		target = max(target, roundTripsPerStep*w.lowestRoundTrip)
 	}
-	// Without a limit, there is no earlier change whose effect must be awaited.
-	if w.round.recordEnd(startedAt, now, w.inFlightCount) || math.IsInf(w.limit, 1) && now-w.round.start >= minRoundDuration {
-		w.updateRates(now - w.round.start)
-		w.setLimit(max(w.computeLimit(), w.peakRate*slowLatency.Seconds()))
-		w.round, w.stepCount, w.slowCount, w.fastCount = round{start: now}, 0, 0, 0
-		w.scheduleCheck()
+	// The bound keeps a few long waits, as for a lock or a failed shard, from lowering the limit.
+	w.latencySum += min(now-startedAt, maxDelayRatio*target)
+	w.stepCount, w.hasStepEnded = w.stepCount+1, true
+	if meanLatency := w.latencySum / time.Duration(w.stepCount); w.activeLimit.recordEnd(startedAt, now, meanLatency, w.inFlightCount) {
+		w.activeLimit.endRound(now, float64(meanLatency)/float64(target))
+		w.latencySum, w.stepCount = 0, 0
+		w.setLimit(w.activeLimit.value)
 	}
 }
 
-func (w *ClientWindow) computeLimit() float64 {
-	factor := min(1.5-float64(w.slowCount)/float64(w.stepCount), 1)
-	if 2*w.fastCount > w.stepCount {
-		factor = growthFactor
-	}
-	limit := max(scaleLimit(min(w.limit, float64(w.round.peakCount)), factor), w.clusterLimit*w.ownCount/max(w.issuedCount, 1))
-	if factor >= 1 {
-		return max(limit, w.limit)
-	}
-	return limit
+// Wait is Gate.Wait.
+func (w *ClientWindow) Wait(timeout time.Duration, start func(*wire.Error)) {
+	w.Gate.Wait(timeout, start)
+	w.scheduleStallCheck()
 }
 
-func (w *ClientWindow) updateRates(roundDuration time.Duration) {
-	arrivalCount := max(w.txnCount+len(w.waiters), 0)
-	w.averageRate = (w.averageRate*minTrendInterval.Seconds() + float64(arrivalCount)) / (minTrendInterval + roundDuration).Seconds()
-	w.peakRate = max(w.peakRate*math.Exp(-roundDuration.Seconds()/peakRateLifetime.Seconds()), w.averageRate)
-	w.txnCount = -len(w.waiters)
-}
-
-func (w *ClientWindow) scheduleCheck() {
-	if !w.isCheckScheduled && !math.IsInf(w.limit, 1) {
-		w.isCheckScheduled = true
-		w.loop.After(checkInterval, w.checkLimit)
+func (w *ClientWindow) scheduleStallCheck() {
+	if !w.isCheckScheduled && w.HasWaiters() {
+		w.isCheckScheduled, w.hasStepEnded = true, false
+		w.loop.After(stallTimeout, w.checkStall)
 	}
 }
 
-// checkLimit removes a limit that holds nothing back. It raises one under which no step ends, because the
-// steps may be waiting for locks that only a new transaction of this client can release.
-func (w *ClientWindow) checkLimit() {
-	switch now := w.loop.Now(); {
-	case !w.HasWaiters() && now-w.trend.intervalStart >= checkInterval:
-		w.setLimit(math.Inf(1))
-	case now-w.lastStepAt >= checkInterval:
-		w.setLimit(max(w.limit, 2*float64(w.inFlightCount)))
+// checkStall raises a limit under which no step ends. The transactions may be waiting for locks, or in
+// application code, for one that has not started. If they wait for the oracle, that one could not help.
+func (w *ClientWindow) checkStall() {
+	if !w.hasStepEnded && w.pendingRequestCount == 0 {
+		w.activeLimit.value = max(w.activeLimit.value, 2*float64(w.inFlightCount))
+		w.setLimit(w.activeLimit.value)
 	}
 	w.isCheckScheduled = false
-	w.scheduleCheck()
+	w.scheduleStallCheck()
 }

@@ -1,7 +1,8 @@
 package loadcontrol
 
 import (
-	"math"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,76 +10,120 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
-type testClientWindow struct {
-	*ClientWindow
-	scheduler *eventloop.Scheduler
+// clusterModel is one node that serves modelCapacity transactions of one step per second, and reports no delay.
+type clusterModel struct {
+	*eventloop.Scheduler
+	latestTS  keyspace.Timestamp
+	busyUntil time.Duration
 }
 
-// startClientWindow returns the window of one of clientCount equal clients of 4 nodes, with 10,000 steps in flight.
-func startClientWindow(clientCount uint64) testClientWindow {
+func newClusterModel() *clusterModel { return &clusterModel{Scheduler: eventloop.NewScheduler(1)} }
+
+type modelClient struct {
+	*clusterModel
+	senderCounts
+	window  *ClientWindow
+	latency time.Duration // Without a queue.
+}
+
+func (m *clusterModel) startClient(rate float64, latency time.Duration) *modelClient {
+	c := &modelClient{clusterModel: m, window: NewClientWindow(m, 1), latency: latency}
+	c.offerTxns(m, rate, c.window, c.startTxn)
+	return c
+}
+
+func (c *modelClient) startTxn() {
+	startedAt := c.Now()
+	c.latestTS += keyspace.TimestampStep
+	c.busyUntil = max(c.busyUntil, startedAt) + time.Second/modelCapacity
+	c.window.Enter()
+	c.window.BeginOracleRequest()
+	c.window.EndOracleRequest(startedAt-c.latency/4, nil)
+	c.window.RecordTimestamp(c.latestTS)
+	c.After(c.busyUntil-startedAt+c.latency, func() {
+		c.completed++
+		c.window.RecordStep(startedAt)
+		c.window.Leave()
+	})
+}
+
+func TestClientsAtUnequalDistancesShareAnOverloadedCluster(t *testing.T) {
+	const measuredSeconds = 5
+	for _, clientCount := range []int{1, 4, 300} {
+		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+			m := newClusterModel()
+			var clients []*modelClient
+			for index := range clientCount {
+				clients = append(clients, m.startClient(3*modelCapacity/float64(clientCount), time.Duration(5+5*(index%2))*time.Millisecond))
+				m.Advance(2 * time.Second / time.Duration(clientCount))
+			}
+			m.Advance(2 * modelTimeout)
+			for _, c := range clients {
+				c.senderCounts = senderCounts{}
+			}
+			for range 10 * measuredSeconds {
+				m.Advance(time.Second / 10)
+				require.Less(t, m.busyUntil-m.Now(), 3*minTargetLatency)
+			}
+			var completed []int
+			total := 0
+			for _, c := range clients {
+				completed, total = append(completed, c.completed), total+c.completed
+			}
+			require.InEpsilon(t, measuredSeconds*modelCapacity, total, 0.02)
+			require.Less(t, slices.Max(completed), 2*slices.Min(completed))
+		})
+	}
+}
+
+func TestLatencyWithoutLoadDelaysNoTxn(t *testing.T) {
+	t.Run("distant cluster", func(t *testing.T) {
+		m := newClusterModel()
+		c := m.startClient(0.5*modelCapacity, 400*time.Millisecond)
+		m.Advance(12 * time.Second)
+		c.waited = 0
+		m.Advance(2 * time.Second)
+		require.Zero(t, c.waited+c.refused)
+	})
+	t.Run("slow disks", func(t *testing.T) {
+		m := newClusterModel()
+		c := m.startClient(txnsPerNode, time.Millisecond)
+		m.Advance(4 * time.Second)
+		c.latency = 600 * time.Millisecond
+		m.Advance(10 * time.Second)
+		require.Zero(t, c.waited)
+	})
+}
+
+func TestMinorityOfSlowStepsLowersNoLimit(t *testing.T) {
 	scheduler := eventloop.NewScheduler(1)
-	w := testClientWindow{NewClientWindow(scheduler, 4), scheduler}
-	for range 10_000 {
-		w.RecordTimestamp(clientCount)
+	w := NewClientWindow(scheduler, 1)
+	for w.IsOpen() {
 		w.Enter()
 	}
-	w.RecordTimestamp(4 * maxTimestampGap)
-	scheduler.Advance(time.Hour) // The demand is low.
-	w.runRounds(0)
-	return w
-}
-
-func (w testClientWindow) runRounds(slowPercent int) {
-	for range 20 {
-		for index := range 100 {
-			latency := time.Millisecond
-			if index < slowPercent {
-				latency = time.Second
-			}
-			w.RecordStep(w.scheduler.Now(), latency)
-		}
-		w.scheduler.Advance(minRoundDuration)
+	for range 4 {
+		w.RecordStep(0)
 	}
+	scheduler.Advance(time.Minute)
+	w.RecordStep(0)
+	require.Equal(t, time.Minute, w.activeLimit.roundStart)
+	require.Greater(t, w.limit, float64(initialTxnLimit))
 }
 
-func TestMinorityOfSlowStepsSetsNoLimit(t *testing.T) {
-	w := startClientWindow(1)
-	w.runRounds(40)
-	require.True(t, math.IsInf(w.limit, 1))
-}
-
-func TestLimitFallsToTheClientsShareAndEndsWithTheOverload(t *testing.T) {
-	for _, clientCount := range []uint64{1, 16, 1000} {
-		w := startClientWindow(clientCount)
-		w.runRounds(100)
-		require.InEpsilon(t, 4*stepsPerNode/float64(clientCount), w.limit, 0.01)
-		w.scheduler.Advance(checkInterval)
-		require.True(t, w.IsOpen())
+func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
+	scheduler, hasStarted := eventloop.NewScheduler(1), false
+	w := NewClientWindow(scheduler, 1)
+	w.BeginOracleRequest()
+	for w.IsOpen() {
+		w.Enter()
 	}
-}
-
-func TestBlockedStepsStopNoNewTxnForLong(t *testing.T) {
-	w := startClientWindow(1000)
-	w.runRounds(100)
-	hasStarted := false
 	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
-	w.scheduler.Advance(2 * checkInterval)
+	scheduler.Advance(5 * stallTimeout)
+	require.False(t, hasStarted)
+	w.EndOracleRequest(0, nil)
+	scheduler.Advance(stallTimeout)
 	require.True(t, hasStarted)
-}
-
-func TestLimitCoversTheDemandOfAClientWithASmallShare(t *testing.T) {
-	const arrivalsPerRound = 200
-	w := startClientWindow(1000)
-	w.runRounds(100)
-	for range 100 {
-		for range arrivalsPerRound {
-			w.Wait(0, func(*wire.Error) {})
-		}
-		w.RecordStep(w.scheduler.Now(), time.Second)
-		w.scheduler.Advance(minRoundDuration)
-	}
-	slowLatency := minSlowLatency + 16*time.Millisecond
-	require.InEpsilon(t, arrivalsPerRound*slowLatency.Seconds()/minRoundDuration.Seconds(), w.limit, 0.05)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
 )
 
 const (
@@ -46,29 +47,37 @@ type modelSender struct {
 	sendTimes []time.Duration // Of the requests in flight, which are served in order.
 }
 
-func (m *model) startSender(rate float64) *modelSender {
-	s := &modelSender{model: m, window: NewWindow(m)}
-	var scheduleTxn func()
-	scheduleTxn = func() {
-		m.After(time.Duration(m.Rand().ExpFloat64()/rate*float64(time.Second)), func() {
-			scheduleTxn()
-			if s.window.IsOpen() {
-				s.startTxn(nil)
+type modelGate interface {
+	IsOpen() bool
+	Wait(timeout time.Duration, start func(*wire.Error))
+}
+
+// offerTxns calls startTxn for each of rate transactions per second that passes gate.
+func (c *senderCounts) offerTxns(loop eventloop.Loop, rate float64, gate modelGate, startTxn func()) {
+	loop.After(time.Duration(loop.Rand().ExpFloat64()/rate*float64(time.Second)), func() {
+		c.offerTxns(loop, rate, gate, startTxn)
+		if gate.IsOpen() {
+			startTxn()
+			return
+		}
+		c.waited++
+		gate.Wait(modelTimeout, func(failure *wire.Error) {
+			if failure != nil {
+				c.refused++
 			} else {
-				s.waited++
-				s.window.Wait(modelTimeout, s.startTxn)
+				startTxn()
 			}
 		})
-	}
-	scheduleTxn()
+	})
+}
+
+func (m *model) startSender(rate float64) *modelSender {
+	s := &modelSender{model: m, window: NewWindow(m)}
+	s.offerTxns(m, rate, s.window, s.startTxn)
 	return s
 }
 
-func (s *modelSender) startTxn(failure *wire.Error) {
-	if failure != nil {
-		s.refused++
-		return
-	}
+func (s *modelSender) startTxn() {
 	s.window.Enter()
 	s.sendTimes = append(s.sendTimes, s.Now())
 	s.send(newRead(1), s)
