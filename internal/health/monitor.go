@@ -20,9 +20,16 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 )
 
-// bulkLoadDelay is what a node in working order may have during a bulk load, in which the nodes stall
-// in turn as they allocate and collect memory.
-const bulkLoadDelay = 500 * time.Millisecond
+const (
+	// bulkLoadDelay is what a node in working order may have during a bulk load, in which the nodes stall
+	// in turn as they allocate and collect memory.
+	bulkLoadDelay = 500 * time.Millisecond
+	// A node whose CPUs sustain saturationDelay has no capacity for more leaderships. For saturationTicks it
+	// reports saturatedPeak, against which only a node that has stopped is slow.
+	saturationDelay = 50 * time.Millisecond
+	saturationTicks = minCooldownTicks
+	saturatedPeak   = time.Second
+)
 
 // Config holds the dependencies of a Monitor.
 type Config struct {
@@ -35,12 +42,13 @@ type Config struct {
 
 // Monitor assesses one node and its peers. Its methods run on Config.Loop, unless they state otherwise.
 type Monitor struct {
-	config    Config
-	runID     uint64 // Random, and 0 before the first probe.
-	meters    []*LoopMeter
-	peers     []*peer
-	distances distanceWindow
-	tracker   conditionTracker
+	config         Config
+	runID          uint64 // Random, and 0 before the first probe.
+	meters         []*LoopMeter
+	peers          []*peer
+	distances      distanceWindow
+	tracker        conditionTracker
+	saturatedUntil time.Duration
 
 	// As of the last tick.
 	readings             [signalCount]reading
@@ -137,7 +145,7 @@ func (m *Monitor) updateReadings(now time.Duration) {
 	m.isWriting, m.isLeading = short.disk.peak > 0, slices.ContainsFunc(m.meters, (*LoopMeter).isLeading)
 	m.distances.recordTick(m.peers)
 	roundTrips := m.distances.summarize()
-	// On a stalling or saturated node, round trips measure the backlog, which moves from node to node.
+	// On a busy node, round trips measure the backlog, which moves from node to node.
 	if short.merge().merge(short.queueing).sustained > minExcessDelay {
 		roundTrips.peak = max(roundTrips.peak, short.getReading().peak)
 	}
@@ -145,6 +153,14 @@ func (m *Monitor) updateReadings(now time.Duration) {
 		currentStalls:   short.getReading(),
 		recurringStalls: long.getReading(),
 		distance:        {roundTrips.sustained, max(roundTrips.peak, long.allowance), long.allowance, wire.DelayCause_DELAY_NETWORK},
+	}
+	if current := m.readings[currentStalls]; current.sustained > saturationDelay && current.cause == wire.DelayCause_DELAY_CPU {
+		m.saturatedUntil = now + saturationTicks*m.config.Interval
+	}
+	if now < m.saturatedUntil {
+		for s := range m.readings {
+			m.readings[s].peak = max(m.readings[s].peak, saturatedPeak)
+		}
 	}
 }
 

@@ -29,13 +29,13 @@ func (r *latencyRun) countElections(duration time.Duration) int {
 	return r.coverage["raft: new leader"] - initialCount
 }
 
-// starveWhile pauses each node for up to 100 ms after every 20 ms in which isLoaded holds for it.
-func (r *latencyRun) starveWhile(isLoaded func(*machine) bool) {
+// starveLeaders pauses each node that leads a shard after every 20 ms, for a random time up to getMaxPause.
+func (r *latencyRun) starveLeaders(getMaxPause func(*machine) time.Duration) {
 	for _, m := range r.machines {
 		var endTimeSlice func()
 		endTimeSlice = func() {
-			pause := drawDuration(r.scheduler.Rand(), 100*time.Millisecond)
-			m.endpoint.isPaused = isLoaded(m)
+			pause := drawDuration(r.scheduler.Rand(), getMaxPause(m))
+			m.endpoint.isPaused = r.countLedShards(m) > 0
 			r.scheduler.After(pause, m.endpoint.resume)
 			r.scheduler.After(pause+20*time.Millisecond, endTimeSlice)
 		}
@@ -54,16 +54,25 @@ func forEachSeed(t *testing.T, nodeCount, shardCount int, test func(t *testing.T
 
 func TestOverloadOfAllLeadersMovesNoLeadership(t *testing.T) {
 	forEachSeed(t, 24, 8, func(t *testing.T, r *latencyRun) {
-		r.starveWhile(func(m *machine) bool { return r.countLedShards(m) > 0 })
+		r.starveLeaders(func(*machine) time.Duration { return 100 * time.Millisecond })
 		require.Zero(t, r.countElections(30*time.Second))
+	})
+}
+
+func TestBacklogOnOneOfSaturatedNodesMovesNoLeadership(t *testing.T) {
+	forEachSeed(t, 3, 6, func(t *testing.T, r *latencyRun) {
+		backlogs := map[*machine]time.Duration{}
+		r.starveLeaders(func(m *machine) time.Duration { return 100*time.Millisecond + backlogs[m] })
+		r.scheduler.After(2*time.Second, func() { backlogs[r.machines[0]] = 500 * time.Millisecond })
+		require.Zero(t, r.countElections(10*time.Second))
 	})
 }
 
 func TestOverloadedShardMovesLessAndLessOften(t *testing.T) {
 	forEachSeed(t, 3, 1, func(t *testing.T, r *latencyRun) {
-		r.starveWhile(func(m *machine) bool { return r.countLedShards(m) > 0 })
-		initialCount := r.countElections(40 * time.Second)
-		require.Less(t, r.countElections(40*time.Second), initialCount*2/3)
+		r.starveLeaders(func(*machine) time.Duration { return 100 * time.Millisecond })
+		r.scheduler.Advance(40 * time.Second)
+		require.Less(t, r.countElections(40*time.Second), 10) // Without backoff, there is one every 2 s.
 	})
 }
 
