@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	mapRequestTimeout = time.Second
+	// mapRequestTimeout allows for a slow lookup of the node's name. Another node is asked after nextMapSourceDelay.
+	mapRequestTimeout  = 5 * time.Second
+	nextMapSourceDelay = time.Second
 	// The least delays from the end of one map request to the next, before jitter.
 	firstMapRetryDelay = 20 * time.Millisecond
 	mapRefreshDelay    = 500 * time.Millisecond
@@ -27,7 +29,6 @@ type mapCache struct {
 	// The addresses that have had no request in the current pass over nodeAddresses or the seeds.
 	unaskedNodes, unaskedSeeds []string
 
-	isRequesting  bool
 	requestCount  int
 	nextRequestAt time.Duration
 	lastCause     string
@@ -108,17 +109,18 @@ func (rt *route) setPlacement(placement *wire.Placement, addressByID map[uint32]
 	}
 }
 
-// refreshMap requests the map, unless a request is pending or ended recently.
+// refreshMap requests the map, unless a request started or ended recently.
 func (r *Router) refreshMap() {
-	if r.maps.isRequesting || r.loop.Now() < r.maps.nextRequestAt {
+	if r.loop.Now() < r.maps.nextRequestAt {
 		return
 	}
 	address := r.chooseMapSource()
 	if address == "" {
 		return
 	}
-	r.maps.isRequesting, r.maps.unlistedLeader = true, ""
+	r.maps.nextRequestAt, r.maps.unlistedLeader = r.loop.Now()+nextMapSourceDelay, ""
 	r.maps.requestCount++
+	requestNumber := r.maps.requestCount
 	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: &wire.GetClusterMapRequest{}}}
 	r.CallNode(address, request, mapRequestTimeout, func(response *wire.Response) {
 		r.SetClusterMap(response.GetClusterMap())
@@ -126,7 +128,9 @@ func (r *Router) refreshMap() {
 		if r.maps.current == nil {
 			delay, r.maps.lastCause = firstMapRetryDelay, describeNodeFailure(address, response.Error)
 		}
-		r.maps.isRequesting, r.maps.nextRequestAt = false, r.loop.Now()+r.addJitter(delay)
+		if requestNumber == r.maps.requestCount {
+			r.maps.nextRequestAt = r.loop.Now() + r.addJitter(delay)
+		}
 	})
 }
 

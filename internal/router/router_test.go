@@ -158,6 +158,16 @@ func TestCallBeforeTheFirstMapUsesTheSeeds(t *testing.T) {
 	requireSuccess(t, read)
 }
 
+func TestLateMapIsAcceptedWhileOtherSeedsAreAsked(t *testing.T) {
+	c := newClusterWithoutMap(1, "a", "b", "c", "d")
+	c.delay = func() time.Duration { return 1250 * time.Millisecond }
+	var received *wire.ClusterMap
+	c.router.WaitForClusterMap(longTimeout, func(clusterMap *wire.ClusterMap, _ *wire.Error) { received = clusterMap })
+	c.Advance(2600 * time.Millisecond)
+	require.Same(t, c.clusterMap, received)
+	require.Equal(t, []string{"a", "b", "c"}, c.listDestinations(isMapRequest))
+}
+
 func TestWaitForClusterMap(t *testing.T) {
 	c := newClusterWithoutMap(1, "d", "c")
 	c.nodes["d"].isDown, c.nodes["c"].isDown = true, true
