@@ -44,3 +44,5 @@ On 48 machines at 400,000 txn/s, 10 nodes declined within 30 s. They included th
 
 With the final version, that fleet had 61 to 83 such verdicts and 357 to 442 elections in 5 minutes, because the stolen time moves between
 machines. No transaction failed. On 6 machines, a bulk load of 198 s moved no leadership; before the detector knew of bulk loads, one caused 210 elections.
+
+Most of those verdicts came from the leaders' own load. [leadership-stability.md](leadership-stability.md) has the rule that replaced this one.
