@@ -52,6 +52,9 @@ type Iterator interface {
 	Last() bool
 	SeekGE(key []byte) bool
 	SeekLT(key []byte) bool
+	// SeekExact finds only key, which must be in the range. For ascending keys, it is several times
+	// faster than Space.Get. Neither Next nor Prev may follow it.
+	SeekExact(key []byte) bool
 	Next() bool
 	Prev() bool
 	Key() []byte

@@ -63,6 +63,16 @@ func traceRandomMoves(iterator Iterator, random *rand.Rand) (trace []string) {
 	return trace
 }
 
+func traceExactSeeks(iterator Iterator, random *rand.Rand) (trace []string) {
+	defer iterator.Close()
+	for range 10 {
+		if iterator.SeekExact(generateKey(random)) {
+			trace = append(trace, fmt.Sprintf("%x=%x", iterator.Key(), iterator.Value()))
+		}
+	}
+	return trace
+}
+
 func traceRandomOperations(engine Engine, seed uint64) (trace []string) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range 500 {
@@ -79,6 +89,7 @@ func traceRandomOperations(engine Engine, seed uint64) (trace []string) {
 		value, found := space.Get(generateKey(random), []byte("buffer"))
 		trace = append(trace, fmt.Sprintf("%x %t %v", value, found, engine.ListSpaces()))
 		trace = append(trace, traceRandomMoves(iterator, random)...)
+		trace = append(trace, traceExactSeeks(space.NewIterator(nil, nil), random)...)
 	}
 	return trace
 }

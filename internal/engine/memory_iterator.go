@@ -55,6 +55,10 @@ func (i *memoryIterator) SeekLT(key []byte) bool {
 	return i.moveBackward(previous, found)
 }
 
+func (i *memoryIterator) SeekExact(key []byte) bool {
+	return i.setEntry(i.tree.Get(memoryEntry{key: key}))
+}
+
 func (i *memoryIterator) Next() bool {
 	if i.isValid {
 		return i.SeekGE(append(bytes.Clone(i.entry.key), 0))

@@ -72,7 +72,7 @@ func (s *pebbleSpace) NewIterator(start, end []byte) Iterator {
 }
 
 func (s *pebbleSpace) newIteratorOn(reader pebble.Reader, start, end []byte) Iterator {
-	options := pebble.IterOptions{LowerBound: encodeKey(s.id, start), UpperBound: encodeEnd(s.id, end)}
+	options := pebble.IterOptions{LowerBound: encodeKey(s.id, start), UpperBound: encodeEnd(s.id, end), UseL6Filters: true}
 	if bytes.Compare(options.LowerBound, options.UpperBound) > 0 {
 		options.UpperBound = options.LowerBound
 	}
@@ -121,6 +121,11 @@ func (i *pebbleIterator) SeekGE(key []byte) bool {
 func (i *pebbleIterator) SeekLT(key []byte) bool {
 	i.seekKey = appendKey(i.seekKey[:0], i.space.id, key)
 	return i.checkMove(i.iterator.SeekLT(i.seekKey))
+}
+
+func (i *pebbleIterator) SeekExact(key []byte) bool {
+	i.seekKey = appendKey(i.seekKey[:0], i.space.id, key)
+	return i.checkMove(i.iterator.SeekPrefixGE(i.seekKey))
 }
 
 func (i *pebbleIterator) Value() []byte {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -146,6 +147,22 @@ func BenchmarkBulkLoad(b *testing.B) {
 
 // BenchmarkJobQueue times one job: 10 writes, of which 3 create and 3 delete a key, a head scan
 // and a scan of a queue that is usually empty.
+// BenchmarkGarbageCollection times one cycle of the Go collector beside 16 million cached keys.
+func BenchmarkGarbageCollection(b *testing.B) {
+	store, _ := openStore(8 << 30)
+	key, value := make([]byte, 24), make([]byte, 76)
+	for index := range uint64(16 << 20) {
+		binary.LittleEndian.PutUint64(key, index)
+		store.Put(key, value, 1)
+	}
+	store.SetSafePoint(1)
+	runtime.GC()
+	for b.Loop() {
+		runtime.GC()
+	}
+	runtime.KeepAlive(store)
+}
+
 func BenchmarkJobQueue(b *testing.B) {
 	const tenantCount, stageJobs = 30_000, ticksPerSecond / 10
 	node, value := newBenchmarkNode(b, benchmarkLimit), make([]byte, 250)

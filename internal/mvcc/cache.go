@@ -49,6 +49,11 @@ func (c *cache) find(key []byte) *item { return c.hashed.find(key) }
 
 func (c *cache) getItemAt(position *cursor) *item { return c.getSlotItem(position.getSlot()) }
 
+// mayHideStoredKey reports that the engine may have an earlier state of current.
+func (c *cache) mayHideStoredKey(current *item) bool {
+	return c.isFrozen(current) || current.status == statusDirty && current.mayBeStored
+}
+
 func (c *cache) selectQueue(state keyState, mayBeStored bool) *segmentQueue {
 	switch {
 	case state.isLive || state.commitTS == 0:

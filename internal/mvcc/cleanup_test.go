@@ -55,3 +55,30 @@ func TestDeletedValuesAreRemovedWithLaterVersionsOfTheirCheckpoint(t *testing.T)
 	}
 	require.Zero(t, countKeys(space, undoPrefix))
 }
+
+func TestCheckpointReadsDeletedValuesThroughOneIterator(t *testing.T) {
+	const keyCount = 1000
+	store, space := openStoreWithStoredKeys(ampleLimit, keyCount)
+	for index := range keyCount {
+		store.Delete(formatKey(index), 2)
+	}
+	store.SetSafePoint(2)
+	require.Less(t, space.countReads(func() { runCheckpoint(store) }), 5)
+	require.Zero(t, countKeys(space, dataPrefix))
+}
+
+func TestScanLoadsNoKeysThatCachedTombstonesHide(t *testing.T) {
+	const keyCount, keptIndex = 4 * maxUnproductiveSteps, 5000
+	for _, options := range []ScanOptions{{}, {Reverse: true}, {ExpectedCount: minBulkKeys}, {ExpectedCount: minBulkKeys, Reverse: true}} {
+		store, _ := openStoreWithStoredKeys(ampleLimit, keyCount)
+		for index := range keyCount {
+			if index != keptIndex {
+				store.Delete(formatKey(index), 2)
+			}
+		}
+		options.TS = 2
+		pairs, pauseCount := scanPairs(store, options, keyCount)
+		require.Equal(t, []pair{{string(formatKey(keptIndex)), ""}}, pairs, "%+v", options)
+		require.LessOrEqual(t, pauseCount, 3*keyCount/maxUnproductiveSteps, "%+v", options)
+	}
+}

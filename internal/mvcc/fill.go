@@ -48,6 +48,8 @@ type rangeFill struct {
 	step                  direction
 	entryLimit, skipLimit int
 	isCached              func(key []byte) bool // Lets readEngine omit keys. It is nil outside the loop.
+	// deletedKeys, in the order of step, have tombstones that stay cached until a checkpoint ends.
+	deletedKeys [][]byte
 
 	endState   keyState  // Of the key at which the window ends.
 	emptySince Timestamp // The tombstones that readEngine has skipped are at or below it.
@@ -61,10 +63,10 @@ func (t *traversal) planPreload() *Preload {
 	fill := &rangeFill{window: t.remaining, step: t.step, entryLimit: keyLimit, skipLimit: maxFillSkippedKeys}
 	position := t.seekFirst()
 	var rollbacks []*storedRollback
-	hasUnknownGap := false
+	hasUnknownGap, visibleCount := false, 0
 	for count, ok := 0, true; ok; count, ok = count+1, position.advance(t.step) {
 		current := c.getItemAt(&position)
-		if count > 0 && (count >= min(fill.entryLimit, maxFillKeys) || t.remaining.endsAtOrBefore(current.key())) {
+		if count > 0 && (visibleCount >= keyLimit || count >= maxUnproductiveSteps || t.remaining.endsAtOrBefore(current.key())) {
 			fill.truncateWindow(current.key())
 			break
 		}
@@ -73,8 +75,11 @@ func (t *traversal) planPreload() *Preload {
 		case t.remaining.startsAfter(current.key()):
 		case t.needsHistory && current.commitTS > t.ts:
 			rollbacks = append(rollbacks, planRollback(current.key(), current.state()))
-		case !current.isLive:
-			fill.entryLimit++ // It may hide a stored key.
+			visibleCount++
+		case current.isLive:
+			visibleCount++
+		case c.mayHideStoredKey(current):
+			fill.deletedKeys = append(fill.deletedKeys, bytes.Clone(current.key()))
 		}
 	}
 	p := t.store.newPreload(t.ts, rollbacks)
@@ -112,7 +117,7 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 			f.emptySince, skippedCount = max(f.emptySince, state.commitTS), skippedCount+1
 			continue
 		}
-		if !isLast && f.isCached != nil && f.isCached(key) {
+		if !isLast && (f.isDeleted(key) || f.isCached != nil && f.isCached(key)) {
 			continue
 		}
 		copied := slices.Concat(key, record)
@@ -129,6 +134,14 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 		f.endState = readKeyState(space, appendDataKey(nil, end))
 	}
 	return entries
+}
+
+// isDeleted reports whether key is in deletedKeys, from which it removes the keys that precede it.
+func (f *rangeFill) isDeleted(key []byte) bool {
+	for len(f.deletedKeys) > 0 && int(f.step)*bytes.Compare(f.deletedKeys[0], key) < 0 {
+		f.deletedKeys = f.deletedKeys[1:]
+	}
+	return len(f.deletedKeys) > 0 && bytes.Equal(f.deletedKeys[0], key)
 }
 
 // markGapsEmpty requires that the entries of readEngine are cached.

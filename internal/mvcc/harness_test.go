@@ -12,6 +12,7 @@ import (
 type countingSpace struct {
 	engine.Space
 	readCount atomic.Int64 // Of Get and NewIterator calls.
+	seekCount atomic.Int64 // Of SeekExact calls.
 }
 
 func newCountingSpace() *countingSpace { return &countingSpace{Space: engine.NewMemory().Space(1)} }
@@ -23,7 +24,17 @@ func (c *countingSpace) Get(key, buffer []byte) ([]byte, bool) {
 
 func (c *countingSpace) NewIterator(start, end []byte) engine.Iterator {
 	c.readCount.Add(1)
-	return c.Space.NewIterator(start, end)
+	return countingIterator{c.Space.NewIterator(start, end), c}
+}
+
+type countingIterator struct {
+	engine.Iterator
+	space *countingSpace
+}
+
+func (i countingIterator) SeekExact(key []byte) bool {
+	i.space.seekCount.Add(1)
+	return i.Iterator.SeekExact(key)
 }
 
 func (c *countingSpace) countReads(operation func()) int {

@@ -92,7 +92,8 @@ func TestWritesLearnThatARangeIsEmpty(t *testing.T) {
 		store.Delete(key, ts+1)
 	}
 	store.SetSafePoint(2*keyCount + 1)
-	require.Less(t, space.countReads(func() { reopenStore(store) }), keyCount/20)
+	readCount := space.countReads(func() { reopenStore(store) })
+	require.Less(t, readCount+int(space.seekCount.Load()), keyCount/20)
 }
 
 func TestColdScanReadsItsExpectedCountAtOnce(t *testing.T) {

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -28,12 +27,15 @@ type itemWriter struct {
 	cleanedBytes []int // By index in segments.
 	unpurged     purgeBacklog
 
+	stored                  engine.Iterator // Over the data keys, as of the previous checkpoint.
 	keyBuffer, recordBuffer []byte
 }
 
 func (w *itemWriter) write(batch engine.Batch) {
 	writtenBack := w.packDeferredItems(batch)
 	sortItems(writtenBack)
+	w.stored = newDataIterator(w.space, keyRange{})
+	defer w.stored.Close()
 	// The purge comes first, because a later operation on a key overrides an earlier one.
 	w.purgeTombstones(batch, minPurgedKeys+len(writtenBack))
 	for chunk := range slices.Chunk(writtenBack, prefetchWidth) {
@@ -85,26 +87,17 @@ func (w *itemWriter) writeBack(batch engine.Batch, current *item) {
 	current.mayBeStored = !current.isExpired(w.safePoint)
 	if !current.mayBeStored {
 		// Most blind writes create their key, and a failed lookup costs less than a deletion.
-		if current.blindWrite == 0 || w.readRecord() {
+		if current.blindWrite == 0 || w.stored.SeekExact(w.keyBuffer) {
 			batch.Delete(w.keyBuffer)
 		}
 		return
 	}
 	needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo
-	if needsBase && w.readRecord() && decodeKeyState(w.recordBuffer).undo < current.blindWrite {
-		batch.Set(makeBaseKey(current.blindWrite), w.recordBuffer)
+	if needsBase && w.stored.SeekExact(w.keyBuffer) && decodeKeyState(w.stored.Value()).undo < current.blindWrite {
+		batch.Set(makeBaseKey(current.blindWrite), w.stored.Value())
 	}
 	w.recordBuffer = appendKeyState(w.recordBuffer[:0], current.state().trim(w.safePoint))
 	batch.Set(w.keyBuffer, w.recordBuffer)
-}
-
-// readRecord reads the value of keyBuffer, as of the previous checkpoint, into recordBuffer.
-func (w *itemWriter) readRecord() bool {
-	record, found := w.space.Get(w.keyBuffer, w.recordBuffer[:0])
-	if found {
-		w.recordBuffer = record
-	}
-	return found
 }
 
 // writePurgeLists records which of the written items are stored tombstones. The lists expire with the
@@ -128,16 +121,14 @@ func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 	lists := w.space.NewIterator(makeKey(purgePrefix), makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
 	defer lists.Close()
-	data := newDataIterator(w.space, keyRange{}) // A list is sorted, so seeks cost less than lookups.
-	defer data.Close()
 	firstUnpurged := makeKey(purgePrefix)
 	for ok := lists.First(); ok && keyLimit > 0; ok = lists.Next() {
 		for input := decoder(lists.Value()); len(input) > 0; keyLimit-- {
 			w.keyBuffer = appendDataKey(w.keyBuffer[:0], input.readBytes())
-			if !data.SeekGE(w.keyBuffer) || !bytes.Equal(data.Key(), w.keyBuffer) {
+			if !w.stored.SeekExact(w.keyBuffer) {
 				continue
 			}
-			if state := decodeKeyState(data.Value()); !state.isLive && state.commitTS <= w.safePoint {
+			if state := decodeKeyState(w.stored.Value()); !state.isLive && state.commitTS <= w.safePoint {
 				batch.Delete(w.keyBuffer)
 			}
 		}
