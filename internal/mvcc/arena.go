@@ -10,7 +10,7 @@ import (
 type itemAddress uint32
 
 const (
-	itemOffsetBits  = 12 // log2(maxBlockSize / itemAlignment)
+	itemOffsetBits  = 14 // log2(maxSegmentSize / itemAlignment)
 	maxSegmentCount = 1 << (32 - itemOffsetBits)
 )
 

@@ -145,8 +145,6 @@ func BenchmarkBulkLoad(b *testing.B) {
 	node.measure(0, func(index uint64) { node.put("job/", index, 0, value) })
 }
 
-// BenchmarkJobQueue times one job: 10 writes, of which 3 create and 3 delete a key, a head scan
-// and a scan of a queue that is usually empty.
 // BenchmarkGarbageCollection times one cycle of the Go collector beside 16 million cached keys.
 func BenchmarkGarbageCollection(b *testing.B) {
 	store, _ := openStore(8 << 30)
@@ -163,6 +161,8 @@ func BenchmarkGarbageCollection(b *testing.B) {
 	runtime.KeepAlive(store)
 }
 
+// BenchmarkJobQueue times one job: 10 writes, of which 3 create and 3 delete a key, a head scan
+// and a scan of a queue that is usually empty.
 func BenchmarkJobQueue(b *testing.B) {
 	const tenantCount, stageJobs = 30_000, ticksPerSecond / 10
 	node, value := newBenchmarkNode(b, benchmarkLimit), make([]byte, 250)

@@ -7,14 +7,19 @@ const (
 	maxBlockSize = 32 << 10
 	// minBlocksPerBudget keeps the allocation granularity small relative to a small limit.
 	minBlocksPerBudget = 1024
+
+	// A large budget has larger segments, because the garbage collector visits each one.
+	maxSegmentSize     = 128 << 10
+	targetSegmentCount = 32 << 10
 )
 
 // Budget limits the memory of all stores of a node. A store may exceed its equal share while the
 // total is within the limit. It is safe for concurrent use.
 type Budget struct {
 	limit int64
-	// blockSize is the size of cache segments, undo chunks and the blocks of a checkpoint.
-	blockSize int
+	// blockSize is the size of undo chunks and the blocks of a checkpoint.
+	blockSize   int
+	segmentSize int
 	// segmentLimit is the segment count from which a store evicts although memory remains. Each large
 	// value has a segment, and checkpoints bound those that cannot be evicted far below the other half.
 	segmentLimit int
@@ -26,7 +31,10 @@ type Budget struct {
 // outpace checkpoints, until Store.IsFull stops them.
 func NewBudget(limit int64) *Budget {
 	blockSize := min(max(limit/minBlocksPerBudget, minBlockSize), maxBlockSize)
-	return &Budget{limit: limit, blockSize: alignItemSize(int(blockSize)), segmentLimit: maxSegmentCount / 2}
+	segmentSize := min((1+limit/targetSegmentCount/blockSize)*blockSize, maxSegmentSize)
+	return &Budget{
+		limit: limit, blockSize: alignItemSize(int(blockSize)), segmentSize: alignItemSize(int(segmentSize)), segmentLimit: maxSegmentCount / 2,
+	}
 }
 
 // Usage returns the estimated number of bytes that the open stores hold.

@@ -20,7 +20,8 @@ type cache struct {
 func newCache(segmentSize int) *cache {
 	c := &cache{arena: newArena(segmentSize)}
 	c.hashed = hashIndex{items: &c.arena, seed: maphash.MakeSeed()}
-	c.ordered = orderedIndex{items: &c.arena, root: newNode(0)}
+	c.ordered = orderedIndex{items: &c.arena}
+	c.ordered.root = c.ordered.newNode(0)
 	first := c.allocate(&c.values, c.allocateSlot(), nil, keyState{})
 	c.hashed.insert(nil, c.addresses[first.slot])
 	position := c.ordered.seek(nil)

@@ -33,5 +33,20 @@ func TestIndexesGrowAndShrink(t *testing.T) {
 		}
 		c.checkIndexes()
 		require.True(t, c.ordered.root.isLeaf())
+		require.Len(t, c.ordered.leaves.slabs, 1)
 	}
+}
+
+func TestEmptyLeafMovesWithinItsPool(t *testing.T) {
+	c := newCache(maxBlockSize)
+	for index := range 10_000 {
+		position := c.ordered.seek(formatKey(index))
+		c.insert(&position, formatKey(index), keyState{}, statusClean, false)
+	}
+	last := c.ordered.seekLast()
+	last.leaf().node.truncate(0)
+	unused := new(node)
+	c.ordered.freeLeaf(unused)
+	parent := last.path[last.leafLevel-1]
+	require.Same(t, unused, parent.node.interior().children[parent.index])
 }

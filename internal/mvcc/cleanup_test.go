@@ -56,14 +56,14 @@ func TestDeletedValuesAreRemovedWithLaterVersionsOfTheirCheckpoint(t *testing.T)
 	require.Zero(t, countKeys(space, undoPrefix))
 }
 
-func TestCheckpointReadsDeletedValuesThroughOneIterator(t *testing.T) {
+func TestCheckpointReadsDeletedValuesThroughFewIterators(t *testing.T) {
 	const keyCount = 1000
 	store, space := openStoreWithStoredKeys(ampleLimit, keyCount)
 	for index := range keyCount {
 		store.Delete(formatKey(index), 2)
 	}
 	store.SetSafePoint(2)
-	require.Less(t, space.countReads(func() { runCheckpoint(store) }), 5)
+	require.Less(t, space.countReads(func() { runCheckpoint(store) }), keyCount/100)
 	require.Zero(t, countKeys(space, dataPrefix))
 }
 

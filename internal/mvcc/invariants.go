@@ -100,6 +100,17 @@ func (c *cache) checkIndexes() {
 	}
 	checkEqual("the size of the ordered index", orderedCount, c.getItemCount())
 	checkEqual("the size of the hash index", hashedCount, c.getItemCount())
+	checkEqual("leafPool.leafCount", c.ordered.leaves.leafCount, c.ordered.root.countLeaves())
+}
+
+func (n *node) countLeaves() (leafCount int) {
+	if n.isLeaf() {
+		return 1
+	}
+	for _, child := range n.interior().children[:n.count] {
+		leafCount += child.countLeaves()
+	}
+	return leafCount
 }
 
 func (u *undoLog) checkAccounting() {

@@ -40,12 +40,12 @@ type node struct {
 type interiorNode struct {
 	node
 	children    [nodeCapacity]*node
-	lowerBounds [nodeCapacity][]byte // Inclusive.
+	lowerBounds packedKeys // Inclusive.
 }
 
-func newNode(height int) *node {
+func (o *orderedIndex) newNode(height int) *node {
 	if height == 0 {
-		return &node{}
+		return o.leaves.allocate()
 	}
 	return &(&interiorNode{node: node{height: height}}).node
 }
@@ -70,7 +70,7 @@ func (n *node) prefetchChild(index int) *node {
 
 func (o *orderedIndex) getKey(n *node, index int) []byte {
 	if !n.isLeaf() {
-		return n.interior().lowerBounds[index]
+		return n.interior().lowerBounds.get(index)
 	}
 	return o.items.getSlotItem(n.slots[index]).key()
 }
@@ -155,7 +155,7 @@ func (n *node) copyElements(index int, source *node, start, end int) {
 	copy(n.emptySince[index:], source.emptySince[start:end])
 	if !n.isLeaf() {
 		copy(n.interior().children[index:], source.interior().children[start:end])
-		copy(n.interior().lowerBounds[index:], source.interior().lowerBounds[start:end])
+		n.interior().lowerBounds.copyKeys(index, &source.interior().lowerBounds, start, end)
 	} else {
 		copy(n.slots[index:], source.slots[start:end])
 		copy(n.gapSince[index:], source.gapSince[start:end])
@@ -175,7 +175,7 @@ func (n *node) closeElement(index int) {
 func (n *node) truncate(count int) {
 	if !n.isLeaf() {
 		clear(n.interior().children[count:n.count])
-		clear(n.interior().lowerBounds[count:n.count])
+		clear(n.interior().lowerBounds.spans[count:n.count])
 	}
 	n.count = count
 }

@@ -10,8 +10,9 @@ import (
 //
 // A range is empty since ts if none of its keys is live at ts or has changed above ts.
 type orderedIndex struct {
-	items *arena
-	root  *node
+	items  *arena
+	root   *node
+	leaves leafPool
 }
 
 // seekLeaf returns the position before the first entry of the leaf in which key belongs.
@@ -75,7 +76,7 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 			o.splitChild(position.path[level-1].node, position.path[level-1].index)
 			continue
 		}
-		root := newNode(o.root.height + 1)
+		root := o.newNode(o.root.height + 1)
 		root.interior().children[0], root.emptySince[0], root.count = o.root, never, 1
 		o.root = root
 		o.splitChild(root, 0)
@@ -83,7 +84,7 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 }
 
 func (o *orderedIndex) splitChild(parent *node, index int) {
-	left, right := parent.interior().children[index], newNode(parent.height-1)
+	left, right := parent.interior().children[index], o.newNode(parent.height-1)
 	right.count = nodeCapacity / 2
 	right.copyElements(0, left, nodeCapacity/2, nodeCapacity)
 	left.truncate(nodeCapacity / 2)
@@ -93,7 +94,7 @@ func (o *orderedIndex) splitChild(parent *node, index int) {
 
 	parent.openElement(index + 1)
 	parent.interior().children[index+1] = right
-	parent.interior().lowerBounds[index+1] = bytes.Clone(o.getKey(right, 0))
+	parent.interior().lowerBounds.set(index+1, o.getKey(right, 0))
 	parent.emptySince[index+1] = never
 	o.setHead(parent, index+1)
 }
@@ -101,25 +102,34 @@ func (o *orderedIndex) splitChild(parent *node, index int) {
 // remove deletes the entry at position. The caller has merged its gap into the preceding one.
 func (o *orderedIndex) remove(position *cursor) {
 	position.leaf().node.closeElement(position.leaf().index)
+	var unusedLeaf *node
 	for level := position.leafLevel; level > 0 && position.path[level].node.count < nodeCapacity/4; level-- {
 		parent := position.path[level-1]
-		if !o.mergeChildren(parent.node, parent.index-1) {
-			o.mergeChildren(parent.node, parent.index)
+		unused := o.mergeChildren(parent.node, parent.index-1)
+		if unused == nil {
+			unused = o.mergeChildren(parent.node, parent.index)
+		}
+		if level == position.leafLevel {
+			unusedLeaf = unused
 		}
 	}
 	for !o.root.isLeaf() && o.root.count == 1 {
 		o.root = o.root.interior().children[0]
 	}
+	if unusedLeaf != nil {
+		o.freeLeaf(unusedLeaf)
+	}
 }
 
-// mergeChildren merges the child after index into the one at index, if both exist and fit.
-func (o *orderedIndex) mergeChildren(parent *node, index int) bool {
+// mergeChildren merges the child after index into the one at index, if both exist and fit. It
+// returns the node that it has removed, or nil.
+func (o *orderedIndex) mergeChildren(parent *node, index int) *node {
 	if index < 0 || index+1 >= parent.count {
-		return false
+		return nil
 	}
 	left, right := parent.interior().children[index], parent.interior().children[index+1]
 	if left.count > 0 && right.count > 0 && left.count+right.count > nodeCapacity*7/8 {
-		return false
+		return nil
 	}
 	if right.count > 0 {
 		left.copyElements(left.count, right, 0, right.count)
@@ -130,5 +140,5 @@ func (o *orderedIndex) mergeChildren(parent *node, index int) bool {
 	}
 	parent.emptySince[index] = max(parent.emptySince[index], parent.emptySince[index+1])
 	parent.closeElement(index + 1)
-	return true
+	return right
 }

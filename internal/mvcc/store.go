@@ -63,7 +63,7 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 		space:             space,
 		budget:            budget,
 		cleanup:           cleanupSchedule{cachedTS: never, storedTS: never},
-		cache:             newCache(budget.blockSize),
+		cache:             newCache(budget.segmentSize),
 		undo:              newUndoLog(space, budget.blockSize),
 		primaryOutcomes:   newOutcomeTable(space, primaryOutcomePrefix, budget.blockSize),
 		secondaryOutcomes: newOutcomeTable(space, secondaryOutcomePrefix, budget.blockSize),
@@ -146,7 +146,9 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 	inserted := s.cache.insert(&position, key, next, statusDirty, record.isBlind)
 	if record.isBlind {
 		inserted.blindWrite = next.undo
-		s.countBlindWrite(key)
+		if next.isLive { // A deletion suggests that the range is not empty.
+			s.countBlindWrite(key)
+		}
 	}
 }
 

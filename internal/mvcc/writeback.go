@@ -27,15 +27,15 @@ type itemWriter struct {
 	cleanedBytes []int // By index in segments.
 	unpurged     purgeBacklog
 
-	stored                  engine.Iterator // Over the data keys, as of the previous checkpoint.
+	stored                  recordReader
 	keyBuffer, recordBuffer []byte
 }
 
 func (w *itemWriter) write(batch engine.Batch) {
 	writtenBack := w.packDeferredItems(batch)
 	sortItems(writtenBack)
-	w.stored = newDataIterator(w.space, keyRange{})
-	defer w.stored.Close()
+	w.stored = recordReader{space: w.space}
+	defer w.stored.close()
 	// The purge comes first, because a later operation on a key overrides an earlier one.
 	w.purgeTombstones(batch, minPurgedKeys+len(writtenBack))
 	for chunk := range slices.Chunk(writtenBack, prefetchWidth) {
@@ -87,14 +87,15 @@ func (w *itemWriter) writeBack(batch engine.Batch, current *item) {
 	current.mayBeStored = !current.isExpired(w.safePoint)
 	if !current.mayBeStored {
 		// Most blind writes create their key, and a failed lookup costs less than a deletion.
-		if current.blindWrite == 0 || w.stored.SeekExact(w.keyBuffer) {
+		if current.blindWrite == 0 || w.stored.readRecord(w.keyBuffer) != nil {
 			batch.Delete(w.keyBuffer)
 		}
 		return
 	}
-	needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo
-	if needsBase && w.stored.SeekExact(w.keyBuffer) && decodeKeyState(w.stored.Value()).undo < current.blindWrite {
-		batch.Set(makeBaseKey(current.blindWrite), w.stored.Value())
+	if needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo; needsBase {
+		if base := w.stored.readRecord(w.keyBuffer); base != nil && decodeKeyState(base).undo < current.blindWrite {
+			batch.Set(makeBaseKey(current.blindWrite), base)
+		}
 	}
 	w.recordBuffer = appendKeyState(w.recordBuffer[:0], current.state().trim(w.safePoint))
 	batch.Set(w.keyBuffer, w.recordBuffer)
@@ -125,10 +126,11 @@ func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 	for ok := lists.First(); ok && keyLimit > 0; ok = lists.Next() {
 		for input := decoder(lists.Value()); len(input) > 0; keyLimit-- {
 			w.keyBuffer = appendDataKey(w.keyBuffer[:0], input.readBytes())
-			if !w.stored.SeekExact(w.keyBuffer) {
+			record := w.stored.readRecord(w.keyBuffer)
+			if record == nil {
 				continue
 			}
-			if state := decodeKeyState(w.stored.Value()); !state.isLive && state.commitTS <= w.safePoint {
+			if state := decodeKeyState(record); !state.isLive && state.commitTS <= w.safePoint {
 				batch.Delete(w.keyBuffer)
 			}
 		}
