@@ -21,9 +21,6 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 	for _, condition := range prewrite.Conditions {
 		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
 	}
-	if l.startPreload(r, keys, math.MaxUint64) {
-		return false
-	}
 	if l.intents.coversKeys(math.MaxUint64, keys...) {
 		l.waitForIntents(r)
 		return false

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -40,7 +41,7 @@ func (s *Shard) Prefetch(requests []*wire.Request) {
 			}
 		case *wire.Request_Prewrite:
 			s.prefetchPrewrite(body.Prewrite)
-			if len(body.Prewrite.Conditions) > 0 {
+			if len(body.Prewrite.Conditions) > 0 || slices.ContainsFunc(body.Prewrite.Mutations, isAdd) {
 				p.storeKeys = appendKeys(p.storeKeys, body.Prewrite.Mutations)
 			}
 		case *wire.Request_Commit:

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"math"
+
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/mvcc"
@@ -81,3 +84,20 @@ func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) b
 	}
 	return preload != nil
 }
+
+// startPrewritePreload is startPreload for the latest values that prewrite needs: those of its conditions,
+// and the counters, which Apply reads.
+func (l *leader) startPrewritePreload(r request, prewrite *wire.PrewriteRequest) bool {
+	keys := make([][]byte, 0, 4)
+	for _, condition := range prewrite.Conditions {
+		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
+	}
+	for _, mutation := range prewrite.Mutations {
+		if isAdd(mutation) {
+			keys = append(keys, mutation.Key)
+		}
+	}
+	return l.startPreload(r, keys, math.MaxUint64)
+}
+
+func isAdd(mutation *wire.Mutation) bool { return mutation.Operation == wire.Operation_ADD }

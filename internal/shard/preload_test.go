@@ -53,6 +53,21 @@ func (h *harness) sendLabelled(label string, request *wire.Request) {
 	h.leader.HandleCall(rpc.Call{Request: request, Responder: h})
 }
 
+func TestCounterIsReadFromTheDiskBeforeItsPrewriteIsProposed(t *testing.T) {
+	h := newColdHarness(t)
+	key := []byte(localTag + "counter")
+	mutation := &wire.Mutation{Operation: wire.Operation_ADD, Key: key, Value: make([]byte, 8)}
+	h.sendLabelled("add", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
+		StartTs: 10, Primary: []byte(remoteTag + "primary"), Participants: []uint32{1, 2}, Mutations: []*wire.Mutation{mutation},
+	}}})
+	require.NotNil(t, h.leader.store.PlanPreload([][]byte{key}, 10))
+	h.loop.Advance(0)
+	require.Nil(t, h.leader.store.PlanPreload([][]byte{key}, 10), "%q", h.output)
+	require.Empty(t, h.output)
+	h.replicate()
+	require.NotNil(t, h.leader.locks.getLocks(key))
+}
+
 func TestScanFromTheDiskDelaysNoOtherRequest(t *testing.T) {
 	h := newColdHarness(t)
 	h.leader.store.Put([]byte(localTag+"a"), []byte("new"), 20)

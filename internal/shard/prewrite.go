@@ -57,6 +57,9 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 			}
 		}
 	}
+	if l.startPrewritePreload(r, prewrite) {
+		return
+	}
 	conditions := prewrite.Conditions
 	if len(conditions) > 0 && !l.evaluateConditions(r, prewrite) {
 		return
