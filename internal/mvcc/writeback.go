@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -120,12 +121,14 @@ func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 
 // purgeTombstones deletes the expired tombstones among about keyLimit keys of expired purge lists.
 func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
-	lists := w.space.NewIterator(makeKey(purgePrefix), makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
-	defer lists.Close()
 	firstUnpurged := makeKey(purgePrefix)
-	for ok := lists.First(); ok && keyLimit > 0; ok = lists.Next() {
-		for input := decoder(lists.Value()); len(input) > 0; keyLimit-- {
-			w.keyBuffer = appendDataKey(w.keyBuffer[:0], input.readBytes())
+	for keyLimit > 0 {
+		listKey, list := w.readExpiredList(firstUnpurged)
+		if listKey == nil {
+			break
+		}
+		for ; len(list) > 0; keyLimit-- {
+			w.keyBuffer = appendDataKey(w.keyBuffer[:0], list.readBytes())
 			record := w.stored.readRecord(w.keyBuffer)
 			if record == nil {
 				continue
@@ -134,8 +137,19 @@ func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 				batch.Delete(w.keyBuffer)
 			}
 		}
-		batch.Delete(lists.Key())
-		firstUnpurged = keyspace.Successor(lists.Key())
+		batch.Delete(listKey)
+		firstUnpurged = keyspace.Successor(listKey)
 	}
 	w.unpurged.addStoredLists(w.space, firstUnpurged)
+}
+
+// readExpiredList returns a copy of the first expired purge list from startKey onward, or nil. Like
+// recordReader, it keeps no iterator open for long.
+func (w *itemWriter) readExpiredList(startKey []byte) (key []byte, list decoder) {
+	lists := w.space.NewIterator(startKey, makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
+	defer lists.Close()
+	if !lists.First() {
+		return nil, nil
+	}
+	return bytes.Clone(lists.Key()), bytes.Clone(lists.Value())
 }
