@@ -105,14 +105,16 @@ func TestFullClientWindowHoldsOnlyNewTxns(t *testing.T) {
 	h.advance(time.Millisecond)
 	require.False(t, first.isDone)
 
-	h.answer(committedResponse, "prewrite@3")
-	committed.expect()
+	h.coordinator.clientWindow.Leave()
+	h.advance(0)
 	first.expect()
 	require.True(t, lazy.NeedsSnapshot())
 	require.False(t, second.isDone, "a transaction is counted before its first step")
 	lazy.Discard(context.Canceled)
 	h.advance(0)
 	second.expect()
+	h.answer(committedResponse, "prewrite@3")
+	committed.expect()
 }
 
 func TestWaitForAShardUsesTheRemainingTime(t *testing.T) {

@@ -13,8 +13,6 @@ const (
 	minTargetLatency = 100 * time.Millisecond
 	// roundTripsPerStep covers a commit, with its waits for batches, on a distant network.
 	roundTripsPerStep = 8
-	// minRoundTripCount samples include one that hardly waited, even if the client started during an overload.
-	minRoundTripCount = 1024
 	// txnsPerNode, in progress in all clients together, fill the batches of a node.
 	txnsPerNode = 512
 	// initialTxnLimit keeps thousands of new clients from flooding the cluster before their first steps end.
@@ -78,6 +76,9 @@ func (w *ClientWindow) EndOracleRequest(startedAt time.Duration, failure *wire.E
 
 // RecordTimestamp records a timestamp that the oracle has just issued.
 func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
+	if w.firstTS == 0 {
+		w.firstTS, w.firstTSAt = ts, w.loop.Now()
+	}
 	if ts <= w.firstTS {
 		return
 	}
@@ -95,7 +96,8 @@ func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
 func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	now := w.loop.Now()
 	target := max(minTargetLatency, w.turnoverTime)
-	if w.roundTripCount >= minRoundTripCount {
+	// A client that joins a busy cluster needs many samples for one that has hardly waited.
+	if w.roundTripCount >= txnsPerNode || w.roundTripCount > 0 && w.latestTurnoverTime == 0 {
 		target = max(target, roundTripsPerStep*w.lowestRoundTrip)
 	}
 	// The bound keeps a few long waits, as for a lock or a failed shard, from lowering the limit.

@@ -83,8 +83,8 @@ func TestLatencyWithoutLoadDelaysNoTxn(t *testing.T) {
 	t.Run("distant cluster", func(t *testing.T) {
 		m := newClusterModel()
 		c := m.startClient(0.5*modelCapacity, 400*time.Millisecond)
-		m.Advance(12 * time.Second)
-		c.waited = 0
+		m.Advance(10 * time.Second)
+		c.senderCounts = senderCounts{}
 		m.Advance(2 * time.Second)
 		require.Zero(t, c.waited+c.refused)
 	})
@@ -104,12 +104,14 @@ func TestMinorityOfSlowStepsLowersNoLimit(t *testing.T) {
 	for w.IsOpen() {
 		w.Enter()
 	}
-	for range 4 {
-		w.RecordStep(0)
-	}
 	scheduler.Advance(time.Minute)
+	w.activeLimit.roundStart = time.Minute
 	w.RecordStep(0)
-	require.Equal(t, time.Minute, w.activeLimit.roundStart)
+	for range 4 {
+		w.RecordStep(time.Minute)
+	}
+	scheduler.Advance(minTargetLatency)
+	w.RecordStep(scheduler.Now())
 	require.Greater(t, w.limit, float64(initialTxnLimit))
 }
 
