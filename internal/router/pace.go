@@ -17,6 +17,8 @@ const (
 	callsPerSearchRound = 8
 	// maxRoundDelay leaves each search a few rounds before its calls time out.
 	maxRoundDelay = 1500 * time.Millisecond
+	// maxBaseLatency bounds Router.baseLatency, and so the time for which a past overload can hide a failure.
+	maxBaseLatency = time.Second
 )
 
 // callRate is a moving average of a router's calls per second.
@@ -36,11 +38,20 @@ func (c *callRate) update(count int, now time.Duration) float64 {
 	return c.value
 }
 
+// recordLatency updates baseLatency with the response to call. Lock waits and a slow node delay only some
+// responses, so the estimate falls at once and rises gradually.
+func (r *Router) recordLatency(call *call) {
+	if r.isClient && !call.isPoll {
+		latency := r.loop.Now() - call.sentAt
+		r.baseLatency = min(latency, (r.baseLatency+latency)/2, maxBaseLatency)
+	}
+}
+
 func (r *Router) getTickInterval() time.Duration {
 	if !r.isClient {
 		return tickInterval
 	}
-	return max(time.Duration(float64(time.Second)/r.callRate.update(0, r.loop.Now())), tickInterval)
+	return max(time.Duration(float64(time.Second)/r.callRate.update(0, r.loop.Now())), tickInterval, r.baseLatency/2)
 }
 
 // getMinRoundDelay divides the budget of pings among the searches in progress.
@@ -52,7 +63,7 @@ func (r *Router) getMinRoundDelay() time.Duration {
 		}
 	}
 	roundRate := max(r.callRate.update(0, r.loop.Now())/callsPerSearchRound, minCallRate)
-	return min(time.Duration(float64(searchCount)/roundRate*float64(time.Second)), maxRoundDelay)
+	return max(min(time.Duration(float64(searchCount)/roundRate*float64(time.Second)), maxRoundDelay), 2*r.baseLatency)
 }
 
 // getSuspicionDelay keeps the clients of a cluster that is slow as a whole from pinging all of its leaders.
@@ -60,5 +71,11 @@ func (r *Router) getSuspicionDelay() time.Duration {
 	if !r.isClient {
 		return suspectAfter
 	}
-	return max(suspectAfter, min(4*r.averageLatency, unreachableAfter-2*suspectAfter))
+	return max(suspectAfter, min(4*r.averageLatency, unreachableAfter-2*suspectAfter), 4*r.baseLatency)
+}
+
+// getUnreachableDelay leaves a search the time for its first round. A client that abandoned its delegate
+// sooner would never get a response from an overloaded cluster.
+func (r *Router) getUnreachableDelay() time.Duration {
+	return max(unreachableAfter, 6*r.baseLatency)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// unreachableAfter is how long a search must fail before its group counts as unreachable.
+// unreachableAfter is the least time for which a search must fail before its group counts as unreachable.
 const unreachableAfter = time.Second
 
 // route is the router's knowledge of one group.
@@ -43,14 +43,14 @@ type route struct {
 	repingTimes      map[string]time.Duration // By the address of a node with an unanswered ping.
 }
 
-// IsUnreachable reports whether no leader of group has answered for a second despite attempts.
+// IsUnreachable reports whether no leader of group has answered for a second or more despite attempts.
 // The router keeps pinging such a group, so the result becomes false without further calls.
 func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 	if int(group) >= len(r.routes) {
 		return false
 	}
 	route := r.routes[group]
-	return route.isSearching && r.loop.Now()-route.awaitedSince >= unreachableAfter
+	return route.isSearching && r.loop.Now()-route.awaitedSince >= r.getUnreachableDelay()
 }
 
 // findRoute returns the route of group, or nil if the cluster map has no such group.

@@ -50,6 +50,7 @@ type Router struct {
 	maps           mapCache
 	timestamps     timestampBatcher
 	averageLatency time.Duration // Of the recent calls.
+	baseLatency    time.Duration // The latency that all recent responses had. 0 unless isClient.
 	callRate       callRate
 	nextTickAt     time.Duration // 0 while the timer is stopped.
 }
@@ -127,11 +128,13 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 	for chunk := range slices.Chunk(responses, prefetchWidth) {
 		r.calls.prefetch(chunk)
 		for _, response := range chunk {
-			switch call := r.calls.find(response.Id); {
-			case call == nil:
-			case call.route == nil:
+			call := r.calls.find(response.Id)
+			if call == nil {
+				continue
+			}
+			if r.recordLatency(call); call.route == nil {
 				r.removeCall(call)(response)
-			default:
+			} else {
 				r.handleGroupResponse(call, address, response)
 			}
 		}

@@ -1,0 +1,53 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/router"
+)
+
+// newOverloadedCluster returns a client whose first calls have each taken 1.5 s.
+func newOverloadedCluster() *fakeCluster {
+	c := newCluster()
+	c.router = router.New(router.Config{Loop: c, Sender: c, IsClient: true})
+	c.router.SetClusterMap(c.clusterMap)
+	c.delay = func() time.Duration { return 750 * time.Millisecond }
+	c.startReads(2)
+	c.Advance(5 * time.Second)
+	return c
+}
+
+func TestClientDoesNotSuspectTheLeaderOfAnOverloadedCluster(t *testing.T) {
+	c := newOverloadedCluster()
+	earlierPingCount := c.countSent(isPing)
+	for range 10 {
+		reads := c.startReads(1)
+		for range 20 {
+			c.Advance(100 * time.Millisecond)
+			require.False(t, c.router.IsUnreachable(1))
+		}
+		requireSuccess(t, reads...)
+	}
+	require.Equal(t, earlierPingCount, c.countSent(isPing))
+}
+
+func TestClientFindsANewLeaderDuringAndAfterAnOverload(t *testing.T) {
+	c := newOverloadedCluster()
+	c.nodes["a"].isUnresponsive = true
+	c.elect("b")
+	reads := c.startReads(1)
+	c.Advance(10 * time.Second)
+	requireSuccess(t, reads...)
+
+	c.delay = func() time.Duration { return oneWayDelay }
+	c.startReads(1)
+	c.Advance(time.Second)
+	c.nodes["a"].isUnresponsive, c.nodes["b"].isUnresponsive = false, true
+	c.elect("c")
+	reads = c.startReads(1)
+	c.Advance(1500 * time.Millisecond)
+	requireSuccess(t, reads...)
+}
