@@ -11,7 +11,7 @@ import (
 )
 
 // A proxy or a firewall can acknowledge and discard the data of a connection, which TCP never notices. A Server
-// therefore answers any data within livenessInterval, with an empty frame if it has nothing else. A Pool that
+// therefore answers any data within two livenessIntervals, with an empty frame if it has nothing else. A Pool that
 // misses this answer opens a second connection as a probe. Only if the peer answers the probe, and still not the
 // first connection, is that one closed: a slow peer or link delays both. See journal/connections.md.
 
@@ -31,12 +31,15 @@ type activity struct {
 	readPhase atomic.Uint64
 	// hasWritten means that a write has begun since the last read ended.
 	hasWritten atomic.Bool
+	// isAnswerDue means that a tick of a Server has found unanswered data, and no write has begun since.
+	isAnswerDue atomic.Bool
 	// answerTimer runs only while hasWritten is true, so that an idle connection wakes no goroutine. It is
 	// nil until tickWhileUnanswered.
 	answerTimer *time.Timer
 }
 
 func (a *activity) recordWrite() {
+	a.isAnswerDue.Store(false)
 	if !a.hasWritten.Swap(true) && a.answerTimer != nil {
 		a.answerTimer.Reset(livenessInterval)
 	}
@@ -86,9 +89,10 @@ func runTicker(ctx context.Context, tick func()) {
 	}
 }
 
-// sendAcknowledgement tells the Pool that its data has arrived, or that the reader is busy.
+// sendAcknowledgement tells the Pool that its data has arrived, or that the reader is busy. It waits for a
+// second tick, or each tick would add a packet for every lone request in progress.
 func (c *acceptedConnection) sendAcknowledgement() {
-	if !c.activity.isPeersTurn() && c.queue.unsentSize.Load() == 0 {
+	if !c.activity.isPeersTurn() && c.queue.unsentSize.Load() == 0 && c.activity.isAnswerDue.Swap(true) {
 		_ = c.finishSend(c.queue.addFields(nil)) // An empty frame is not too large.
 	}
 }
