@@ -13,12 +13,12 @@ import (
 )
 
 // TestRoundTrips counts the sequential round trips of each kind of transaction, in virtual time, with a
-// constant network delay and instant syncs.
+// constant network delay and instant syncs. With one shard per node, a delegate rarely leads a shard that it calls.
 func TestRoundTrips(t *testing.T) {
 	const roundTrip = 3 * time.Millisecond
 	s := newSimulation(1, nil)
 	s.settings = settings{
-		nodeCount: 3, shardCount: 16, loopCount: 1, memoryLimit: 64 << 20,
+		nodeCount: 16, shardCount: 16, loopCount: 1, memoryLimit: 64 << 20,
 		versionRetention: time.Minute, outcomeRetention: time.Hour, reportInterval: time.Second, replaceAfter: time.Hour,
 	}
 	s.network.minLatency, s.network.latency = roundTrip/2, roundTrip/2
