@@ -3,8 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-
-	"github.com/primakv/primakv/internal/prefetch"
 )
 
 // This file holds the entry points of the commit path. They run on the caller's goroutine.
@@ -103,21 +101,11 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	if t.primary == nil {
 		t.primary = placeholderPrimary
 	}
-	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS}
-	m.done = func(err error) {
-		t.canRecycleWrites = t.state == stateCommitted && m.pendingCount == 0
-		done(err)
-	}
+	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS, done: done}
 	m.prepared.ID, m.validations = t.getID(), t.planValidations(t.planEarlyRead())
 	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)
 	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown
-	writes := t.keys.writes
-	t.coordinator.loop.Post(func() {
-		prefetch.Object(m)
-		prefetch.Object(t)
-		writes.prefetch()
-		m.start()
-	})
+	t.coordinator.loop.Post(m.start)
 	return m
 }

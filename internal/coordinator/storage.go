@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/prefetch"
 )
 
 // The chunks of a slab start with room for a typical transaction and double up to maxChunkGrowth times that.
@@ -59,16 +58,6 @@ func (t *Txn) RecycleWrites() {
 	s.conditionLists.reset()
 	s.participants.reset()
 	freeWriteStorage.Put(s)
-}
-
-// prefetch overlaps the cache misses of the loop, which encodes what another goroutine has written.
-func (s *writeStorage) prefetch() {
-	prefetch.Slice(s.participants.chunk)
-	prefetch.Slice(s.mutationLists.chunk)
-	prefetch.Slice(s.mutations.chunk)
-	prefetch.Slice(s.conditionLists.chunk)
-	prefetch.Slice(s.conditions.chunk)
-	prefetch.Slice(s.bytes.chunk)
 }
 
 // slab allocates slices from chunks, and keeps the latest chunk for reuse.

@@ -22,10 +22,3 @@ func Bytes(data []byte) {
 		Range(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxBytes))
 	}
 }
-
-// Slice loads all of elements.
-func Slice[T any](elements []T) {
-	if len(elements) > 0 {
-		Range(unsafe.Pointer(&elements[0]), len(elements)*int(unsafe.Sizeof(elements[0])))
-	}
-}

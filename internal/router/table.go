@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/prefetch"
 )
 
 // A request ID consists of the prefix (8 bits), a sequence number (36 bits) and the index of its
@@ -23,10 +22,11 @@ const (
 
 // callTable holds the pending calls.
 type callTable struct {
-	prefix    uint8
-	sequence  uint64  // In [1, maxSequence] once a call was added, so that no ID is 0.
-	slots     []*call // A slot is free if its request is nil.
-	freeSlots []uint32
+	prefix      uint8
+	sequence    uint64  // In [1, maxSequence] once a call was added, so that no ID is 0.
+	slots       []*call // A slot is free if its request is nil.
+	freeSlots   []uint32
+	prefetchSum int // Keeps the compiler from removing the loads of prefetch.
 }
 
 func (t *callTable) count() int { return len(t.slots) - len(t.freeSlots) }
@@ -60,22 +60,15 @@ func (t *callTable) find(id uint64) *call {
 	return nil
 }
 
-// prefetch loads responses, their calls and their requests, so that the cache misses overlap.
+// prefetch loads both ends of the calls of responses, so that their cache misses overlap.
 func (t *callTable) prefetch(responses []*wire.Response) {
-	for _, response := range responses {
-		prefetch.Object(response)
-	}
+	sum := 0
 	for _, response := range responses {
 		if index := int(response.Id % maxCalls); index < len(t.slots) && IDPrefixOf(response) == t.prefix {
-			prefetch.Object(t.slots[index])
-			prefetch.Object(response.GetStatus())
+			sum += int(t.slots[index].id) + t.slots[index].resendCount
 		}
 	}
-	for _, response := range responses {
-		if call := t.find(response.Id); call != nil {
-			prefetch.Object(call.request)
-		}
-	}
+	t.prefetchSum = sum
 }
 
 // remove frees the slot of removed, which the next add may reuse.

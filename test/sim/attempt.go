@@ -201,6 +201,7 @@ func (a *attempt) commitReads() {
 func (a *attempt) commit() coordinator.Task {
 	invoked := a.scheduler.Now()
 	return a.txn.Commit(a.newCompletion(func() {
+		a.txn.RecycleWrites()
 		a.sim.recordReport(a.txn.ID(), invoked, history.Committed, a.txn.Prepared().CommitTS)
 		a.scheduler.After(time.Nanosecond, a.readAfterCommit) // The history treats equal times as concurrent.
 	}))
