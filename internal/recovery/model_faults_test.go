@@ -71,7 +71,7 @@ func (m *modelSearch) returnToOtherHost(s *modelState, id int) {
 // A stale copy may hold any log that has existed, with no vote or with any that the replica has granted.
 func (m *modelSearch) loseDisk(s *modelState, id int) {
 	r := &s.replicas[id]
-	if !m.mayLoseDisk(s, id) {
+	if m.hasOnlyReturns || !m.mayLoseDisk(s, id) {
 		return
 	}
 	startOn := func(disk modelDisk, step modelStep) {

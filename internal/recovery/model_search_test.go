@@ -30,6 +30,8 @@ type modelSearch struct {
 	configurations []string // The voters before and after each change, one digit per replica. "12&123" is a joint configuration.
 	limits         modelBudget
 	mutant         modelMutant
+	// hasOnlyReturns limits the losses to returnToOtherHost.
+	hasOnlyReturns bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -38,15 +40,15 @@ type modelSearch struct {
 	violation    string      // Empty, or the steps to the first violation.
 }
 
-// searchModel starts with replica 1 as the leader of term 1, and its first entry in every log.
-func searchModel(configurations []string, limits modelBudget, mutant modelMutant) (stateCount int, violation string) {
-	if mutant == changeIsASingleStep {
-		configurations = slices.DeleteFunc(configurations, func(voters string) bool { return strings.Contains(voters, "&") })
+// run starts with replica 1 as the leader of term 1, and its first entry in every log.
+func (m *modelSearch) run() (stateCount int, violation string) {
+	if m.mutant == changeIsASingleStep {
+		m.configurations = slices.DeleteFunc(m.configurations, func(voters string) bool { return strings.Contains(voters, "&") })
 	}
-	m := &modelSearch{configurations: configurations, limits: limits, mutant: mutant, seed: maphash.MakeSeed(), fingerprints: map[uint64]struct{}{}}
+	m.seed, m.fingerprints = maphash.MakeSeed(), map[uint64]struct{}{}
 	var initial modelState
 	initial.terms[1] = modelTerm{entries: [maxModelIndex + 1]modelEntry{1: {term: 1}}, lastIndex: 1, commit: 1}
-	for configuration, voters := range configurations {
+	for configuration, voters := range m.configurations {
 		for _, digit := range strings.ReplaceAll(voters, "&", "") {
 			r := &initial.replicas[digit-'1']
 			r.membership, r.modelDisk = r.membership|1<<configuration, modelDisk{term: 1, last: logPosition{1, 1}}

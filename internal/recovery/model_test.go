@@ -100,8 +100,6 @@ var largeModelCases = []modelCase{
 	{"1234", modelBudget{2, 0, 0, 1, 1}, nil},
 	{"12345", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123", modelBudget{2, 0, 1, 1, 1}, nil},
-	{"12345", modelBudget{1, 0, 1, 1, 1}, nil},
-	{"12345", modelBudget{2, 0, 0, 1, 1}, nil},
 	{"123 123&1234", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"12 12&123 123", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123 123&12 12", modelBudget{1, 0, 0, 1, 1}, nil},
@@ -117,12 +115,26 @@ func TestModel(t *testing.T) {
 		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
 			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
 				t.Parallel()
-				stateCount, violation := searchModel(strings.Fields(test.configurations), test.limits, mutant)
+				search := modelSearch{configurations: strings.Fields(test.configurations), limits: test.limits, mutant: mutant}
+				stateCount, violation := search.run()
 				t.Logf("%d states\n%s", stateCount, violation)
 				require.Equal(t, mutant == noMutant, violation == "")
 				expectsDeadlock := mutant == emptyReplicaIsOnlyALearner || mutant == emptyVoterReturnsAsALearner
 				require.Equal(t, expectsDeadlock, strings.HasSuffix(violation, deadlockViolation))
 			})
 		}
+	}
+}
+
+// With every kind of loss, these limits give too many states.
+func TestModelOfFiveVotersWithAReturnToAFormerHost(t *testing.T) {
+	if !*isModelLarge {
+		t.Skip("requires -large-model")
+	}
+	for _, mutant := range []modelMutant{noMutant, rejoinRaisesNoFence} {
+		search := modelSearch{configurations: []string{"12345"}, limits: modelBudget{1, 1, 1, 1, 1}, mutant: mutant, hasOnlyReturns: true}
+		stateCount, violation := search.run()
+		t.Logf("%s: %d states\n%s", mutant, stateCount, violation)
+		require.Equal(t, mutant == noMutant, violation == "")
 	}
 }
