@@ -86,9 +86,7 @@ func (p *Pebble) buildOptions() *pebble.Options {
 // findSpanEnd ends each table where the space or the first byte of the key changes. Keys that are
 // appended in order then overlap no older table, and a deleted range covers whole tables, so neither
 // makes a compaction rewrite other data. A damaged table also affects only one space.
-//
-// A table starts exactly at such a boundary when a range deletion crosses it. Above the mirrored keys,
-// that table extends to the end of the space, or the deletion could write 256 tables.
+// A range deletion writes one table for each first byte that it covers.
 func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	if len(storedKey) <= prefixSize {
 		return policy, slices.Concat(storedKey, []byte{0}), nil
@@ -97,7 +95,7 @@ func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err er
 	switch {
 	case storedKey[prefixSize-1] == mirrorTag:
 		return policy, getSpaceRegion(id).end, nil
-	case firstByte == math.MaxUint8, firstByte > 0 && len(storedKey) == prefixSize+1:
+	case firstByte == math.MaxUint8:
 		return policy, encodeEnd(id, nil), nil
 	}
 	return policy, encodeKey(id, []byte{firstByte + 1}), nil

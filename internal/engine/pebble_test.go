@@ -178,7 +178,7 @@ func TestFlushSplitsTablesByPrefix(t *testing.T) {
 	defer func() { require.NoError(t, engine.Close()) }()
 	for id := range SpaceID(2) {
 		batch := engine.Space(id).NewBatch()
-		for _, key := range []string{"a1", "a2", "b1", "\xff1", "\xff2"} {
+		for _, key := range []string{"a", "a2", "b1", "\xff1", "\xff2"} {
 			batch.Set([]byte(key), nil)
 		}
 		batch.Commit()

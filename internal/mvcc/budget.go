@@ -22,9 +22,10 @@ type Budget struct {
 	segmentSize int
 	// segmentLimit is the segment count from which a store evicts although memory remains. Each large
 	// value has a segment, and checkpoints bound those that cannot be evicted far below the other half.
-	segmentLimit int
-	usage        atomic.Int64
-	storeCount   atomic.Int64
+	segmentLimit    int
+	usage           atomic.Int64
+	storeCount      atomic.Int64
+	checkpointCount atomic.Int64 // In progress.
 }
 
 // NewBudget returns a budget of limit bytes. Usage exceeds the limit temporarily when writes

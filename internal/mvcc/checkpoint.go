@@ -22,7 +22,9 @@ func (s *Store) pinsMoreThan(limit int) bool {
 
 // NeedsCheckpoint reports that a checkpoint should begin, to release memory or disk space or to limit its size.
 func (s *Store) NeedsCheckpoint() bool {
-	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || s.cleanup.isDue(s.safePoint))
+	// Deletions expire in all stores at once, so these checkpoints run one at a time.
+	isCleanupDue := s.cleanup.isDue(s.safePoint) && s.budget.checkpointCount.Load() == 0
+	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || isCleanupDue)
 }
 
 // IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
@@ -37,6 +39,7 @@ func (s *Store) IsFull() bool {
 func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end func()) {
 	s.isCheckpointing = true
 	s.checkpointCount++
+	s.budget.checkpointCount.Add(1)
 	s.cleanup.beginCheckpoint(s.safePoint)
 	estimatedSize := s.getUnstoredBytes() + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
@@ -63,6 +66,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	end = func() {
 		s.isCheckpointing, s.lastDeferral = false, items.deferral
 		s.endedCheckpointCount++
+		s.budget.checkpointCount.Add(-1)
 		s.cleanup.storedTS = items.unpurged.getCleanupTS()
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()

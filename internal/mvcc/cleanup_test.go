@@ -82,3 +82,18 @@ func TestScanLoadsNoKeysThatCachedTombstonesHide(t *testing.T) {
 		require.LessOrEqual(t, pauseCount, 3*keyCount/maxUnproductiveSteps, "%+v", options)
 	}
 }
+
+func TestCleanupWaitsForTheCheckpointsOfOtherStores(t *testing.T) {
+	store, _ := openStoreWithStoredKeys(ampleLimit, minCleanupKeys)
+	for index := range minCleanupKeys {
+		store.Delete(formatKey(index), 2)
+	}
+	store.SetSafePoint(2)
+	other, _ := Open(newCountingSpace(), store.budget)
+	runCheckpoint(other)
+	require.True(t, store.NeedsCheckpoint())
+	other.BeginCheckpoint(nil)
+	require.False(t, store.NeedsCheckpoint())
+	other.Close()
+	require.True(t, store.NeedsCheckpoint())
+}

@@ -1,6 +1,10 @@
 package mvcc
 
-import "github.com/primakv/primakv/internal/engine"
+import (
+	"bytes"
+
+	"github.com/primakv/primakv/internal/engine"
+)
 
 // seeksPerIterator keeps iterators short-lived. An open one retains flushed memtables, which Pebble
 // subtracts from its block cache. See journal/mass-deletion.md.
@@ -11,15 +15,23 @@ type recordReader struct {
 	space     engine.Space
 	iterator  engine.Iterator
 	seekCount int
+	wasFound  bool // The previous key.
 }
 
-// readRecord returns the record of dataKey, which is valid until the next call, or nil.
-func (r *recordReader) readRecord(dataKey []byte) []byte {
+// readRecord returns the record of dataKey, which is valid until the next call, or nil. next is the
+// state that replaces it.
+func (r *recordReader) readRecord(dataKey []byte, next keyState) []byte {
 	if r.seekCount%seeksPerIterator == 0 {
 		r.close()
 		r.iterator = newDataIterator(r.space, keyRange{})
 	}
-	if r.seekCount++; !r.iterator.SeekExact(dataKey) {
+	if r.seekCount++; r.wasFound && !next.isLive {
+		// Deleted keys tend to be adjacent, and Bloom filters then only add work.
+		r.wasFound = r.iterator.SeekGE(dataKey) && bytes.Equal(r.iterator.Key(), dataKey)
+	} else {
+		r.wasFound = r.iterator.SeekExact(dataKey)
+	}
+	if !r.wasFound {
 		return nil
 	}
 	return r.iterator.Value()

@@ -79,6 +79,9 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 func (s *Store) Close() {
 	s.budget.usage.Add(-s.reportedBytes)
 	s.budget.storeCount.Add(-1)
+	if s.isCheckpointing {
+		s.budget.checkpointCount.Add(-1)
+	}
 }
 
 // SetSafePoint allows the store to drop the versions that only reads below ts would see. It ignores

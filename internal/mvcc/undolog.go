@@ -202,7 +202,8 @@ func (u *undoLog) getFirstStoredNumber() uint64 {
 
 func (c undoCheckpoint) write(batch engine.Batch) {
 	if c.deleteFrom < c.keepFrom {
-		batch.DeleteRange(makeChunkKey(c.deleteFrom), makeChunkKey(c.keepFrom))
+		// Pebble drops a table without a compaction only if one deletion covers all of it.
+		batch.DeleteRange(makeChunkKey(0), makeChunkKey(c.keepFrom))
 	}
 	for _, chunk := range c.chunks {
 		batch.Set(makeChunkKey(chunk.number), chunk.data)

@@ -88,13 +88,13 @@ func (w *itemWriter) writeBack(batch engine.Batch, current *item) {
 	current.mayBeStored = !current.isExpired(w.safePoint)
 	if !current.mayBeStored {
 		// Most blind writes create their key, and a failed lookup costs less than a deletion.
-		if current.blindWrite == 0 || w.stored.readRecord(w.keyBuffer) != nil {
+		if current.blindWrite == 0 || w.stored.readRecord(w.keyBuffer, current.state()) != nil {
 			batch.Delete(w.keyBuffer)
 		}
 		return
 	}
 	if needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo; needsBase {
-		if base := w.stored.readRecord(w.keyBuffer); base != nil && decodeKeyState(base).undo < current.blindWrite {
+		if base := w.stored.readRecord(w.keyBuffer, current.state()); base != nil && decodeKeyState(base).undo < current.blindWrite {
 			batch.Set(makeBaseKey(current.blindWrite), base)
 		}
 	}
@@ -129,7 +129,7 @@ func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 		}
 		for ; len(list) > 0; keyLimit-- {
 			w.keyBuffer = appendDataKey(w.keyBuffer[:0], list.readBytes())
-			record := w.stored.readRecord(w.keyBuffer)
+			record := w.stored.readRecord(w.keyBuffer, keyState{})
 			if record == nil {
 				continue
 			}
