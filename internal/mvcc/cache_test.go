@@ -45,8 +45,8 @@ func TestEmptyLeafMovesWithinItsPool(t *testing.T) {
 	}
 	last := c.ordered.seekLast()
 	last.leaf().node.truncate(0)
-	unused := new(node)
+	unused := c.ordered.leaves.getLeaf(leafID{})
 	c.ordered.freeLeaf(unused)
 	parent := last.path[last.leafLevel-1]
-	require.Same(t, unused, parent.node.interior().children[parent.index])
+	require.Same(t, unused, parent.node.getChild(parent.index))
 }

@@ -80,7 +80,7 @@ func (c *cursor) advanceSkipping(step direction, threshold Timestamp) bool {
 			return true
 		}
 		level++
-		child := n.interior().children[index]
+		child := n.getChild(index)
 		if c.path[level] = (pathElement{child, -1}); step == backward {
 			c.path[level].index = child.count
 		}

@@ -107,8 +107,8 @@ func (n *node) countLeaves() (leafCount int) {
 	if n.isLeaf() {
 		return 1
 	}
-	for _, child := range n.interior().children[:n.count] {
-		leafCount += child.countLeaves()
+	for index := range n.count {
+		leafCount += n.getChild(index).countLeaves()
 	}
 	return leafCount
 }

@@ -3,13 +3,15 @@ package mvcc
 import "slices"
 
 // The leaves of an orderedIndex share large allocations, because the duration of a garbage collection
-// grows with the number of objects. See journal/loop-stalls.md.
+// grows with the number of objects and pointers. See journal/loop-stalls.md.
 
 const (
 	maxSlabLength = 256
 	// slabGrowthDivisor limits a new slab to this fraction of the leaves, so that a small index stays small.
 	slabGrowthDivisor = 16
 )
+
+type leafID struct{ slab, index uint32 }
 
 // leafPool is a stack of leaves, which do not move when it grows.
 type leafPool struct {
@@ -20,6 +22,8 @@ type leafPool struct {
 
 func (p *leafPool) getLastSlab() *[]node { return &p.slabs[len(p.slabs)-1] }
 
+func (p *leafPool) getLeaf(id leafID) *node { return &p.slabs[id.slab][id.index] }
+
 func (p *leafPool) allocate() *node {
 	if len(p.slabs) == 0 || len(*p.getLastSlab()) == cap(*p.getLastSlab()) {
 		if p.spare == nil {
@@ -29,7 +33,7 @@ func (p *leafPool) allocate() *node {
 	}
 	p.leafCount++
 	slab := p.getLastSlab()
-	*slab = append(*slab, node{})
+	*slab = append(*slab, node{id: leafID{slab: uint32(len(p.slabs) - 1), index: uint32(len(*slab))}})
 	return &(*slab)[len(*slab)-1]
 }
 
@@ -47,28 +51,26 @@ func (p *leafPool) pop() *node {
 
 // freeLeaf moves the pool's last leaf to unused, which is no longer in the tree.
 func (o *orderedIndex) freeLeaf(unused *node) {
-	if last := o.leaves.pop(); last != unused {
+	if last, id := o.leaves.pop(), unused.id; last != unused {
 		*unused = *last
-		*o.findReference(&o.root, last) = unused
+		unused.id = id
+		*o.findReference(o.root, last) = id
 	}
 }
 
-// findReference returns the pointer to leaf in the subtree of *reference, or nil. An empty leaf has no
+// findReference returns where a descendant of n, or n, holds the ID of leaf, or nil. An empty leaf has no
 // key to search for, but is rare: it remains only if it has no sibling to merge with.
-func (o *orderedIndex) findReference(reference **node, leaf *node) **node {
-	n := *reference
+func (o *orderedIndex) findReference(n, leaf *node) *leafID {
 	switch {
-	case n == leaf:
-		return reference
 	case n.height == 1:
-		if index := slices.Index(n.interior().children[:], leaf); index >= 0 {
-			return &n.interior().children[index]
+		if index := slices.Index(n.interior().leaves[:n.count], leaf.id); index >= 0 {
+			return &n.interior().leaves[index]
 		}
 	case leaf.count > 0:
-		return o.findReference(&n.interior().children[o.findFloor(n, o.getKey(leaf, 0))], leaf)
+		return o.findReference(n.getChild(o.findFloor(n, o.getKey(leaf, 0))), leaf)
 	default:
 		for index := range n.count {
-			if found := o.findReference(&n.interior().children[index], leaf); found != nil {
+			if found := o.findReference(n.getChild(index), leaf); found != nil {
 				return found
 			}
 		}

@@ -20,6 +20,7 @@ const (
 type node struct {
 	height int // 0 in a leaf. Any other node is the first field of an interiorNode.
 	count  int
+	id     leafID // Of a leaf.
 
 	// The keys of all elements start with the prefix, and heads holds their next 8 bytes, so a
 	// search rarely reads a key.
@@ -39,15 +40,18 @@ type node struct {
 
 type interiorNode struct {
 	node
-	children    [nodeCapacity]*node
+	// Above height 1 the children are in interiors. Leaves are too many to have a pointer each.
+	interiors   [nodeCapacity]*node
+	pool        *leafPool
 	lowerBounds packedKeys // Inclusive.
+	leaves      [nodeCapacity]leafID
 }
 
 func (o *orderedIndex) newNode(height int) *node {
 	if height == 0 {
 		return o.leaves.allocate()
 	}
-	return &(&interiorNode{node: node{height: height}}).node
+	return &(&interiorNode{node: node{height: height}, pool: &o.leaves}).node
 }
 
 func (n *node) isLeaf() bool { return n.height == 0 }
@@ -55,15 +59,30 @@ func (n *node) isLeaf() bool { return n.height == 0 }
 // interior requires that n is not a leaf.
 func (n *node) interior() *interiorNode { return (*interiorNode)(unsafe.Pointer(n)) }
 
+func (n *node) getChild(index int) *node {
+	if n.height == 1 {
+		return n.interior().pool.getLeaf(n.interior().leaves[index])
+	}
+	return n.interior().interiors[index]
+}
+
+func (n *node) setChild(index int, child *node) {
+	if n.height == 1 {
+		n.interior().leaves[index] = child.id
+	} else {
+		n.interior().interiors[index] = child
+	}
+}
+
 // prefetchChild returns a child and starts to load it, because an access reads several of its
 // arrays, each at an index that depends on the previous one.
 func (n *node) prefetchChild(index int) *node {
-	child := n.interior().children[index]
+	child := n.getChild(index)
 	if n.height == 1 {
 		prefetch.Range(unsafe.Pointer(child), int(unsafe.Sizeof(*child)))
 	} else {
 		prefetch.Range(unsafe.Pointer(child), int(unsafe.Offsetof(child.emptySince)))
-		prefetch.Range(unsafe.Pointer(&child.interior().children), int(unsafe.Sizeof(child.interior().children)))
+		prefetch.Object(&child.interior().leaves) // The few higher nodes stay cached.
 	}
 	return child
 }
@@ -154,7 +173,8 @@ func (n *node) copyElements(index int, source *node, start, end int) {
 	copy(n.heads[index:], source.heads[start:end])
 	copy(n.emptySince[index:], source.emptySince[start:end])
 	if !n.isLeaf() {
-		copy(n.interior().children[index:], source.interior().children[start:end])
+		copy(n.interior().interiors[index:], source.interior().interiors[start:end])
+		copy(n.interior().leaves[index:], source.interior().leaves[start:end])
 		n.interior().lowerBounds.copyKeys(index, &source.interior().lowerBounds, start, end)
 	} else {
 		copy(n.slots[index:], source.slots[start:end])
@@ -174,7 +194,7 @@ func (n *node) closeElement(index int) {
 
 func (n *node) truncate(count int) {
 	if !n.isLeaf() {
-		clear(n.interior().children[count:n.count])
+		clear(n.interior().interiors[count:n.count])
 		clear(n.interior().lowerBounds.spans[count:n.count])
 	}
 	n.count = count

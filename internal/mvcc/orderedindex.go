@@ -53,7 +53,7 @@ func (o *orderedIndex) seekFloor(key []byte) cursor {
 
 func (o *orderedIndex) seekLast() (position cursor) {
 	n := o.root
-	for ; !n.isLeaf(); n = n.interior().children[n.count-1] {
+	for ; !n.isLeaf(); n = n.getChild(n.count - 1) {
 		position.path[position.leafLevel] = pathElement{n, n.count - 1}
 		position.leafLevel++
 	}
@@ -77,14 +77,15 @@ func (o *orderedIndex) insert(position *cursor, slot slotID, gapSince Timestamp)
 			continue
 		}
 		root := o.newNode(o.root.height + 1)
-		root.interior().children[0], root.emptySince[0], root.count = o.root, never, 1
+		root.setChild(0, o.root)
+		root.emptySince[0], root.count = never, 1
 		o.root = root
 		o.splitChild(root, 0)
 	}
 }
 
 func (o *orderedIndex) splitChild(parent *node, index int) {
-	left, right := parent.interior().children[index], o.newNode(parent.height-1)
+	left, right := parent.getChild(index), o.newNode(parent.height-1)
 	right.count = nodeCapacity / 2
 	right.copyElements(0, left, nodeCapacity/2, nodeCapacity)
 	left.truncate(nodeCapacity / 2)
@@ -93,7 +94,7 @@ func (o *orderedIndex) splitChild(parent *node, index int) {
 	o.updatePrefix(right)
 
 	parent.openElement(index + 1)
-	parent.interior().children[index+1] = right
+	parent.setChild(index+1, right)
 	parent.interior().lowerBounds.set(index+1, o.getKey(right, 0))
 	parent.emptySince[index+1] = never
 	o.setHead(parent, index+1)
@@ -113,11 +114,11 @@ func (o *orderedIndex) remove(position *cursor) {
 			unusedLeaf = unused
 		}
 	}
-	for !o.root.isLeaf() && o.root.count == 1 {
-		o.root = o.root.interior().children[0]
-	}
 	if unusedLeaf != nil {
 		o.freeLeaf(unusedLeaf)
+	}
+	for !o.root.isLeaf() && o.root.count == 1 {
+		o.root = o.root.getChild(0)
 	}
 }
 
@@ -127,7 +128,7 @@ func (o *orderedIndex) mergeChildren(parent *node, index int) *node {
 	if index < 0 || index+1 >= parent.count {
 		return nil
 	}
-	left, right := parent.interior().children[index], parent.interior().children[index+1]
+	left, right := parent.getChild(index), parent.getChild(index+1)
 	if left.count > 0 && right.count > 0 && left.count+right.count > nodeCapacity*7/8 {
 		return nil
 	}
