@@ -62,6 +62,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 		w := &c.workers[index]
 		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare})
 	}
+	c.startBalancer()
 	return c, nil
 }
 

@@ -31,7 +31,10 @@ func (c *Client) startWorkers(endpoints []string) {
 		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index), IsClient: true}
 		c.workers[index] = worker{loop: loop, router: router.New(config)}
 	}
-	// The balancer uses every worker.
+}
+
+// startBalancer requires the coordinators of all workers.
+func (c *Client) startBalancer() {
 	firstLoop := c.workers[0].loop
 	firstLoop.Post(func() { firstLoop.SetBatchRecorder(c.balancer.recordBatch) })
 }
@@ -40,10 +43,14 @@ func (c *Client) chooseCoordinator() *coordinator.Coordinator {
 	return c.workers[c.balancer.chooseWorker()].coordinator
 }
 
-// prepareWorker passes on the cluster map, because all nodes may have been replaced while the worker was idle.
+// prepareWorker passes on the first worker's cluster map and limit, because those of an idle worker are outdated.
 func (c *Client) prepareWorker(index uint32) {
-	w, clusterMap := &c.workers[index], c.workers[0].router.ClusterMap()
-	w.loop.Post(func() { w.router.SetClusterMap(clusterMap) })
+	w, first := &c.workers[index], &c.workers[0]
+	clusterMap, limit := first.router.ClusterMap(), first.coordinator.GetClientWindow().GetLimit()
+	w.loop.Post(func() {
+		w.router.SetClusterMap(clusterMap)
+		w.coordinator.GetClientWindow().SetLimit(limit)
+	})
 }
 
 // setYielding trades a goroutine switch per batch for larger batches, and so fewer system calls.

@@ -174,6 +174,9 @@ func (c *Coordinator) CheckLoad(timeout time.Duration) (mustWait bool, err error
 	return mustWait, err
 }
 
+// GetClientWindow returns the window of the coordinator's transactions, which is confined to its loop.
+func (c *Coordinator) GetClientWindow() *loadcontrol.ClientWindow { return c.clientWindow }
+
 // WaitToStart may follow BeginLazily. Its done is like that of Begin.
 func (t *Txn) WaitToStart(done func(error)) {
 	t.coordinator.loop.Post(func() { t.start(done) })

@@ -110,6 +110,15 @@ func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	}
 }
 
+// GetLimit returns the number of transactions that may be in progress.
+func (w *ClientWindow) GetLimit() float64 { return w.limit }
+
+// SetLimit replaces the limit, which must be at least 1. It continues to adapt.
+func (w *ClientWindow) SetLimit(limit float64) {
+	w.activeLimit.value = limit
+	w.setLimit(limit)
+}
+
 // Wait is Gate.Wait.
 func (w *ClientWindow) Wait(timeout time.Duration, start func(*wire.Error)) {
 	w.Gate.Wait(timeout, start)
@@ -127,8 +136,7 @@ func (w *ClientWindow) scheduleStallCheck() {
 // application code, for one that has not started. If they wait for the oracle, that one could not help.
 func (w *ClientWindow) checkStall() {
 	if !w.hasStepEnded && w.pendingRequestCount == 0 {
-		w.activeLimit.value = max(w.activeLimit.value, 2*float64(w.inFlightCount))
-		w.setLimit(w.activeLimit.value)
+		w.SetLimit(max(w.limit, 2*float64(w.inFlightCount)))
 	}
 	w.isCheckScheduled = false
 	w.scheduleStallCheck()
