@@ -262,3 +262,30 @@ With it, that search ended unfinished under a limit of 7 GiB, with no violation.
 Five voters with markers were searched only with one campaign and no plain restart; the next larger case did not finish in 15 minutes.
 
 The mutant of bug 6, an empty vote without a probe, found no violation in 33 million states under joint consensus, and was dropped. The product probes every voter alike.
+
+## Progress, and fewer states with markers
+
+Each state must now also allow a commit without an operator: see [learner-only-return.md](learner-only-return.md). The check assumes the most favourable commit index, and has no timers, so
+it finds a missing quorum but no livelock.
+
+The order of replicas was already ignored, so symmetry had nothing more to give. States differed in values that no later step reads: a former host once the limits allow no return, and all fences once nothing is
+resumed or can become so. `normalizeMarkers` clears those. In each of these cases, clearing them in every state of the unreduced search gave exactly as many states as the reduced search.
+
+| voters | campaigns, commands, restarts, losses, resumes | unreduced | reduced |
+| --- | --- | ---: | ---: |
+| 12 | 2, 1, 1, 2, 2 | 8,811,259 | 2,699,607 |
+| 123 | 1, 0, 1, 1, 1 | 964,405 | 260,091 |
+| 1234 | 1, 0, 1, 1, 1 | 8,607,609 | 1,435,363 |
+| 12345 | 1, 0, 0, 1, 1 | 4,208,193 | 1,033,938 |
+
+Also clearing the fence of each vote that is not resumed removed 40 of those 1,435,363 states, and was not kept.
+
+These are the two searches that had not finished:
+
+| voters | campaigns, commands, restarts, losses, resumes | result |
+| --- | --- | --- |
+| 123 | 2, 0, 1, 1, 1 | Passes: 19,379,725 states in 98 s. |
+| 12345 | 1, 1, 1, 1, 1, where the loss is a return to a former host | Passes: 12,008,846 states in 108 s. Without the fence, an entry is lost after 54,509. |
+| 12345 | 1, 0, 1, 1, 1 and 2, 0, 0, 1, 1, with every kind of loss | **Still unfinished.** Each was stopped after 45 CPU minutes and 10 GB, with no violation. |
+
+The bound keeps what the smaller search of five voters lacked: without a plain restart, no replica has a former host. `-large-model` now searches 333 million states in about 45 CPU minutes, and all pass both checks.

@@ -1,5 +1,7 @@
 # Fewer rules for lost state
 
+[raft-input.md](raft-input.md) and [learner-only-return.md](learner-only-return.md) continue this entry.
+
 ## Problem
 
 The layer had 813 lines, 17 documented rules and 10 of the 21 Raft message types, and every review found bugs in it. Of its 29 bugs, 11 came from configurations of 2 or 4 voters,

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 40 CPU minutes")
+var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 45 CPU minutes")
 
 // modelMutant names what a search assumes in place of one rule.
 type modelMutant string
