@@ -92,7 +92,7 @@ outage, every transaction with its primary there would keep its other locks, on 
 
 ## The claim: not shortened
 
-These options were only reasoned about. Each saves one of 7 round trips.
+These options were only reasoned about. Each saves one of 7 round trips. The second was built later: see [early-reads.md](early-reads.md).
 
 | option | objection |
 | --- | --- |
