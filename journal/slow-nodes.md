@@ -112,6 +112,31 @@ Alternating with them, a leader's cache of 2 MiB instead of 128 KiB gave 14, 19;
 The healthy rate did not change measurably. With 3 nodes and 512 workers on 32 cores, four alternating runs gave 35,100 to 39,900 txn/s
 (median 36,700) before a90cd7c, and 33,000 to 44,400 (median 36,000) with it.
 
+## The misses again
+
+After [leadership-stability.md](leadership-stability.md), `benchmarks/interference.sh` ran on 20 CPUs of a machine whose disk other work shared.
+No transaction failed. Cells give p99 before the fault and from 3 s after its start, in ms.
+
+| scenario | runs |
+| --- | --- |
+| `slow-sync` on 3 nodes | 15.6, 14.5; 9.7, 15.5; **205**, 13.1 |
+| `short-pauses` | 11.5, 15.7; 12.3, 11.9; 11.7, 13.1 |
+| `no-interference` | 13.7, 12.8 |
+
+**Neither miss recurred, so their cause is not established.** The guess was a burst of appends each time the slow follower answers. With data in memory,
+p99 per 20 ms showed no such period: 6 to 16 ms under slow syncs and 7 to 17 under pauses. The bold figure precedes its fault, so this
+machine has stalls that exceed both misses without any fault.
+
+Simulated packet loss missed 3 s in 1 of 360 runs at fe57aa4 (3.1 s) and in none of 360 afterward (at worst 2.96 s), which is no significant difference.
+In 300 more runs on 3 nodes, the median was 1.2 s and the worst 2.3 s. The tail has two parts. The last election takes up to 2.3 s, if
+retransmission timeouts happen to be few. A client that delegates to the lossy node then stays slow for up to 1.4 s longer than a direct one,
+probably because its suspicion delay grows with its latency. Neither was changed.
+
+The test's own bound of 1 s after a power loss on the oracle's node is missed on 3 nodes by 3 of 60 seeds at fe57aa4 and by 4 now, at worst with 1.15 s.
+
+The new scenario `slow-lookup` failed at once. The transport allowed a lookup 10 s, but the router gave each seed 1 s and discarded later
+answers, so `Open` with six seeds timed out before it asked one again. It now accepts them.
+
 ## Not done
 
 - A new leader moves the oracle past its predecessor's read lease, which makes the other shards renew theirs. Handing the lease
