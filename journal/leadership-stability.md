@@ -46,7 +46,7 @@ mechanism and not the fleet's figures.
 | --- | --- | --- |
 | 24 nodes and 8 shards, every leader short of CPU, 30 s | 103, 102, 103 | 0 in 8 seeds |
 | 12 nodes, of which 3 others every 8 s have 1.9 times the round trip while they lead, 40 s | 67, 27, 62 | 0 in 8 seeds |
-| one shard that overloads whichever of 3 nodes leads it | 20 to 23 from 40 to 80 s | 4 to 8 in 5 seeds; 6 to 12 from 160 to 320 s |
+| one shard that overloads whichever of 3 nodes leads it | 20 to 23 from 40 to 80 s | 4 to 12 in 24 seeds; 6 to 13 from 160 to 320 s |
 | 3 saturated nodes, one with six times the delay | 3 in each of 8 seeds, without rule 5 | 0 in 8 seeds |
 | a host with three times the round trip | leads nothing after 10 s | the same |
 

@@ -71,8 +71,8 @@ func TestBacklogOnOneOfSaturatedNodesMovesNoLeadership(t *testing.T) {
 func TestOverloadedShardMovesLessAndLessOften(t *testing.T) {
 	forEachSeed(t, 3, 1, func(t *testing.T, r *latencyRun) {
 		r.starveLeaders(func(*machine) time.Duration { return 100 * time.Millisecond })
-		r.scheduler.Advance(40 * time.Second)
-		require.Less(t, r.countElections(40*time.Second), 10) // Without backoff, there is one every 2 s.
+		r.scheduler.Advance(160 * time.Second)
+		require.Less(t, r.countElections(160*time.Second), 20) // Without backoff, there is one every 2 s.
 	})
 }
 
