@@ -14,12 +14,16 @@ const (
 	participantsTag = 4<<3 | bytesType
 )
 
-// Prewrite is a wire.PrewriteRequest with inline storage for the usual case of one key per shard
+// InlineMutationCount is the number of keys per shard that a Prewrite holds without an allocation. Two
+// suffice to move an index entry, or a count between two counters.
+const InlineMutationCount = 2
+
+// Prewrite is a wire.PrewriteRequest with inline storage for the usual case of few keys per shard
 // and few participants. Longer lists have allocations of their own, which are never reused.
 type Prewrite struct {
 	wire.PrewriteRequest
-	mutationPointers [1]*wire.Mutation
-	mutation         wire.Mutation
+	mutationPointers [InlineMutationCount]*wire.Mutation
+	mutations        [InlineMutationCount]wire.Mutation
 	participants     [8]uint32
 }
 
@@ -30,10 +34,11 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 		StartTs: source.StartTs, Primary: source.Primary, Mutations: source.Mutations, Participants: source.Participants,
 		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, FailFast: source.FailFast,
 	}
-	if len(source.Mutations) == 1 {
-		only := source.Mutations[0]
-		p.allocateMutations(1)
-		p.mutation = wire.Mutation{Operation: only.Operation, Blind: only.Blind, ReadTs: only.ReadTs, Key: only.Key, Value: only.Value}
+	if len(source.Mutations) <= InlineMutationCount {
+		p.allocateMutations(len(source.Mutations))
+		for index, m := range source.Mutations {
+			p.mutations[index] = wire.Mutation{Operation: m.Operation, Blind: m.Blind, ReadTs: m.ReadTs, Key: m.Key, Value: m.Value}
+		}
 	}
 	if len(source.Participants) <= len(p.participants) {
 		p.Participants = append(p.participants[:0], source.Participants...)
@@ -41,15 +46,15 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 }
 
 func (p *Prewrite) allocateMutations(count int) {
+	mutations := p.mutations[:]
 	switch {
-	case count == 1:
-		p.Mutations, p.mutationPointers[0] = p.mutationPointers[:], &p.mutation
-	case count > 1:
-		mutations := make([]wire.Mutation, count)
-		p.Mutations = make([]*wire.Mutation, count)
-		for index := range mutations {
-			p.Mutations[index] = &mutations[index]
-		}
+	case count > InlineMutationCount:
+		mutations, p.Mutations = make([]wire.Mutation, count), make([]*wire.Mutation, count)
+	case count > 0:
+		p.Mutations = p.mutationPointers[:count:count]
+	}
+	for index := range count {
+		p.Mutations[index] = &mutations[index]
 	}
 }
 

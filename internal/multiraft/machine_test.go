@@ -22,6 +22,7 @@ type listMachine struct {
 	values          []uint64
 	checkpointCount int // The length of values in the last checkpoint.
 	backgroundCount int // The values from ApplyInBackground.
+	lastProposal    []byte
 
 	queued, proposed                     []rpc.Call
 	isLeading, isCheckpointing, isClosed bool
@@ -116,9 +117,10 @@ func (m *listMachine) TakeProposal() []byte {
 	}
 	call := m.queued[0]
 	m.queued, m.proposed = m.queued[1:], append(m.proposed, call)
-	data := make([]byte, max(8, call.Request.GetCommit().CommitTs))
-	binary.BigEndian.PutUint64(data, call.Request.GetCommit().StartTs)
-	return data
+	clear(m.lastProposal) // A shard reuses its buffer, which Raft must have copied.
+	m.lastProposal = make([]byte, max(8, call.Request.GetCommit().CommitTs))
+	binary.BigEndian.PutUint64(m.lastProposal, call.Request.GetCommit().StartTs)
+	return m.lastProposal
 }
 
 func (m *listMachine) countUnsaved() int { return len(m.values) - m.checkpointCount }

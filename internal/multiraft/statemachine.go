@@ -35,7 +35,7 @@ type StateMachine interface {
 	// HandleCall serves a request, between StartLeading and StopLeading only.
 	HandleCall(call rpc.Call)
 	// TakeProposal returns the next entry to replicate, or nil. After Replica.RequestProposal, the
-	// replica calls it whenever it can replicate an entry, until it returns nil.
+	// replica calls it whenever it can replicate an entry, until it returns nil. Raft copies the result.
 	TakeProposal() []byte
 
 	// NeedsCheckpoint reports that the state machine needs a checkpoint to release memory.

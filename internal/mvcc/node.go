@@ -105,11 +105,17 @@ func makeHead(suffix []byte) uint64 {
 
 // findFloor returns the index of the last element of n at or below key, or -1.
 func (o *orderedIndex) findFloor(n *node, key []byte) int {
+	low, high := n.findEqualHeads(key)
+	return o.findFloorByKeys(n, key, low, high)
+}
+
+// findEqualHeads returns the elements [low, high) that have the prefix and the head of key. The earlier ones are below key.
+func (n *node) findEqualHeads(key []byte) (low, high int) {
 	switch bytes.Compare(key[:min(len(key), n.prefixLength)], n.prefix[:n.prefixLength]) {
 	case -1:
-		return -1
+		return 0, 0
 	case 1:
-		return n.count - 1
+		return n.count, n.count
 	}
 	// Counting needs no branch, and loads the cache lines in parallel, unlike a binary search.
 	head := makeHead(key[n.prefixLength:])
@@ -119,7 +125,7 @@ func (o *orderedIndex) findFloor(n *node, key []byte) int {
 		_, isAbove := bits.Sub64(head, other, 0)
 		belowCount, aboveCount = belowCount+isBelow, aboveCount+isAbove
 	}
-	return o.findFloorByKeys(n, key, int(belowCount), n.count-int(aboveCount))
+	return int(belowCount), n.count - int(aboveCount)
 }
 
 // findFloorByKeys is findFloor given that only the elements [low, high) have the head of key. Those
@@ -163,6 +169,9 @@ func (o *orderedIndex) updatePrefix(n *node) bool {
 }
 
 func (o *orderedIndex) rebuildHeads(n *node) {
+	if n.isLeaf() {
+		o.items.prefetchSlots(n.slots[:n.count])
+	}
 	for index := range n.count {
 		n.heads[index] = makeHead(o.getKey(n, index)[n.prefixLength:])
 	}

@@ -109,9 +109,8 @@ func (a *arena) prefetchAddress(current *item) {
 	prefetch.Range(unsafe.Pointer(&a.addresses[current.slot]), 1)
 }
 
-// prefetch loads the paths to the leaves of at most prefetchWidth keys, level by level.
-func (o *orderedIndex) prefetch(keys [][]byte) {
-	var nodes [prefetchWidth]*node
+// prefetch loads the paths to the leaves of at most prefetchWidth keys, level by level, and returns the leaves.
+func (o *orderedIndex) prefetch(keys [][]byte) (nodes [prefetchWidth]*node) {
 	for index := range keys {
 		nodes[index] = o.root
 	}
@@ -120,6 +119,7 @@ func (o *orderedIndex) prefetch(keys [][]byte) {
 			nodes[index] = nodes[index].prefetchChild(o.findFloor(nodes[index], key))
 		}
 	}
+	return nodes
 }
 
 // prefetchEnd loads the memory that the next recordCount records will occupy.
@@ -145,5 +145,29 @@ func prefetchAroundEnd[T any](elements []T, bytesBefore, bytesAfter int) {
 		length := len(elements) * int(unsafe.Sizeof(elements[0]))
 		bytesBefore = min(max(bytesBefore, 1), length)
 		prefetch.Range(unsafe.Add(unsafe.Pointer(&elements[0]), length-bytesBefore), bytesBefore+bytesAfter)
+	}
+}
+
+// PrefetchScans is like Prefetch for the first entries of forward scans from starts.
+func (s *Store) PrefetchScans(starts [][]byte) {
+	const entriesPerScan = 4 // Those around both ends of the equal heads, which are typically one queue.
+	ordered, starts := &s.cache.ordered, starts[:min(len(starts), prefetchWidth)]
+	leaves, slots := ordered.prefetch(starts), make([]slotID, 0, entriesPerScan*prefetchWidth)
+	for index, start := range starts {
+		leaf := leaves[index]
+		low, high := leaf.findEqualHeads(start)
+		slots = append(slots, leaf.slots[max(low-1, 0):min(low+1, leaf.count)]...)
+		slots = append(slots, leaf.slots[max(high-1, 0):min(high+1, leaf.count)]...)
+	}
+	s.cache.prefetchSlots(slots)
+}
+
+// prefetchSlots loads the headers and the keys of the items of slots.
+func (a *arena) prefetchSlots(slots []slotID) {
+	for _, slot := range slots {
+		prefetch.Object(&a.addresses[slot])
+	}
+	for _, slot := range slots {
+		prefetch.Range(unsafe.Pointer(a.getSlotItem(slot)), itemHeaderSize+cacheLineSize/2)
 	}
 }

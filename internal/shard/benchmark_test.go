@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func BenchmarkWrite(b *testing.B) {
 		for _, request := range requests {
 			leaders[index].HandleCall(rpc.Call{Request: request, Responder: benchmarkPeer{}})
 		}
-		entry := leaders[index].TakeProposal()
+		entry := slices.Clone(leaders[index].TakeProposal())
 		leaders[index].Apply(entry, true)
 		followers[index].Apply(entry, false)
 	}

@@ -113,7 +113,7 @@ func (h *harness) replicate() {
 	for {
 		for h.isProposalRequested {
 			if entry := h.leader.TakeProposal(); entry != nil {
-				h.entries = append(h.entries, entry)
+				h.entries = append(h.entries, slices.Clone(entry))
 			} else {
 				h.isProposalRequested = false
 			}

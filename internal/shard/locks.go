@@ -26,8 +26,8 @@ type preparedTxn struct {
 	record     txnstate.Record
 	prewrite   decode.Prewrite
 	locks      []lock
-	inlineLock [1]lock // Backs locks in the usual case of one key per shard.
-	index      int     // Invariant: lockTable.txns[index] is this transaction.
+	inlineLock [decode.InlineMutationCount]lock // Backs locks unless there are more.
+	index      int                              // Invariant: lockTable.txns[index] is this transaction.
 	createdAt  time.Duration
 
 	leaderTxnState

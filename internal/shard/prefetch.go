@@ -18,15 +18,17 @@ const prefetchCommandCount = 32
 
 // prefetcher holds the scratch space of a prefetch.
 type prefetcher struct {
-	decided   []keyspace.Timestamp // The transactions that are about to be committed or finalized.
-	storeKeys [][]byte             // The keys to look up in the store.
-	lockKeys  [][]byte             // The keys to look up in the lock table.
+	decided    []keyspace.Timestamp // The transactions that are about to be committed or finalized.
+	storeKeys  [][]byte             // The keys to look up in the store.
+	lockKeys   [][]byte             // The keys to look up in the lock table.
+	scanStarts [][]byte
 }
 
 func (p *prefetcher) reset() {
 	clear(p.storeKeys)
 	clear(p.lockKeys)
-	p.decided, p.storeKeys, p.lockKeys = p.decided[:0], p.storeKeys[:0], p.lockKeys[:0]
+	clear(p.scanStarts)
+	p.decided, p.storeKeys, p.lockKeys, p.scanStarts = p.decided[:0], p.storeKeys[:0], p.lockKeys[:0], p.scanStarts[:0]
 }
 
 // Prefetch implements multiraft.StateMachine. The requests have not been checked.
@@ -44,6 +46,8 @@ func (s *Shard) Prefetch(requests []*wire.Request) {
 			if len(body.Prewrite.Conditions) > 0 || slices.ContainsFunc(body.Prewrite.Mutations, isAdd) {
 				p.storeKeys = appendKeys(p.storeKeys, body.Prewrite.Mutations)
 			}
+		case *wire.Request_Scan:
+			p.scanStarts = append(p.scanStarts, body.Scan.Range.GetStart())
 		case *wire.Request_Commit:
 			s.prefetchDecision(body.Commit.StartTs, body.Commit.Primary)
 		case *wire.Request_Finalize:
@@ -51,6 +55,7 @@ func (s *Shard) Prefetch(requests []*wire.Request) {
 		}
 	}
 	s.prefetchLocks()
+	s.store.PrefetchScans(p.scanStarts)
 	s.store.Prefetch(p.storeKeys, 0)
 	p.reset()
 }
@@ -79,7 +84,14 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 		}
 	}
 	writeCount := len(p.storeKeys)
-	p.storeKeys = append(p.storeKeys, p.lockKeys...)
+	for _, command := range commands {
+		mutations := command.Prewrite.GetMutations()
+		for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
+			if !mutation.Blind {
+				p.storeKeys = append(p.storeKeys, mutation.Key)
+			}
+		}
+	}
 	s.store.Prefetch(p.storeKeys, writeCount)
 	p.reset()
 }

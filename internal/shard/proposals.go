@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -61,7 +60,7 @@ func (q *proposalQueue) takeEntry() []byte {
 	entry := q.entries[q.inFlightCount]
 	q.inFlightCount++
 	q.queuedCount, q.queuedBytes = q.queuedCount-len(entry.commands), q.queuedBytes-len(entry.data)
-	return bytes.Clone(entry.data)
+	return entry.data
 }
 
 // removeOldest discards the first entry once it is applied.
