@@ -26,10 +26,11 @@ const (
 // Delegate runs on a node. It forwards the requests and runs the commits of lightly loaded clients, so
 // that they share frames and requests to the oracle. It is confined to the loop of its Config.
 type Delegate struct {
-	coordinator      *Coordinator
-	calls            list[delegatedCall]
-	memorySize       int
-	isCheckScheduled bool
+	coordinator         *Coordinator
+	calls               list[delegatedCall]
+	latestTimestampCall *timestampCall // Nil once it has ended.
+	memorySize          int
+	isCheckScheduled    bool
 }
 
 // delegatedCall is a wire.ForwardRequest whose client awaits a response.
@@ -39,6 +40,15 @@ type delegatedCall struct {
 	node      listNode[delegatedCall]
 	startedAt time.Duration
 	isExpired bool // It was cancelled after maxForwardDuration.
+}
+
+// timestampCall is a forwarded request for a timestamp.
+type timestampCall struct {
+	responder rpc.Responder
+	isDone    bool
+	// heldResponses are those of the early reads that followed the call. The client cannot use them without the
+	// timestamp, so they wait and share its packet.
+	heldResponses []func()
 }
 
 // delegatedCommit embeds the parts of a commit to save allocations.
@@ -91,12 +101,42 @@ func (d *Delegate) HandleCall(call rpc.Call) {
 	case request.GetDelegateCommit() != nil:
 		d.startCommit(request, d.trackCall(call, request, size))
 	case request.GetGetTimestamps() != nil:
-		respond := d.trackCall(call, request, size)
-		router.GetTimestamp(0, timeout, func(ts keyspace.Timestamp, failure *wire.Error) {
-			respond(&wire.Response{Error: failure, Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: ts}}})
-		})
+		d.forwardTimestamp(call.Responder, timeout, d.trackCall(call, request, size))
+	case isEarlyRead(request):
+		router.Call(request, timeout, d.holdForTimestamp(call.Responder, d.trackCall(call, request, size)))
 	default:
 		router.Call(request, timeout, d.trackCall(call, request, size))
+	}
+}
+
+func isEarlyRead(request *wire.Request) bool {
+	read, scan := request.GetRead(), request.GetScan()
+	return read != nil && read.Ts == 0 || scan != nil && scan.Ts == 0
+}
+
+func (d *Delegate) forwardTimestamp(responder rpc.Responder, timeout time.Duration, respond func(*wire.Response)) {
+	call := &timestampCall{responder: responder}
+	d.latestTimestampCall = call
+	d.coordinator.router.GetTimestamp(0, timeout, func(ts keyspace.Timestamp, failure *wire.Error) {
+		if call.isDone = true; d.latestTimestampCall == call {
+			d.latestTimestampCall = nil
+		}
+		respond(&wire.Response{Error: failure, Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: ts}}})
+		for _, send := range call.heldResponses {
+			send()
+		}
+	})
+}
+
+// holdForTimestamp returns respond, delayed until the end of the timestampCall that responder has just made, if any.
+func (d *Delegate) holdForTimestamp(responder rpc.Responder, respond func(*wire.Response)) func(*wire.Response) {
+	call := d.latestTimestampCall
+	return func(response *wire.Response) {
+		if call == nil || call.responder != responder || call.isDone {
+			respond(response)
+		} else {
+			call.heldResponses = append(call.heldResponses, func() { respond(response) })
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -187,4 +188,39 @@ func TestDelegateRefusesMalformedCommits(t *testing.T) {
 		d.node.expectSent()
 		require.Equal(t, wire.ErrorCode_INVALID_REQUEST, unwrapResponse(d.responses[0]).Error.GetCode(), name)
 	}
+}
+
+// slowOracle is a harness whose one timestamp the test delivers.
+type slowOracle struct {
+	*harness
+	deliver func(keyspace.Timestamp, *wire.Error)
+}
+
+func (o *slowOracle) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	o.deliver = done
+}
+
+func TestOnlyAClientsOwnEarlyReadWaitsForItsTimestamp(t *testing.T) {
+	node, client, otherClient := &slowOracle{harness: newHarness(t)}, new(delegation), new(delegation)
+	delegate := NewDelegate(Config{Loop: node.loop, Router: node, ShardCount: testShardCount})
+	forward := func(sender *delegation, request *wire.Request) {
+		body := &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: encodeMessage(t, request)}}
+		delegate.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: body}, Responder: sender})
+	}
+	forward(client, &wire.Request{Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1}}})
+	forward(client, &wire.Request{Group: 1, Body: &wire.Request_Read{Read: &wire.ReadRequest{SinceTs: 1}}})
+	forward(client, &wire.Request{Group: 2, Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: 1}}})
+	forward(client, &wire.Request{Group: 3, Body: &wire.Request_Scan{Scan: &wire.ScanRequest{SinceTs: 1}}})
+	forward(otherClient, &wire.Request{Group: 4, Body: &wire.Request_Read{Read: &wire.ReadRequest{SinceTs: 1}}})
+
+	node.answer(emptyResponse, "read@1", "read@4")
+	require.Empty(t, client.responses)
+	require.Len(t, otherClient.responses, 1)
+	node.answer(emptyResponse, "read@2")
+	require.Len(t, client.responses, 1)
+	node.deliver(keyspace.TimestampStep, nil)
+	require.Len(t, client.responses, 3)
+	node.answer(emptyResponse, "scan@3")
+	require.Len(t, client.responses, 4)
+	require.Zero(t, delegate.memorySize)
 }
