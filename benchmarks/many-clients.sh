@@ -2,6 +2,7 @@
 # Runs jobqueue at one rate on 12 nodes, once for each number of clients in the arguments.
 #
 #   benchmarks/many-clients.sh 1 1000
+#   PIN_NODES=1 benchmarks/many-clients.sh 1 1000
 set -euo pipefail
 : "${RATE:=20000}" "${NODES:=12}" "${SHARDS:=32}" "${WARMUP:=8s}" "${DURATION:=8s}"
 export NODES SHARDS

@@ -4,9 +4,11 @@
 #
 #   benchmarks/measure.sh claim --distribution uniform --workers 1024
 #   benchmarks/measure.sh load --keys 1000000 + jobqueue --resident-keys 1000000
+#
+# PIN_NODES=1 gives each node one CPU of its own, starting at the first of SERVER_CPUS.
 set -euo pipefail
 : "${EXECUTABLE:=bin/primakv}" "${SERVER_CPUS:=0-11}" "${CLIENT_CPUS:=12-15}"
-: "${NODES:=3}" "${SHARDS:=16}" "${BASE_PORT:=7400}" "${LOCAL_FLAGS:=}" "${CLIENT_FLAGS:=}"
+: "${NODES:=3}" "${SHARDS:=16}" "${BASE_PORT:=7400}" "${LOCAL_FLAGS:=}" "${CLIENT_FLAGS:=}" "${PIN_NODES:=}"
 
 directory=$(mktemp -d)
 # shellcheck disable=SC2086 # The flags are lists of words.
@@ -18,6 +20,14 @@ until grep -q '^ready' "$directory/output"; do
   kill -0 $cluster_pid
   sleep 0.1
 done
+
+if [ -n "$PIN_NODES" ]; then
+  cpu=${SERVER_CPUS%%[-,]*}
+  while read -r pid; do
+    taskset --all-tasks --pid --cpu-list "$cpu" "$pid" >/dev/null
+    cpu=$((cpu + 1))
+  done <"$directory/data/pids"
+fi
 
 run_bench() {
   # shellcheck disable=SC2086

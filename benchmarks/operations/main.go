@@ -82,7 +82,7 @@ func runSuites() error {
 }
 
 func main() {
-	bench.RaiseHeapTarget()
+	bench.RaiseHeapTarget(1)
 	if err := runSuites(); err != nil {
 		log.Fatal(err)
 	}

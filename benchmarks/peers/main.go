@@ -195,7 +195,7 @@ func runComparison() error {
 }
 
 func main() {
-	bench.RaiseHeapTarget()
+	bench.RaiseHeapTarget(1)
 	if err := runComparison(); err != nil {
 		log.Fatal(err)
 	}

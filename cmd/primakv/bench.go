@@ -92,7 +92,7 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 			}
 			defer pprof.StopCPUProfile()
 		}
-		bench.RaiseHeapTarget()
+		bench.RaiseHeapTarget(len(clients))
 		options.Progress = command.ErrOrStderr()
 		result, err := run(command.Context(), clients[0], options)
 		if err != nil {
