@@ -54,6 +54,7 @@ type connection struct {
 	// The remaining fields belong to the holder of the write token, which is run at the start.
 	socket       net.Conn
 	direct       *directSocket  // Nil if only a writer goroutine can write, as with TLS.
+	writerWakeup chan struct{}  // Passes the write token to runPermanentWriter. Nil unless direct is.
 	unsent       []*frameBuffer // Taken from queue, and not completely written.
 	unsentOffset int            // The written bytes of unsent[0].
 }
@@ -96,7 +97,7 @@ func (c *connection) finishSend(hasToken bool, err error) error {
 // close drops later messages. A writer goroutine sends the earlier ones.
 func (c *connection) close() {
 	if c.queue.close() {
-		go c.runWriter()
+		c.startWriter()
 	}
 }
 
@@ -119,8 +120,11 @@ func (c *connection) attach(socket net.Conn) error {
 // run exchanges frames on socket until the connection ends, and returns the cause.
 func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func(*wire.Frame) error) error {
 	c.socket = socket
-	c.direct, _ = socket.(*directSocket)
-	go c.runWriter()
+	if c.direct, _ = socket.(*directSocket); c.direct == nil {
+		c.writerWakeup = make(chan struct{}, 1)
+		go c.runPermanentWriter()
+	}
+	c.startWriter()
 	c.abort(c.readFrames(reader, handleFrame))
 	c.close()
 	c.queue.take(nil) // A retained rpc.Responder must not retain the unsent frames.
@@ -155,7 +159,7 @@ func (c *connection) flush() {
 			return
 		}
 	}
-	go c.runWriter()
+	c.startWriter()
 }
 
 func (c *connection) releaseToken() {
@@ -191,8 +195,29 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	return isClosed, nil
 }
 
-// runWriter is flush with writes that may block. It is the only task of a writer goroutine, so that an
-// idle connection has none for the garbage collector to scan.
+// startWriter passes the caller's write token to a writer goroutine. A direct socket rarely needs one, and so
+// keeps none for the garbage collector to scan.
+func (c *connection) startWriter() {
+	if c.writerWakeup == nil {
+		go c.runWriter()
+	} else {
+		c.writerWakeup <- struct{}{}
+	}
+}
+
+// runPermanentWriter saves a new goroutine, and the growth of its stack, for each write.
+func (c *connection) runPermanentWriter() {
+	for {
+		select {
+		case <-c.writerWakeup:
+			c.runWriter()
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// runWriter is flush with writes that may block.
 func (c *connection) runWriter() {
 	isClosed, err := c.writeQueued(c.socket.Write)
 	if err == nil && isClosed {

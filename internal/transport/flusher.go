@@ -63,7 +63,7 @@ func (f *Flusher) schedule(c *connection) {
 	case f.batchCount > 0:
 		f.pending = append(f.pending, c)
 	default:
-		go c.runWriter()
+		c.startWriter()
 	}
 }
 
