@@ -14,7 +14,7 @@ import (
 const (
 	// proposalWindow is the most uncommitted entries of a leader. Commands that arrive while it is
 	// full share the next entry, so batches grow with the load and a lone command does not wait.
-	proposalWindow = 1
+	proposalWindow = 2
 	// urgentProposalWindow replaces proposalWindow for the entry after RequestUrgentProposal.
 	urgentProposalWindow = 4
 	// maxTicksSinceResponse is the longest time without a response from a peer that counts as responsive.

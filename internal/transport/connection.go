@@ -171,7 +171,8 @@ func (c *connection) releaseToken() {
 // writeQueued passes the unsent and the queued frames to write. A later call resumes after an error.
 func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool, err error) {
 	resumedCount, now := len(c.unsent), time.Since(clockOrigin)
-	c.unsent, isClosed = c.queue.take(c.unsent)
+	var hasCalls bool
+	c.unsent, hasCalls, isClosed = c.queue.take(c.unsent)
 	for _, frame := range c.unsent[resumedCount:] {
 		setTimes(frame.bytes, c.pacer.takeTimes(now))
 	}
@@ -189,7 +190,8 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	}
 	clear(c.unsent)
 	c.unsent = c.unsent[:0]
-	if byteCount > 0 && byteCount < fullWriteSize {
+	// Raft messages need no linger, because a leader's limit on its entries in flight batches them.
+	if hasCalls && byteCount < fullWriteSize {
 		c.pacer.startLinger(now)
 	}
 	return isClosed, nil

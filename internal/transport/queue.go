@@ -40,6 +40,7 @@ type sendQueue struct {
 	queuedBytes int
 	hasToken    bool // The queue holds the write token. Invariant: false if frames is not empty or isClosed.
 	isClosed    bool
+	hasCalls    bool // frames holds more than Raft messages.
 	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
 	unsentSize atomic.Int64
 }
@@ -63,6 +64,7 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	if ok, err := q.reserve(fieldSize); !ok {
 		return false, err
 	}
+	q.hasCalls = q.hasCalls || field != raftMessageField
 	if ownFrame != nil {
 		q.frames = append(q.frames, ownFrame)
 	} else {
@@ -72,13 +74,14 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	return q.takeToken(), nil
 }
 
-// addFields is add for encoded fields of at most targetFrameSize bytes.
+// addFields is add for encoded requests or responses of at most targetFrameSize bytes.
 func (q *sendQueue) addFields(fields []byte) (bool, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if ok, err := q.reserve(len(fields)); !ok {
 		return false, err
 	}
+	q.hasCalls = q.hasCalls || len(fields) > 0
 	last := q.getOpenFrame(len(fields))
 	last.bytes = updateHeader(append(last.bytes, fields...))
 	return q.takeToken(), nil
@@ -105,14 +108,14 @@ func (q *sendQueue) getOpenFrame(size int) *frameBuffer {
 	return q.frames[len(q.frames)-1]
 }
 
-// take appends the queued frames to frames.
-func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, isClosed bool) {
+// take appends the queued frames to frames, and reports whether they hold a request or a response.
+func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls, isClosed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	frames = append(frames, q.frames...)
+	frames, hasCalls = append(frames, q.frames...), q.hasCalls
 	clear(q.frames)
-	q.frames, q.queuedBytes = q.frames[:0], 0
-	return frames, q.isClosed
+	q.frames, q.queuedBytes, q.hasCalls = q.frames[:0], 0, false
+	return frames, hasCalls, q.isClosed
 }
 
 // tryReturnToken takes the caller's write token, unless the queue has frames or is closed.
