@@ -24,7 +24,8 @@ idle one. The first two rows had their data on a disk, and the neighbour in the 
 | | busy | 17, 26 (**the scan failed**); 22, 32 | 10.8 | 30, 30; 21, 28 | 13.1-14.5 |
 | held requests get a deadline | quiet | 11, 20; 11, 15; 15, 12 | 9.5-11.2 | | |
 
-The run with 30 and 89 ms was part of one in which the host withheld 139 s of CPU time.
+The run with 30 and 89 ms was part of one in which the host withheld 139 s of CPU time. It did not recur: two later runs on
+20 exclusive CPUs had 9.7, 10.4 and 9.9, 10.4 ms.
 
 ## Preloads
 
@@ -48,6 +49,4 @@ holds only for keys that were uncached when the preload was planned.
 ## What remains
 
 - Beside a busy queue, the old scan now takes 10 s, against 8 s at first. I did not find out how much of that is due to the bypass, with which a repeated scan reads the disk again.
-- The loop still reads the disk for an `Add` or a conflict check of an uncached key, an old outcome, one blind write in 128, and the checksum request.
-  None reached 0.5% of a node's profile in `bench jobqueue --resident-keys` at 12,000 txn/s, right after loading 12 million keys into 3 nodes of
-  2 GiB. That run had a p99 of 14.9 ms, a maximum of 45 ms and no write stall.
+- [loop-stalls.md](loop-stalls.md) lists the reads of the disk that are still on the loop.

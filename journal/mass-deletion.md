@@ -34,11 +34,43 @@ The run without a result left no log. It used little more CPU than the other, so
 cause, which a test then reproduced: the undo run that holds the deleted values also holds later writes, so it outlived the last purge.
 A purge list now expires with that run.
 
+## The cost of the cleanup
+
+With all 20 million keys, a profile and an execution trace of one node showed more causes.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A checkpoint opened a Pebble iterator for each deleted key, to save its value. | 39% of the node's CPU time | One iterator serves 256 sorted keys, and omits the Bloom filters while it finds deleted ones: 5 to 14%, purges included. |
+| All stores cleaned up at once. | Up to 5 checkpoints ran together on a node with 3.3 CPUs. | A cleanup starts only while the node has no other checkpoint. |
+| A scan loaded the stored values that cached tombstones hide, and the throttle charged it for them. | 11 s | The preload omits those keys, and passes 4,096 tombstones instead of 1,024: 1.1 to 3.9 s. |
+| The manifest's key has one byte, so its table extended over the undo log. Other undo tables were covered only by two range deletions together. Pebble drops neither kind, and a base level below 512 MiB causes no compaction. | 1.56 of 6.7 GB remained after a minute, 1.1 GB of it in tables that began with a manifest. | Tables always end with their first byte, and each deletion covers the undo log from its start. |
+
+The rule that extended those tables dated from when `DropSpace` used a range deletion.
+
+### An iterator that empties the block cache
+
+The first version kept one iterator for a whole checkpoint, and was far worse than none: checkpoints took up to 15 s and the queue's p99 was 7 s.
+An open iterator retains flushed memtables, which Pebble subtracts from the block cache. At 384 MiB of them the cache had 0 bytes, so each lookup
+read a whole Bloom filter, and the iterator stayed open longer still. Renewing it did not help (39,579 failures), because the iterator over the purge
+lists was as long-lived. I suspected a leak in Pebble's accounting, which a test refuted. Now neither stays open.
+
+### Results
+
+One run per row, on 20 CPUs and tmpfs. The nodes' `GOMAXPROCS` was 20 in the first row and 8 in the others.
+
+| version | p99 before, in the first 3 s, afterward, in ms | scan, s | space returned, s |
+| --- | --- | ---: | ---: |
+| fe57aa4 | 70, 170, 129 | 11.1 | 11.1 |
+| iterators and scan; all checkpoints one at a time; compactions at normal priority | 38, 48, 48 | 3.0 | **not in 60** |
+| all changes; compactions at normal priority | 61, 65, 25 | 1.4 | 14.7 |
+| the same with 4 nodes, and two thirds of the shards, keys and rate | 40, 34, 20 | 2.3 | 20.5 |
+| all changes (**kept**) | 48, 52, 49 | 3.0 | 10.6 |
+| | 42, 53, 50 | 3.9 | 12.2 |
+
 ## What remains
 
-- The queue's p99 did not stay within twice its earlier value: 40 against 14 ms in the one undisturbed run. All 72 replicas clean up in the
-  same second, on one machine. In a profile with 8 million keys, checkpoints and compactions took a fifth of a node's CPU time, and
-  no read of the engine showed on its loops. Spreading these checkpoints over time is the next thing to try.
-- A variant with 8 million keys and nodes of 1 GiB kept 354 MB of 2.8 GB, which is over the limit of a tenth. Only 57 MB were in tables of latest
-  values. The rest held deferred items, outcomes and undo chunks, probably the job queue's own, but I did not decode them.
+- **The scenario's ratio understates the effect.** Its first phase follows the deletion, so it already overlaps the cleanup. Once that has ended, p99
+  is about 12 ms, a quarter of the figures above. For 10 to 20 s, one checkpoint, the flush and the compactions take up to 2.3 cores per node, and the
+  six nodes saturate 20 CPUs. Pauses between the checkpoints would trade that for a later return of the space, and were not tried.
+- Nothing prevents another long-lived iterator from emptying the block cache.
 - Fewer than 16,384 deletions per shard wait for an ordinary checkpoint, however large their values.

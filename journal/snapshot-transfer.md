@@ -53,6 +53,19 @@ limits the bandwidth. Times run from its start to the last installation.
 
 In the first row both versions run near their rate limits, so the window's own gain is not isolated.
 
+## Rebuilding a whole node
+
+On the fleet, one machine's 15 GiB took 116 s, which is the node's rate limit of 128 MiB/s. To see what a higher limit would gain, one of three nodes
+with 5 CPUs each was wiped beside 12,000 txn/s, with 8 shards and 30 million keys on tmpfs. One run each:
+
+| limit | rebuild, s | the queue's p99, p99.9 in ms | write stalls of the receiver |
+| --- | ---: | --- | ---: |
+| 128 MiB/s (**kept**) | 28.2 | 10.8, 15.9 | 0 |
+| none | 21.7 | 11.7, 25.2 | over 20 |
+
+Without the limit, Pebble's single flush bounds the rate, and its stalls would also stop the checkpoints of a receiver's other replicas. A much faster
+rebuild needs the receiver to write tables and ingest them, which was not built.
+
 ## Limits
 
 A Raft entry is still one message. A transaction of 10 MiB occupies a link of 50 Mbit/s for 1.7 s, which exceeds the election timeout.
