@@ -73,11 +73,13 @@ func (s session) update(ctx context.Context, body func(*attempt) error) error {
 func (s session) updateWithoutID(ctx context.Context, body func(*attempt) error) error {
 	invoked := readClock()
 	var latest *attempt
+	mayHaveReadEarly := true // Only the first attempt does.
 	recordLatest := func(err error) {
 		if latest == nil {
 			return
 		}
-		if latest.record.StartTS, latest.record.IsUnconfirmed = latest.txn.ID().StartTS, err != nil; latest.record.StartTS != 0 {
+		latest.record.IsUnconfirmed, mayHaveReadEarly = mayHaveReadEarly && err != nil, false
+		if latest.record.StartTS = latest.txn.ID().StartTS; latest.record.StartTS != 0 {
 			s.recordAttempt(latest)
 			s.recordCommitResult(latest, invoked, err)
 		}
@@ -85,7 +87,9 @@ func (s session) updateWithoutID(ctx context.Context, body func(*attempt) error)
 	err := s.client.Update(ctx, func(txn *primakv.Txn) error {
 		recordLatest(primakv.ErrTxnAborted)
 		latest = &attempt{ctx: ctx, txn: txn, record: history.Txn{Invoked: invoked}, element: 2*unidentifiedAttemptCount.Add(1) + 1}
-		return body(latest)
+		err := body(latest)
+		invoked = readClock()
+		return err
 	})
 	recordLatest(err)
 	return err

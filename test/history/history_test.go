@@ -141,6 +141,15 @@ func TestUnconfirmedReadsMayMissOnlyConcurrentCommits(t *testing.T) {
 	}
 }
 
+func TestUnconfirmedReadMayNotMissACommitThatWasAlreadyRead(t *testing.T) {
+	for _, key := range []string{"x", "y"} {
+		stale := newReader(4, readKey(key, ""))
+		stale.isUnconfirmed = true
+		h := buildHistory(newWriter(1, 2, Unknown, appendToBoth...), newReader(3, readKey("x", "1,")), stale)
+		require.ErrorContains(t, h.Check(), "missed the earlier append", key)
+	}
+}
+
 func TestValidHistoriesPass(t *testing.T) {
 	snapshotSkew := []attempt{writeSkew[0], writeSkew[1]}
 	snapshotSkew[0].isSnapshot, snapshotSkew[1].isSnapshot = true, true

@@ -38,6 +38,7 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 			return err
 		}
 	}
+	commitTimes := a.findCommitTimes()
 	if err := a.collectConditions(); err != nil {
 		return err
 	}
@@ -45,7 +46,7 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.buildGraph(successors).checkAcyclic(txns), a.checkEarlierAppends(successors))
+	return errors.Join(a.buildGraph(successors).checkAcyclic(txns), a.checkEarlierAppends(successors, commitTimes))
 }
 
 // expandReads returns the versions that operation saw. A scan also saw each missing key as absent.

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // mayPrecedeStartTS reports whether txn need not have read the state at its StartTS.
@@ -42,11 +43,28 @@ func (t *Txn) readsWrite(write Operation) bool {
 	})
 }
 
-// checkEarlierAppends requires that no transaction misses an append that had completed when it was invoked.
-func (a *listAnalysis) checkEarlierAppends(successors map[listVersion]int) error {
+// findCommitTimes returns, per transaction, when a report or a read first showed its commit. It must precede
+// collectConditions, because a condition is evaluated after Txn.Completed.
+func (a *listAnalysis) findCommitTimes() []time.Duration {
+	commitTimes := make([]time.Duration, len(a.txns))
+	for index := range a.txns {
+		commitTimes[index] = a.outcomes.getCompletion(&a.txns[index])
+	}
 	for index, reads := range a.reads {
 		for _, version := range reads {
-			if successor, exists := successors[version]; exists && a.outcomes.getCompletion(&a.txns[successor]) < a.txns[index].Invoked {
+			if writer, exists := a.writers[version]; exists {
+				commitTimes[writer] = min(commitTimes[writer], a.txns[index].Completed)
+			}
+		}
+	}
+	return commitTimes
+}
+
+// checkEarlierAppends requires that no transaction misses an append that had committed when it was invoked.
+func (a *listAnalysis) checkEarlierAppends(successors map[listVersion]int, commitTimes []time.Duration) error {
+	for index, reads := range a.reads {
+		for _, version := range reads {
+			if successor, exists := successors[version]; exists && commitTimes[successor] < a.txns[index].Invoked {
 				return fmt.Errorf("txn %d missed the earlier append of txn %d to %q", a.txns[index].StartTS, a.txns[successor].StartTS, version.key)
 			}
 		}
