@@ -71,6 +71,9 @@ func (t *traversal) planPreload() *Preload {
 			break
 		}
 		hasUnknownGap = hasUnknownGap || !position.isGapEmptyAt(t.ts)
+		if t.step == backward && t.remaining.startsAfter(current.key()) {
+			break
+		}
 		switch {
 		case t.remaining.startsAfter(current.key()):
 		case t.needsHistory && current.commitTS > t.ts:

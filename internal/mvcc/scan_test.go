@@ -127,3 +127,11 @@ func TestLongScanBypassesTheCache(t *testing.T) {
 		require.Equal(t, itemCount, store.cache.getItemCount())
 	}
 }
+
+func TestPreloadOfAReverseScanExaminesNoGapBelowItsRange(t *testing.T) {
+	store, _ := openStoreWithStoredKeys(ampleLimit, 100)
+	scanPairs(store, ScanOptions{Start: formatKey(10), TS: 1}, 100)
+	reverse := store.newTraversal(keyRange{formatKey(90), formatKey(95)}, 1)
+	reverse.step = backward
+	require.Nil(t, reverse.planPreload().fill)
+}
