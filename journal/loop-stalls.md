@@ -50,6 +50,8 @@ of CPU time before and 28.4 to 28.8 after.
 
 With 1 GiB, every sampled read of the engine on a loop came from applying the prewrite of an `Add`: 0.36 s in 19 s, with the files in memory. On a disk,
 each may wait for the device. A leader now preloads counters before it proposes, as it does the keys of conditions. Followers apply outside their loop.
+The next profile had no read of the engine on a loop. With the files in memory that gains no latency: three consecutive runs had a p99 of 19.6, 20.5 and 10.0 ms.
+They followed the rewrite of 24 million keys, and compactions fell from 21% of the CPU time in the first to 14% in the last. They were not alternated with fe57aa4.
 
 These reads remain, and none appeared in that profile: the conflict check of an uncached key below the newest evicted version, a key that is evicted between its
 preload and its use, an old outcome, one blind put in 128, a follower's small backlog after a restart, and the checksum request.

@@ -66,6 +66,7 @@ One run per row, on 20 CPUs and tmpfs. The nodes' `GOMAXPROCS` was 20 in the fir
 | the same with 4 nodes, and two thirds of the shards, keys and rate | 40, 34, 20 | 2.3 | 20.5 |
 | all changes (**kept**) | 48, 52, 49 | 3.0 | 10.6 |
 | | 42, 53, 50 | 3.9 | 12.2 |
+| | 42, 52, 43 | 3.9 | 9.0 |
 
 ## What remains
 
