@@ -4,7 +4,7 @@
 oracle for every transaction, so each of a transaction's dozen requests was its own packet. The target was 20,000 txn/s on 12 nodes
 from 1,000 clients, at twice one client's p99 and 1.5 times its server CPU.
 
-The fleet's results are in [fleet-tail.md](fleet-tail.md).
+The fleet's results are in [fleet-tail.md](fleet-tail.md), and the rolling restart under 5,000 clients in [ping-storms.md](ping-storms.md).
 
 ## Designs
 
@@ -53,9 +53,9 @@ history is 4,096 timestamps, and skipped ranges are recognized by their size.
 - A commit whose context ends is always `ErrOutcomeUnknown`. The direct path reports an abort if it has not sent `Commit`.
 - The coordinator's CPU time moves to the nodes, and their traffic becomes all-to-all: 48 senders batch worse than 16 busy clients.
 - A client that becomes busy delegates for up to 4,096 further transactions.
-- A delegate reaches its own shards through a loopback connection, and a transaction's timestamp and first read are two exchanges. Neither was optimized.
+- A new client is direct for its first timestamps, and keeps those connections: 8.3 per client on 12 nodes.
 
-## Measurements
+## First measurements
 
 All are `jobqueue` in open loop on 12 nodes and 32 shards on one machine, whose host other work kept busy unless stated. A node lingers only when CPU
 is short, so it uses most of its CPUs at any of these rates, and the cost of more packets appears as latency.
@@ -86,3 +86,101 @@ calls per second for one client, C and D, and the clients 37,000, 16,000 and 16,
 
 With 3 CPUs for 1,000 clients that all started at once, A and C completed under 5 txn/s: dials, pings and timers filled those CPUs. `bench`
 now brings its clients into use during the warm-up.
+
+## Where the time goes
+
+fe57aa4 with a temporary histogram at each hop. The nodes had 12 CPUs and the generator 8, while other work kept the rest of the machine
+busy. One run alternated every 3 s between one client and 1,000, with the client window off. Cells are the first period of each, with p50 and p99 in ms.
+
+| | one client | 1,000 clients |
+| --- | --- | --- |
+| transaction | 11.8, 28 | 50, 135 |
+| its start, after the scheduled time | 0.04, 0.7 | 0.02, **39** |
+| from a client's write to the node's read | 0.18, 3.4 | 0.46, 11.8 |
+| from a node's write to its peer's read | 0.17, 3.2 | 0.55, **13.3** |
+| from a node's write to the client's read | 0.05, 0.6 | 0.07, 15 |
+| wait for a write, linger included: on a client; between nodes | 0.05, 0.5; 0.04, 1.7 | 0.00, 0.0; 0.14, 8.1 |
+| sync | 0.49, 2.6 | 0.59, 10.4 |
+| at the coordinator: timestamp; read; prewrite | 1.9, 7.1; 0.8, 5.6; 4.3, 11.8 | 8.1, 30; 3.8, 22; 15, 50 |
+| nodes' writes per second: to nodes; to clients | 60,000; 23,000 | 130,000; 53,000 |
+| nodes' CPUs in use; idle; threads that wait for one | 9.8; 2.6; 16.6 | 10.3; 2.0; 19.1 |
+
+There are three causes.
+
+1. **A message waits for its receiver's thread to run.** Every CPU was idle for a fifth of the time while 19 threads were runnable. With each node
+   pinned to one CPU, 0.5 CPUs were idle, and 53, 135 ms became 23, 72. We did not establish why this kernel places threads so.
+2. **Delegates make the traffic all-to-all, in four streams per pair of nodes**: requests and responses, in each direction. The loops need only 3.5 CPUs with either
+   number of clients. Batches shrink until packets, syncs and wake-ups fill the other CPUs, so more streams mean a higher latency.
+3. **The generator's garbage collector stalls all its clients together.** It scanned 29,000 goroutines, three per connection.
+
+Wrong guesses: the client window (p99 390 ms with it and 366 without, in one slow run), the linger of clients (they never linger at this
+rate), and a linger that feeds on itself (without any, latency was higher). The same settings had a p99 between 112 and 366 ms
+within three minutes, so the apparent regression from 125 to 211 ms is within this machine's variation. It was not bisected.
+
+## Changes that stayed
+
+Cells are p50 and p99 in ms, of periods of 2 s. Equal settings in one run differ by up to 30%. The last two rows compare separate runs.
+
+| change | without | with |
+| --- | --- | --- |
+| a pair of nodes shares one connection | 82, 304; 72, 237 | 56, 153; 68, 163 |
+| the same, pinned | 23, 93; 18, 60 | 14, 50; 14, 56 |
+| a delegate calls its own shards in memory, pinned | 28, 163; 217,000 writes per second between nodes | 23, 93; 189,000 |
+| the same, not pinned | 72, 209; 100,000 | 82, 304; 88,000 |
+| an early read's response waits for its timestamp's, pinned | 15, 47; 17, 64; 49,000 writes per second to clients | 17, 47; 21, 53; 23, 68; 39,000 |
+| a connection without TLS keeps one goroutine instead of three | 950 MB for 5,000 clients; start p99 39 to 60 | 690 MB; 27 to 34 |
+| the generator collects less often (`GOGC=1000` here; `bench` adds 2 MiB of ballast per client) | start p99 27 to 34 | about 1 between collections |
+
+The calls in memory and the held response save packets, but showed no gain in latency on this machine, and the latter may cost some. They stay because packets limit
+the fleet, where they were not measured separately. The ballast changes the measurement and not the product: separate processes would not stall together.
+
+**Sharing.** Returning responses on the responder's own connection would need no tie-break, but leaves two one-way TCP streams, each with bare
+acknowledgements, and was not built. Sharing at all times would need a check for discarded data in both directions, and a similar change
+[gained nothing for Raft alone](batching-on-demand.md). A connection is therefore shared only while requests arrive on it. With sharing forced on for
+all traffic, `random`, `kill`, `leader-link` and both scenarios with discarded connections had no violation. The simulator does not run the transport.
+
+With TLS, a goroutine per write cost the nodes 372, 375 and 371 µs per transaction against 358, 365 and 370, so those connections keep their writer.
+
+## What did not help
+
+| attempt | reference | result |
+| --- | --- | --- |
+| no linger; a fixed one of 1, 2 or 4 ms between nodes | 93, 237 | 135, 366; 82, 196; 87, 209; 112, 304 |
+| a linger of 0.5 or 4 queueing delays instead of 1.5 | 60, 163; 50, 119 | 47, 127; 56, 127 |
+| a node's loop yields before each batch | 87, 222; 47, 112 | 72, 196; 60, 163 |
+| `GOMAXPROCS` 1 instead of 2; 3 | 53, 135; 60, 163 | 68, 163; 82, 196 |
+| time slices of 100 µs; `SCHED_BATCH`; a timer slack of 1 ms | 47, 135 | 64, 184; 64, 153; 60, 127 |
+| the same, pinned; not repeated, and the reference directly followed the pinning | 30, 87 | 21, 68; 13, 41; 14, 50 |
+| delegates drawn by node instead of by shard, pinned | 21, 53; 23, 68 | 18, 56; 19, 68 |
+| 8 timestamp requests in flight instead of 2; 1; both pinned | the same | 17, 60; 18, 60 and 15, 47; 18, 56 |
+
+## Result
+
+`benchmarks/many-clients.sh 1 1000`, in three alternating rounds. The new build also has other changes, such as early reads and a new client window.
+
+| `PIN_NODES` | clients | build | p50, p99 in ms | server µs |
+| --- | --- | --- | --- | --- |
+| unset | 1 | new | 9, 18; 10, 21; 13, 25 | 489; 501; 508 |
+| unset | 1,000 | fe57aa4 | 49, 155; 57, 165; 84, 214 | 509; 516; 503 |
+| unset | 1,000 | new | 25, 81; 50, 158; 47, 141 | 506; 501; 517 |
+| 1 | 1 | new | 8, 19; 8, 20; 9, 20 | 511; 500; 514 |
+| 1 | 1,000 | fe57aa4 | 25, 99; 26, 101; 27, 100 | 574; 575; 574 |
+| 1 | 1,000 | new | 20, 84; 16, 72; 16, 57 | 574; 572; 572 |
+
+**The latency target is still missed.** The nodes have no CPU to spare at this rate: pinned, they use 11.4 of 12.
+
+## The peak on 3 nodes
+
+With 4,096 workers, 1,000 clients reach 44,000 to 52,000 txn/s, and one client 88,000 to 101,000. The generator then uses 7.6 of its 8 CPUs and the nodes
+10.9 of 12: 150 and 215 µs per transaction, against 62 and 102. Each transaction costs both sides about two reads and two writes, and the node its coordinator.
+**Nothing raised that rate:**
+
+| attempt | txn/s, in thousands | reference |
+| --- | --- | --- |
+| shared connections and calls in memory | 43.9, 48.7 | 47.0, 51.5 |
+| a linger of 20 ms on client connections, which halves their packets | 47.5, 49.1 | 48.9, 49.4 |
+| router ticks at least 100 ms apart | 47.8, 45.5 | the same |
+| a client's loop runs on the caller's goroutine | 47.7, 42.4 | the same |
+| a delegate on each leader's loop; two delegates. The single one was 80% busy. | 40.8, 47.5; 46.7, 50.3 | 46.8, 49.6 |
+
+Both sides were saturated, so a gain on one alone may have been hidden. Decoding the inner request is 1.8% of the nodes' CPU time, so the envelope stays.
