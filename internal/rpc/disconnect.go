@@ -3,4 +3,5 @@ package rpc
 import "errors"
 
 // ErrConnectionStalled is the cause of a disconnect from a node that has just answered on another connection.
+// It also matches the end of a connection that the node had opened. Neither shows that the node has failed.
 var ErrConnectionStalled = errors.New("the connection delivers no data, although the peer accepts new ones")

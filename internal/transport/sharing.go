@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
 )
 
@@ -67,9 +68,15 @@ func (s *Server) removeConnection(c *acceptedConnection, cause error) {
 	isClosed := s.isClosed
 	s.mutex.Unlock()
 	if wasShared && !isClosed {
-		pool.config.Receiver.ReceiveDisconnect(address, cause)
+		pool.config.Receiver.ReceiveDisconnect(address, sharedConnectionError{cause})
 	}
 }
+
+// sharedConnectionError matches rpc.ErrConnectionStalled, because the peer may only have replaced its connection.
+// If it has failed, the Pool's own connection reports that.
+type sharedConnectionError struct{ error }
+
+func (e sharedConnectionError) Unwrap() []error { return []error{e.error, rpc.ErrConnectionStalled} }
 
 // serveDialedConnection returns the Server's side of c, or nil if the peer on socket may send only responses.
 func (p *Pool) serveDialedConnection(c *connection, socket net.Conn) *acceptedConnection {

@@ -104,7 +104,9 @@ func TestEndOfSharedConnectionIsReported(t *testing.T) {
 		lower.sendBurst(t, higher)
 	}
 	lower.Close()
-	require.ErrorContains(t, receive(t, higher.disconnects), "the peer closed the connection")
+	cause := receive(t, higher.disconnects)
+	require.ErrorContains(t, cause, "the peer closed the connection")
+	require.ErrorIs(t, cause, rpc.ErrConnectionStalled, "any other cause starts elections")
 	require.False(t, higher.isSharingWith(lower))
 }
 
