@@ -86,3 +86,32 @@ more than 3%. With 6 CPUs it uses 4.7; what limits it there was not determined.
 - Not tried: pooling a transaction's objects, and starting the transaction's function before its
   timestamp has arrived, which would save one of three goroutine wake-ups but change what the
   snapshot may include.
+
+## Reusing the memory of writes
+
+On the fleet, a generator collected twice a second. The guess was that pooling would save 15% of the client's CPU time, because
+`mallocgc` took 14%. It saves 36% of the garbage, and CPU time only where collections are frequent.
+
+Four builds ran `jobqueue` at once against one cluster, on the same 8 CPUs, with `GOMAXPROCS=4` and 512 workers each, three times
+for 4 s. `GOGC=12` about cancels the generator's ballast, and so stands for an application with a small heap. Cells are client µs per transaction.
+
+| change, on top of the previous row | with the ballast | `GOGC=12` |
+| --- | --- | --- |
+| start | 68.5, 68.5, 65.4 | 76.0, 76.5, 74.7 |
+| `Update` reuses the mutations and prewrites of a committed transaction (7d4ba22) | 70.5, 68.6, 66.3 | 75.1, 74.5, 69.9 |
+| `jobqueue` encodes into pooled buffers (7e757ba) | 69.5, 68.1, 65.6 | 73.1, 72.6, 68.1 |
+| the router prefetches more (4f678a3), and a busy loop runs no inline batch (e4ba51c) | 70.6, 68.9, 65.7 | 72.8, 72.0, 68.8 |
+
+At 15,000 txn/s, the first two changes lengthened the interval between collections from 0.99 to 1.58 s: from 9.7 to 6.2 KB per write
+transaction, with its share of the empty polls.
+
+- Reused memory was last touched milliseconds ago on another CPU, so it misses the cache as new memory does. Clearing it takes 2% of the client's time.
+- No reference count is needed. Memory is reused only after a commit whose prewrites were all answered. Every other transaction leaves it to the collector,
+  and so do a one-phase commit and a transaction of `Begin`.
+- Prefetching the commit's messages and the router's responses changed the rate by -0.1 ± 0.7%, and was removed in 6aa1d57.
+- Posting responses to a busy loop gained 2.1, 1.3 and 2.5% of the rate in three series of six runs, each ± 0.8, and +3.1 and -1.5% in two
+  single runs. It stays. [throughput-limit.md](throughput-limit.md) has the method.
+
+**With many nodes, packets cost more than allocations.** One run had 24 nodes on loopback, 48 shards and 25,000 txn/s in open loop. The client used
+186 µs per transaction on 8 CPUs, with 3.2 writes and 3.1 context switches each. Socket calls took 33% of that time, the Go scheduler 18% and allocation 7%.
+Idle CPUs also cost: against 3 nodes, a client used 56-60 µs on 4 CPUs and 77-84 µs on 8, at a rate that was 7% higher.

@@ -2,6 +2,7 @@
 
 Problem: many features arrived without a throughput check. The targets, on 3 nodes at a p99 of at most 25 ms, were 1.2 times
 e702103 for `jobqueue` and no loss for `claim` uniform. **Both are missed:** the ratios are 1.02 and 0.95.
+[throughput-limit.md](throughput-limit.md) has later attempts and figures.
 
 ## Result
 
