@@ -138,6 +138,8 @@ the fleet, where they were not measured separately. The ballast changes the meas
 acknowledgements, and was not built. Sharing at all times would need a check for discarded data in both directions, and a similar change
 [gained nothing for Raft alone](batching-on-demand.md). A connection is therefore shared only while requests arrive on it. With sharing forced on for
 all traffic, `random`, `kill`, `leader-link` and both scenarios with discarded connections had no violation. The simulator does not run the transport.
+The end of a shared connection first counted as its peer's failure, which starts elections. Without that, `all-discarded-connections` had 2, 10, 10 and 4 elections
+with forced sharing and 37 to 44 by default, on a busy machine and not in alternation. Before, it had 0, 0, 2 and 22, so these runs show no effect of that change.
 
 With TLS, a goroutine per write cost the nodes 372, 375 and 371 µs per transaction against 358, 365 and 370, so those connections keep their writer.
 
