@@ -17,9 +17,14 @@ measured. No transaction failed, and every run verified its data. Rates are in 1
 | | `claim`, 832 | 53.4, 63.5, 59.2, 71.3 | 58.9, 62.0, 70.2, 71.4 | 1.08 | 31.9, 24.2 | 141, 139 |
 | d79b2c2 | `jobqueue`, 896 | 71.5, 69.7, 73.4, 69.0, 69.3 | 70.3, 71.5, 67.7, 68.1, 69.3 | **0.99** | 21.5, 23.8 | 132, 143 |
 | | `claim`, 832 | 70.4, 71.9, 74.8, 73.6, 73.2 | 60.9, 68.6, 69.6, 69.1, 65.4 | **0.94** | 21.0, 23.0 | 128, 145 |
+| 9428729 | `jobqueue`, 896, with 8 client CPUs | 57.4, 69.5, 68.2 | 62.9, 66.1, 65.7 | 0.96 | 22.0, 24.6 | 142, 153 |
 
 During the runs of 2b2149a the host became a third faster, and that commit always ran second, so its ratios are too high.
 At a p99 of 25 ms the ratio of `jobqueue` is below those at equal workers: e702103 stays within it with 1,152 workers, and 70250b3 does not.
+The servers' CPU time per transaction equalled that of e702103 until 2b2149a, and is 8 to 14% higher since d79b2c2, which keeps two entries in flight. That cause was not isolated.
+
+With 8 client CPUs, `benchmarks/peers` gave 58,989, 67,954 and 69,593 txn/s for 9428729 with 832 workers, the first at a p99 of 30 ms. PostgreSQL had
+18,843, 18,727 and 19,064 with 96 workers. The ratio is still 3.6.
 
 ```sh
 benchmarks/measure.sh jobqueue --workers 896 --warmup 3s --duration 6s
