@@ -26,6 +26,9 @@ func (r *txnRecord) getEffectiveSnapshot() (uint64, bool) {
 	if r.HasNoSnapshot {
 		return r.getCommitTS() - 1, r.getCommitTS() != 0
 	}
+	if r.HasLateID && r.ID.StartTS == 0 {
+		return 0, r.IsResult // Its first read failed, possibly after buffered writes.
+	}
 	// StartTS is 0 if Txn.ID obtained no snapshot, and then no later call may succeed.
 	return r.ID.StartTS, r.ID.StartTS != 0 || len(r.Operations)+len(r.Reports) > 0
 }

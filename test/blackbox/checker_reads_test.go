@@ -11,7 +11,7 @@ import (
 // snapshotView is what a transaction must read: its snapshot, overlaid with its own writes.
 type snapshotView struct {
 	model     *model
-	startTS   uint64
+	readTS    uint64
 	ownWrites map[string][]byte
 }
 
@@ -19,7 +19,7 @@ func (v snapshotView) getValue(key string) []byte {
 	if value, ok := v.ownWrites[key]; ok {
 		return value
 	}
-	return v.model.getValue(key, v.startTS)
+	return v.model.getValue(key, v.readTS)
 }
 
 func (v snapshotView) scanPrefix(prefix string, options primakv.ScanOptions) (entries []entry) {
@@ -46,9 +46,9 @@ func (v snapshotView) scanPrefix(prefix string, options primakv.ScanOptions) (en
 
 func isSameValue(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) }
 
-// checkReads compares every result with the model, whether or not the transaction committed.
-func (c *checker) checkReads(r *txnRecord) {
-	view := snapshotView{c.model, r.ID.StartTS, map[string][]byte{}}
+// checkReads compares every result with the model at readTS, whether or not the transaction committed.
+func (c *checker) checkReads(r *txnRecord, readTS uint64) {
+	view := snapshotView{c.model, readTS, map[string][]byte{}}
 	checkValue := func(key string, actual []byte) {
 		if expected := view.getValue(key); !isSameValue(actual, expected) {
 			c.addViolation(badRead, r, "key %q is %q, expected %q", key, actual, expected)

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/primakv/primakv"
 )
@@ -28,16 +29,19 @@ type checker struct {
 	*model
 	timeline   timeline
 	violations []violation
+	// observationTimes has the earliest time at which a client knew of each commit.
+	observationTimes map[*txnRecord]time.Duration
 }
 
 func checkHistory(history []*txnRecord) []violation {
-	c := &checker{model: buildModel(history), timeline: buildTimeline(history)}
+	m := buildModel(history)
+	c := &checker{model: m, timeline: buildTimeline(history), observationTimes: m.findObservationTimes(history)}
 	for _, r := range history {
 		for _, message := range r.Errors {
 			c.addViolation(badReply, r, "%s", message)
 		}
 		c.checkOutcome(r)
-		c.checkReads(r)
+		c.checkReads(r, c.findReadTS(r))
 		c.checkRealTimeOrder(r)
 		c.checkMismatches(r)
 		if r.getCommitTS() != 0 {

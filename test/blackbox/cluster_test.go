@@ -3,6 +3,7 @@ package blackbox
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,26 +16,32 @@ import (
 	"github.com/primakv/primakv/internal/localcluster"
 )
 
-// cluster is a set of node processes. Only getEndpoints and run are safe for concurrent use.
+// cluster is a set of node processes. Only getEndpoints, run and runCommand are safe for concurrent use.
 type cluster struct {
-	t         *testing.T
-	directory string
-	members   []*node
-	allNodes  []*node // Includes the removed nodes.
-	endpoints atomic.Pointer[[]string]
-	network   *network // nil if the nodes are dialed directly.
-	ports     localcluster.PortReservations
+	clusterOptions
+	t          *testing.T
+	directory  string
+	members    []*node
+	allNodes   []*node // Includes the removed nodes.
+	endpoints  atomic.Pointer[[]string]
+	httpClient *http.Client
+	ports      localcluster.PortReservations
+}
+
+type clusterOptions struct {
+	network      *network // nil if the nodes are dialed directly.
+	certificates certificates
 }
 
 func startCluster(t *testing.T, nodeCount, shardCount int) *cluster {
-	return startClusterOn(t, nil, nodeCount, shardCount)
+	return startClusterWith(t, clusterOptions{}, nodeCount, shardCount)
 }
 
-func startClusterOn(t *testing.T, network *network, nodeCount, shardCount int) *cluster {
+func startClusterWith(t *testing.T, options clusterOptions, nodeCount, shardCount int) *cluster {
 	requireNoError(t, listSourceDirectories())
 	directory, err := os.MkdirTemp("", "blackbox-")
 	requireNoError(t, err)
-	c := &cluster{t: t, directory: directory, network: network}
+	c := &cluster{t: t, directory: directory, clusterOptions: options, httpClient: newHTTPClient(options.certificates.clientConfig)}
 	t.Cleanup(c.close)
 	for _, address := range c.reserveAddresses(nodeCount) {
 		c.addMemberAt(address)
@@ -73,6 +80,7 @@ func (c *cluster) addMember() *node { return c.addMemberAt(c.reserveAddresses(1)
 
 func (c *cluster) addMemberAt(address string) *node {
 	n := &node{t: c.t, address: address, listenAddress: address, dataDirectory: filepath.Join(c.directory, strings.ReplaceAll(address, ":", "-"))}
+	n.certificateDirectory = c.certificates.nodeDirectory
 	if c.network != nil {
 		n.listenAddress = c.reserveAddresses(1)[0]
 		c.network.startProxy(n)
@@ -100,7 +108,7 @@ func (c *cluster) startNodes(nodes []*node) {
 }
 
 func (c *cluster) run(arguments ...string) commandResult {
-	return runCommand(c.getEndpoints(), "", arguments...)
+	return c.runCommand("", arguments...)
 }
 
 func (c *cluster) mustRun(arguments ...string) {
@@ -135,7 +143,7 @@ func (c *cluster) waitUntilHealthy() {
 }
 
 func (c *cluster) openClient() *primakv.Client {
-	client, err := primakv.Open(c.t.Context(), primakv.Config{Endpoints: c.getEndpoints()})
+	client, err := primakv.Open(c.t.Context(), primakv.Config{Endpoints: c.getEndpoints(), TLS: c.certificates.clientConfig})
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client

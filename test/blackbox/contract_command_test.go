@@ -8,7 +8,7 @@ import (
 
 func (f fixture) expectExitCode(expected int, stdin string, arguments ...string) string {
 	f.Helper()
-	result := runCommand(f.cluster.getEndpoints(), stdin, arguments...)
+	result := f.cluster.runCommand(stdin, arguments...)
 	if result.exitCode != expected {
 		f.Errorf("primakv %.40q exited with %d, expected %d: %s", arguments, result.exitCode, expected, result.stderr)
 	}

@@ -18,7 +18,8 @@ import (
 func TestDegradationHistory(t *testing.T) {
 	t.Parallel()
 	runScenario(t, scenario{
-		network: newNetwork(t), listFaults: (*faultInjector).listDegradations, generateUpdate: generateWriteOnlyProgram, updaterCount: *updaterCount,
+		clusterOptions: clusterOptions{network: newNetwork(t)}, listFaults: (*faultInjector).listDegradations,
+		generateUpdate: generateWriteOnlyProgram, updaterCount: *updaterCount,
 	})
 }
 

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -26,21 +27,27 @@ type gatewayReply struct {
 	RetryToken, ConditionKey string `json:"-"` // From the headers.
 }
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+func newHTTPClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: config}}
+}
 
 // callGateway sends one request. As in docs/gateway.md, no reply is equivalent to "unavailable".
-func callGateway(ctx context.Context, address, method string, body object) (reply gatewayReply) {
+func (c *cluster) callGateway(ctx context.Context, address, method string, body object) (reply gatewayReply) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return gatewayReply{Code: "unencodable request", Message: err.Error()}
 	}
-	url := "http://" + address + "/primakv.gateway.v1.Gateway/" + method
+	scheme := "http"
+	if c.certificates.clientConfig != nil {
+		scheme = "https"
+	}
+	url := scheme + "://" + address + "/primakv.gateway.v1.Gateway/" + method
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
 		return gatewayReply{Code: "unencodable request", Message: err.Error()}
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := httpClient.Do(request)
+	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return gatewayReply{Code: "unavailable", Message: err.Error()}
 	}

@@ -23,12 +23,13 @@ var variableText = regexp.MustCompile(`t2\.\S+|"[^"]*"|\d+`)
 
 // scenario selects the faults of a history and the programs of its updaters.
 type scenario struct {
-	network        *network
+	clusterOptions
 	listFaults     func(*faultInjector) []fault
 	generateUpdate func(*rand.Rand) program
 	updaterCount   uint64
 
-	startsWithTwoNodes bool // The other nodes join under load, before the first fault.
+	startsWithTwoNodes  bool // The other nodes join under load, before the first fault.
+	hasClientPerUpdater bool
 }
 
 // TestHistory records transactions during faults and checks the record against P1 to P7.
@@ -45,8 +46,8 @@ func runScenario(t *testing.T, s scenario) {
 	if s.startsWithTwoNodes {
 		initialNodeCount = 2
 	}
-	c := startClusterOn(t, s.network, initialNodeCount, *historyShardCount)
-	// The first client also serves the updaters. The others have so small a share of the load that they delegate.
+	c := startClusterWith(t, s.clusterOptions, initialNodeCount, *historyShardCount)
+	// The first client also serves the updaters, by default. The others have so small a share of the load that they delegate.
 	clients := make([]*primakv.Client, 12)
 	for index := range clients {
 		clients[index] = c.openClient()
@@ -99,6 +100,9 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 			group.Go(func() { w.runUntilDone(done) })
 		} else {
 			w.clients = clients[:1]
+			if s.hasClientPerUpdater {
+				w.clients = []*primakv.Client{c.openClient()}
+			}
 			group.Go(func() { w.updateUntilDone(done, s.generateUpdate) })
 		}
 	}
@@ -131,7 +135,7 @@ func queryOutcomes(t *testing.T, client *primakv.Client, history []*txnRecord) {
 	for records := range slices.Chunk(history, 1+len(history)/128) {
 		group.Go(func() {
 			for _, r := range records {
-				if r.hasWrites() && (r.ID.StartTS != 0 || !r.HasNoSnapshot) {
+				if r.hasWrites() && (r.ID.StartTS != 0 || !r.HasNoSnapshot && !r.HasLateID) {
 					queryOutcome(ctx, client, r)
 				}
 			}
@@ -184,6 +188,7 @@ func logCoverage(t *testing.T, history []*txnRecord) {
 	}
 	t.Logf("total: %d attempts, %d committed", len(history), totalCommitCount)
 	t.Logf("%d failed conditions, %d commits with an ID from before they began", mismatchCount, oldIDCount)
+	logEarlyReads(t, history)
 	t.Logf("calls refused: %d with ErrOverloaded, %d with ErrUnavailable", overloadedCount.Swap(0), unavailableCount.Swap(0))
 }
 

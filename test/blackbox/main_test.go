@@ -67,13 +67,13 @@ type commandResult struct {
 	exitCode       int
 }
 
-// runCommand runs primakv with no environment variable but PRIMAKV_ENDPOINTS.
-func runCommand(endpoints []string, stdin string, arguments ...string) commandResult {
+// runCommand runs primakv with no environment variable but PRIMAKV_ENDPOINTS and PRIMAKV_CERT_DIR.
+func (c *cluster) runCommand(stdin string, arguments ...string) commandResult {
 	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, *binaryPath, arguments...)
-	command.Env = []string{"PRIMAKV_ENDPOINTS=" + strings.Join(endpoints, ",")}
+	command.Env = []string{"PRIMAKV_ENDPOINTS=" + strings.Join(c.getEndpoints(), ","), "PRIMAKV_CERT_DIR=" + c.certificates.adminDirectory}
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &stdout, &stderr
 	if err := command.Run(); err != nil {
 		fmt.Fprintln(&stderr, err)

@@ -18,6 +18,8 @@ type node struct {
 	dataDirectory string
 	command       *exec.Cmd
 	exited        chan struct{} // nil while the node is stopped.
+
+	certificateDirectory string // Empty without TLS.
 }
 
 func (n *node) getLogPath() string { return n.dataDirectory + ".log" }
@@ -27,7 +29,7 @@ func (n *node) start(joinAddresses []string) {
 	requireNoError(n.t, err)
 	defer logFile.Close()
 	command := exec.Command(*binaryPath, "server", "--data-dir", n.dataDirectory, "--listen", n.listenAddress, "--advertise", n.address,
-		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit, "--runtime-dir", n.getRuntimeDirectory())
+		"--join", strings.Join(joinAddresses, ","), "--memory-limit", *memoryLimit, "--runtime-dir", n.getRuntimeDirectory(), "--cert-dir", n.certificateDirectory)
 	command.Env, command.Stderr = []string{}, logFile
 	requireNoError(n.t, command.Start())
 	exited := make(chan struct{})

@@ -20,7 +20,7 @@ const minOracleUpdaterCount = 256
 // TestOracleFaultHistory is TestHistory with every fault aimed at the oracle's leader.
 func TestOracleFaultHistory(t *testing.T) {
 	runScenario(t, scenario{
-		network: newNetwork(t), listFaults: (*faultInjector).listOracleFaults,
+		clusterOptions: clusterOptions{network: newNetwork(t)}, listFaults: (*faultInjector).listOracleFaults,
 		generateUpdate: generateShortProgram, updaterCount: max(*updaterCount, minOracleUpdaterCount),
 	})
 }
@@ -30,7 +30,7 @@ func TestOracleFaultHistory(t *testing.T) {
 func TestDeposedOracleIssuesNoStaleSnapshot(t *testing.T) {
 	t.Parallel()
 	const clientCount, viewsPerClient = 8, 64
-	c := startClusterOn(t, newNetwork(t), 3, 8)
+	c := startClusterWith(t, clusterOptions{network: newNetwork(t)}, 3, 8)
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
 	for round := range 3 {
 		ctx, cancel := context.WithTimeout(t.Context(), livenessTimeout)
@@ -84,7 +84,7 @@ func (f *faultInjector) findOracleLeader(candidates []*node) *node {
 				LeaderAddress string `json:"leader_address"`
 			}
 		}
-		if err := json.Unmarshal([]byte(runCommand([]string{candidates[0].address}, "", "status", "--json").stdout), &status); err != nil {
+		if err := json.Unmarshal([]byte(f.run("status", "--json", "--endpoints", candidates[0].address).stdout), &status); err != nil {
 			return err
 		}
 		if index = slices.IndexFunc(candidates, func(n *node) bool { return n.address == status.Metadata.LeaderAddress }); index < 0 {

@@ -71,6 +71,10 @@ type txnRecord struct {
 	Operations []operation
 	// HasNoSnapshot means that StartTS is only an ID, which may have been issued before Invoked.
 	HasNoSnapshot bool
+	// HasLateID means that the attempt was the first of an Update, and did not call Txn.ID before its reads.
+	HasLateID bool
+	// IsResult means that Update returned what the function returned in this attempt.
+	IsResult bool
 	// CannotCommit names the reply that promised that the attempt did not and cannot commit.
 	CannotCommit string
 	Reports      []report

@@ -25,36 +25,6 @@ func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) 
 	}
 }
 
-func (w *worker) runUpdate(ctx context.Context, p program) { _ = w.recordUpdate(ctx, p) }
-
-// recordUpdate records every attempt of one Update, and returns its error.
-func (w *worker) recordUpdate(ctx context.Context, p program) error {
-	var r *txnRecord
-	// Txn.ID takes a snapshot, unless the attempt has ended.
-	hasNoSnapshot, attempts := !p.hasReads() && w.random.IntN(4) != 0, map[*txnRecord]*primakv.Txn{}
-	invoked := getElapsedTime()
-	err := w.chooseClient().Update(ctx, func(txn *primakv.Txn) error {
-		if r != nil {
-			r.setCannotCommit("Update reran the function")
-		}
-		if hasNoSnapshot {
-			r = w.addRecord("no snapshot: "+p.shape, p, primakv.TxnID{}, invoked)
-			r.HasNoSnapshot, attempts[r] = true, txn
-		} else {
-			r = w.addRecord("Update "+p.shape, p, txn.ID(), invoked)
-		}
-		return executeProgram(ctx, txn, p, r)
-	}, primakv.WithIsolation(p.isolation))
-	for attempt, txn := range attempts {
-		attempt.ID = txn.ID()
-	}
-	if r != nil {
-		r.recordCommit("Update", invoked, err)
-	}
-	countRefusal(err)
-	return err
-}
-
 // beginProgram runs p up to its commit. It returns nil if that fails, or if there is nothing to commit.
 func (w *worker) beginProgram(ctx context.Context, workload string, p program, options ...primakv.TxnOption) (*primakv.Txn, *txnRecord) {
 	if w.random.IntN(4) == 0 {

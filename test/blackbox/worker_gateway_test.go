@@ -18,7 +18,7 @@ func (c *cluster) callAnyNode(ctx context.Context, nodeIndex int, attemptTimeout
 	for ; ; nodeIndex++ {
 		endpoints := c.getEndpoints()
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		reply := callGateway(attemptCtx, endpoints[nodeIndex%len(endpoints)], method, body)
+		reply := c.callGateway(attemptCtx, endpoints[nodeIndex%len(endpoints)], method, body)
 		cancel()
 		if reply.Code != "unavailable" || ctx.Err() != nil {
 			return reply

@@ -61,7 +61,7 @@ func isRefusal(err error) bool {
 
 // executeProgram runs p in txn and records the operations that succeed.
 func executeProgram(ctx context.Context, txn *primakv.Txn, p program, r *txnRecord) error {
-	if !r.HasNoSnapshot {
+	if !r.HasNoSnapshot && !r.HasLateID {
 		defer func() { r.ID, r.Returned = txn.ID(), getElapsedTime() }()
 	}
 	for pending := p.operations; len(pending) > 0; {
