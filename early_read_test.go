@@ -1,6 +1,7 @@
 package primakv_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -20,6 +21,9 @@ func TestUpdateRerunsAfterOutdatedEarlyRead(t *testing.T) {
 	}{
 		"no write": {finish: func(*primakv.Txn, []byte) error { return nil }},
 		"error":    {finish: func(*primakv.Txn, []byte) error { return errRefused }, expectedErr: errRefused},
+		"rollback": {finish: func(txn *primakv.Txn, _ []byte) error {
+			return errors.Join(errRefused, txn.Rollback(f.ctx))
+		}, expectedErr: errRefused},
 		"ID and rollback": {finish: func(txn *primakv.Txn, _ []byte) error {
 			require.NotZero(t, txn.ID().StartTS)
 			return errors.Join(errRefused, txn.Rollback(f.ctx))
@@ -49,4 +53,29 @@ func TestUpdateRerunsAfterOutdatedEarlyRead(t *testing.T) {
 			require.Equal(t, runCount > 1, string(firstValue) == "new", name)
 		}
 	}
+}
+
+// TestUpdateReturnsNoErrorFromOutdatedEarlyRead ends the context before the read can be confirmed.
+func TestUpdateReturnsNoErrorFromOutdatedEarlyRead(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range f.makeKeys(1000) {
+		writer := f.beginWrite([][]byte{key, f.makeKey("other")}, "new", longTTL)
+		ctx, cancel := context.WithCancel(f.ctx)
+		var reader *primakv.Txn
+		updateErr := client.Update(ctx, func(txn *primakv.Txn) error {
+			defer cancel()
+			reader = txn
+			_, err := txn.Get(ctx, key)
+			require.NoError(t, writer.Commit(f.ctx))
+			return err
+		})
+		outcome, err := client.GetStatus(f.ctx, writer.ID())
+		require.NoError(t, err)
+		if outcome.CommitTS <= reader.ID().StartTS {
+			require.NotErrorIs(t, updateErr, primakv.ErrNotFound)
+			require.ErrorIs(t, updateErr, context.Canceled)
+			return
+		}
+	}
+	t.Fatal("no writer committed below the start timestamp of its reader")
 }

@@ -82,14 +82,15 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 	return t.Commit(ctx)
 }
 
-// confirmError returns bodyErr, or a retryable error if the reads that may have caused it are not confirmed.
+// confirmError returns bodyErr, or the reason why the reads that may have caused it are not confirmed.
 func (t *Txn) confirmError(bodyErr error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !coordinator.IsRetryable(bodyErr) {
-		if err := t.confirmReads(); coordinator.IsRetryable(err) {
-			return err
-		}
+	if coordinator.IsRetryable(bodyErr) {
+		return bodyErr
 	}
-	return bodyErr
+	if t.confirmReads(); t.confirmationErr == nil || errors.Is(bodyErr, t.confirmationErr) {
+		return bodyErr
+	}
+	return fmt.Errorf("confirm the reads of a function that failed with %q: %w", bodyErr.Error(), t.confirmationErr)
 }

@@ -13,12 +13,14 @@ import (
 // Txn is safe for concurrent use: its methods run one at a time.
 type Txn struct {
 	client *Client
-	// runContext is the context of Run, which bounds the wait of ID. It is nil for other transactions.
+	// runContext is the context of Run, which bounds ID and confirmReads. It is nil for other transactions.
 	runContext context.Context
 	mutex      sync.Mutex
 	txn        *coordinator.Txn // Guarded by mutex.
 	// abandonPhase is nil unless the next Commit must stop at that phase. Guarded by mutex.
 	abandonPhase *coordinator.Phase
+	// confirmationErr is why confirmReads aborted the attempt, or nil. Guarded by mutex.
+	confirmationErr error
 }
 
 // Begin implements primakv.Client.Begin.
@@ -57,24 +59,22 @@ func (c *Client) Resume(ctx context.Context, id coordinator.TxnID, reads coordin
 func (t *Txn) ID() coordinator.TxnID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var err error
-	if t.txn.NeedsSnapshot() {
-		err = t.client.fetch(t.runContext, fetchFunc(t.txn.TakeSnapshot))
-	} else {
-		err = t.confirmReads()
-	}
-	if err != nil {
+	if !t.txn.NeedsSnapshot() {
+		t.confirmReads()
+	} else if err := t.client.fetch(t.runContext, fetchFunc(t.txn.TakeSnapshot)); err != nil {
 		t.txn.Discard(err)
 	}
 	return t.txn.ID()
 }
 
-// confirmReads requires t.mutex. See coordinator.Txn.ConfirmReads.
-func (t *Txn) confirmReads() error {
+// confirmReads requires t.mutex. A failure aborts the attempt. See coordinator.Txn.ConfirmReads.
+func (t *Txn) confirmReads() {
 	if !t.txn.HasUnconfirmedRead() {
-		return nil
+		return
 	}
-	return t.fetch(t.runContext, fetchFunc(t.txn.ConfirmReads))
+	if t.confirmationErr = t.client.fetch(t.runContext, fetchFunc(t.txn.ConfirmReads)); t.confirmationErr != nil {
+		t.txn.Discard(t.confirmationErr)
+	}
 }
 
 // fetch requires t.mutex. A conflict aborts the attempt, so that Run repeats it whatever its body does next.
@@ -232,7 +232,12 @@ func (t *Txn) startCommit(txn *coordinator.Txn, done func(error)) coordinator.Ta
 }
 
 // Rollback implements primakv.Txn.Rollback.
-func (t *Txn) Rollback(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Rollback) }
+func (t *Txn) Rollback(ctx context.Context) error {
+	t.mutex.Lock()
+	t.confirmReads() // Run cannot confirm the reads of an aborted attempt, but may return its error.
+	t.mutex.Unlock()
+	return t.finish(ctx, (*coordinator.Txn).Rollback)
+}
 
 // Prepare implements primakv.Txn.Prepare. Prepared returns the result.
 func (t *Txn) Prepare(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Prepare) }

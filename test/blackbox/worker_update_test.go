@@ -69,11 +69,13 @@ func (w *worker) executeBeforeID(ctx context.Context, txn *primakv.Txn, p progra
 		return err
 	}
 	r.Returned = getElapsedTime()
-	switch w.random.IntN(8) {
+	switch w.random.IntN(12) {
 	case 0:
 		r.ID = txn.ID()
 	case 1:
 		return errRejected
+	case 2:
+		return errors.Join(errRejected, txn.Rollback(ctx))
 	}
 	return nil
 }
