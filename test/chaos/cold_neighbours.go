@@ -21,7 +21,10 @@ import (
 var coldNeighbourInterferences = []interference{
 	{name: "old-snapshot", serverArguments: []string{"--memory-limit=512MiB"}, prepare: prepareOldSnapshot, apply: scanOldSnapshot},
 	{name: "cold-backup", serverArguments: []string{"--memory-limit=512MiB"}, prepare: prepareColdBackup, apply: repeatBackup},
-	{name: "mass-deletion", serverArguments: []string{"--memory-limit=2GiB"}, prepare: prepareMassDeletion, apply: scanDeletedKeys},
+	{
+		name: "mass-deletion", serverArguments: []string{"--memory-limit=2GiB"},
+		prepare: prepareMassDeletion, leavesBackgroundWork: true, apply: scanDeletedKeys,
+	},
 }
 
 // coldTenant is the data of such a tenant.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ type interference struct {
 	serverArguments []string
 	// prepare, unless it is nil, runs before the job queue starts.
 	prepare func(r *run) error
+	// leavesBackgroundWork means that the nodes are still busy when prepare returns. The baseline is then
+	// a separate run of the job queue, before prepare.
+	leavesBackgroundWork bool
 	// apply interferes until ctx ends, and returns once it has undone its fault or finished its work.
 	// An error is a violation.
 	apply func(ctx context.Context, r *run) error
@@ -61,12 +65,20 @@ func buildInterferenceScenarios() (built []scenario) {
 }
 
 func (i interference) execute(r *run) error {
+	baselineDuration := min(r.Duration/2, maxBaselineDuration)
+	var baseline *workload
+	if i.leavesBackgroundWork {
+		var err error
+		if baseline, err = r.startJobQueue(baselineDuration/2, baselineDuration); err != nil {
+			return err
+		}
+		baseline.stop()
+	}
 	if i.prepare != nil {
 		if err := i.prepare(r); err != nil {
 			return fmt.Errorf("prepare %s: %w", i.name, err)
 		}
 	}
-	baselineDuration := min(r.Duration/2, maxBaselineDuration)
 	queue, err := r.startJobQueue(baselineDuration/2, baselineDuration+r.Duration)
 	if err != nil {
 		return err
@@ -82,7 +94,7 @@ func (i interference) execute(r *run) error {
 	queue.stop()
 	finalTerms, finalErr := r.sumTerms()
 	r.addFigure("elections", finalTerms-initialTerms)
-	return errors.Join(err, initialErr, finalErr, r.reportInterference(queue, start))
+	return errors.Join(err, initialErr, finalErr, r.reportInterference(cmp.Or(baseline, queue), queue, start))
 }
 
 // sumTerms adds the terms of all groups, as of the nodes' latest reports.
@@ -124,9 +136,10 @@ func (r *run) startJobQueue(warmup, duration time.Duration) (*workload, error) {
 }
 
 // reportInterference adds the figures of an interference that began at start, and requires progress.
-func (r *run) reportInterference(queue *workload, start time.Duration) error {
+// The latencies before start are those of baseline, which may be queue.
+func (r *run) reportInterference(baseline, queue *workload, start time.Duration) error {
 	adaptedAt := start + min(adaptationTime, r.Duration/2)
-	before, after := queue.samples.selectScheduled(queue.startedAt, start), queue.samples.selectScheduled(adaptedAt, queue.stoppedAt)
+	before, after := baseline.samples.selectScheduled(baseline.startedAt, start), queue.samples.selectScheduled(adaptedAt, queue.stoppedAt)
 	// The interference also delays the transactions that are in flight at its start.
 	before = slices.DeleteFunc(before, func(s sample) bool { return s.scheduled+s.latency > start })
 	r.addFigure("before_p50_ms", before.computePercentile(50))
