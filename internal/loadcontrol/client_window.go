@@ -56,7 +56,7 @@ type ClientWindow struct {
 func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 	return &ClientWindow{
 		Gate:            Gate{loop: loop, limit: initialTxnLimit},
-		activeLimit:     adaptiveLimit{value: initialTxnLimit, base: baseTxnLimit},
+		activeLimit:     adaptiveLimit{value: initialTxnLimit, floor: 1, base: baseTxnLimit},
 		lowestRoundTrip: time.Hour,
 		clusterTxnLimit: uint64(txnsPerNode * nodeCount),
 	}

@@ -11,7 +11,7 @@ const maxDelayRatio = 4
 // adaptiveLimit bounds the work in flight so that its delay approaches a target. It changes once per
 // round, which ends when work that started during it ends.
 type adaptiveLimit struct {
-	value float64 // Invariant: at least 1.
+	value, floor float64 // Invariant: value >= floor >= 1.
 	// base is the value to which negligible delays raise a limit that is not used.
 	base       float64
 	roundStart time.Duration
@@ -31,7 +31,7 @@ func (l *adaptiveLimit) endRound(now time.Duration, delayRatio float64) {
 	delayRatio *= math.Pow(l.value/l.base, 1.0/8)
 	factor := 1 / math.Sqrt(min(max(delayRatio, 1.0/maxDelayRatio), maxDelayRatio))
 	if usedCount := float64(l.peakCount + 1); factor < 1 {
-		l.value = max(min(l.value, usedCount)*factor, 1)
+		l.value = max(min(l.value, usedCount)*factor, l.floor)
 	} else {
 		// All senders may fill their limits at once, which should not exceed the target by much.
 		l.value = min(l.value*factor, max(2*usedCount, min(usedCount/delayRatio, l.base)))

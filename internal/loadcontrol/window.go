@@ -15,8 +15,9 @@ const (
 	minRoundDuration = 4 * targetDelay
 	// baseLimit requests fill a leader's batches.
 	baseLimit = 256
-	// suspendedLimit lets a sender whose few requests all wait for locks continue.
-	suspendedLimit = 16
+	// minLimit lets a sender whose few requests all wait for locks continue. Below it, the transactions that
+	// have waited for another shard could use all of the limit.
+	minLimit = 16
 )
 
 // Window is the Gate for the requests of one sender to one shard. Its limit follows the queue delay that
@@ -32,7 +33,7 @@ type Window struct {
 func NewWindow(loop eventloop.Loop) *Window {
 	return &Window{
 		Gate:        Gate{loop: loop, limit: baseLimit},
-		activeLimit: adaptiveLimit{value: baseLimit, base: baseLimit},
+		activeLimit: adaptiveLimit{value: baseLimit, floor: minLimit, base: baseLimit},
 		lowestDelay: math.MaxInt64,
 	}
 }
@@ -51,7 +52,7 @@ func (w *Window) RecordResponse(sentAt time.Duration, response *wire.Response) {
 // locks on other shards.
 func (w *Window) SetSuspended(isSuspended bool) {
 	if w.isSuspended = isSuspended; isSuspended {
-		w.setLimit(min(w.activeLimit.value, suspendedLimit))
+		w.setLimit(minLimit)
 	} else {
 		w.setLimit(w.activeLimit.value)
 	}

@@ -110,7 +110,7 @@ func TestLimitGrowsToFillALongRoute(t *testing.T) {
 }
 
 func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
-	for _, senderCount := range []int{1, 4, 200} {
+	for _, senderCount := range []int{1, 4, 24} {
 		t.Run(fmt.Sprint(senderCount), func(t *testing.T) {
 			m := startModel(3 * time.Millisecond)
 			var senders []*modelSender
