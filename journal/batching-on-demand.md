@@ -103,3 +103,39 @@ in alternation. Exempting connections between nodes gained 3 to 4% and was not k
 **Acknowledging a Raft append on the connection that brought it** should have saved TCP's bare acknowledgements, which we estimated at 30% of
 a server's packets. Built and alternated every 4 s on 24 servers at 200,000 txn/s, it saved 4% of the segments and 1% of the CPU, and p50 went from 36.1 to
 35.1 ms but p99 from 93 to 101. Not kept.
+
+## The small cluster paid much more than we guessed
+
+`benchmarks/networkfloor` sends single bytes in the pattern of a transaction. Beside 50,000 txn/s on 6 machines it had p50 13 to 17 ms where
+PrimaKV had 38 to 58. Its round trip was as long on the idle cluster as on the busy one, so the delay that set the linger was jitter, not a queue.
+
+The settings below alternated every 2 s. Cells are the median p50 and p99 of the half seconds, in ms. The three factors are those of a client's
+connections, of a node's responses, and of Raft's connections. The factor is 1.5 where no other is given.
+
+| factors | entries in flight | run 1 | run 2 | run 3 | run 4, with 250 million keys |
+| --- | ---: | --- | --- | --- | --- |
+| as before | 1 | 36.9, 76 | 45.1, 94 | | |
+| all 0.5 | 1 | 27.9, 53 | 33.5, 67 | | |
+| all 0 | 1 | 29.3, 61 | 36.1, 70 | | |
+| Raft 0 | 1 | 27.3, 57 | 34.6, 69 | 24.8, 54 | 26.4, 59 |
+| **Raft 0** | **2** | | | 23.4, 50 | 25.0, 60 |
+| Raft 0 | 4 | | | 22.3, 49 | |
+| responses 0.75, Raft 0 | 2 | | | | 23.6, 55 |
+| 0.5, 0.5, 0 | 2 | 25.5, 49 | 27.4, 61 | 23.0, 45 | |
+| 0.5, 0.75, 0.75 | 8 | | | 20.8, 42 | |
+
+| factors | entries in flight | 3 nodes on one machine, txn/s | 48 machines at 400,000 txn/s |
+| --- | ---: | ---: | --- |
+| as before | 1 | 70,300 | |
+| Raft 0 | 1 | 72,300 | 49.4, 132 |
+| **Raft 0** | **2** | 71,700 | 47.6, 125 |
+| responses 0.75, Raft 0 | 2 | | 50.7, 125 |
+| 2, 1, 0; and 1, 1, 0 | 2 | | 48.9, 132; 52.0, 131 |
+| 0.4, 0.5, 0.5 | 1; 2; 8 | 65,900; 63,900; 65,100 | |
+
+A write with only Raft messages now starts no linger, which gains 23 to 26% on the small cluster by itself. The limit on entries in flight already
+batches those messages, so the linger made each round wait twice. A second entry in flight gains about 5% more. Together they cost 8 to 14% of the
+servers' CPU time on one machine, and none of its rate ([throughput-limit.md](throughput-limit.md)).
+
+Shorter lingers for calls gain another 10% on 6 machines, and lose as much on one machine and up to 9% of the median on the fleet. A factor that grows with the
+root of a process's connections would fit both clusters, but not the one machine, and was not built.

@@ -1,5 +1,7 @@
 # One load control
 
+[client-window.md](client-window.md) replaces the client's window of this entry, and the rule of both windows.
+
 ## Problem
 
 The limits of [overload.md](overload.md) lived in the Go client and read the real clock. The simulator never ran them, and
