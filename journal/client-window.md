@@ -68,10 +68,15 @@ Part of the remaining loss is the workload's. A refused heartbeat abandons its j
 - A client's added loop started at 16 too. One generator had a p99 of 385 and 549 ms, against 86 and 101 for the other. A loop now inherits the first
   one's limit. That explanation is unproven: the next run had a p99 of 1.3 s on a generator whose host withheld 2.5 cores.
 - On the fleet, a shard's window fell to 1 for loops with few requests to a slow node, and two of three runs near the capacity refused 841 and 878 transactions.
-  Two runs with a floor of 64 and a target of 200 ms refused none. The floor is now 16, and the model of a shard has 24 senders instead of 200.
+  Two runs with a floor of 64 and a target of 200 ms refused none. The floor is now 16.
+- A generator of the fleet lost over 4 of its 8 cores to its host. Its steps then exceeded 100 ms whatever its load, and it fell 4 s behind with about 1.5 cores
+  idle. A client without a delegate now has a target of 250 ms. On 6 machines at 180,000 offered, the two targets gave 48,000 to 55,000
+  and 46,000 to 55,000 txn/s per generator.
 
 ## Costs
 
+- With the floor of 16, the shard windows alone bound a model leader's queue at 38 ms for 24 senders, but at 319 ms for 200, where it was below 50. Its test was relaxed accordingly.
+- A client whose own machine or link makes every step slower than the target is throttled while the cluster is busy.
 - A new client needs 6 rounds to reach 1,024 transactions. On the fleet, the first 2 s at 400,000 txn/s had a p99 of 0.9 s.
   In the model, with commits of 400 ms, a new client at 5,000 txn/s and a timeout of 4 s had 1,759 refusals.
 - If all of a window's transactions wait for locks, the next one waits a second for each doubling.

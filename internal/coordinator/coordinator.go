@@ -152,6 +152,7 @@ func (c *Coordinator) recordTimestamp(ts keyspace.Timestamp) {
 	c.clientWindow.RecordTimestamp(ts)
 	c.latestTS = max(c.latestTS, ts)
 	c.loadShare.recordTimestamp(ts)
+	c.clientWindow.SetDirect(!c.loadShare.isSmall())
 }
 
 // checkTimestamp refuses a caller-supplied ts that the oracle has not reached. A read at such a

@@ -9,7 +9,11 @@ import (
 )
 
 const (
-	// minTargetLatency lets a transaction of a few steps end before its reservations expire, after 500 ms.
+	// directTargetLatency lets a claim lock its entry before the reservation expires, after 500 ms. A lower
+	// target would starve a client on a slow machine.
+	directTargetLatency = 250 * time.Millisecond
+	// minTargetLatency is for a client with a delegate. At its small limits, adaptiveLimit scales it to about
+	// directTargetLatency.
 	minTargetLatency = 100 * time.Millisecond
 	// roundTripsPerStep covers a commit, with its waits for batches, on a distant network.
 	roundTripsPerStep = 8
@@ -32,6 +36,7 @@ const (
 type ClientWindow struct {
 	Gate
 	activeLimit adaptiveLimit
+	isDirect    bool
 	// The steps of the round, and the sum of their latencies.
 	stepCount  int
 	latencySum time.Duration
@@ -61,6 +66,9 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 		clusterTxnLimit: uint64(txnsPerNode * nodeCount),
 	}
 }
+
+// SetDirect tells whether the coordinator sends its requests to the leaders itself.
+func (w *ClientWindow) SetDirect(isDirect bool) { w.isDirect = isDirect }
 
 // BeginOracleRequest must be followed by EndOracleRequest.
 func (w *ClientWindow) BeginOracleRequest() { w.pendingRequestCount++ }
@@ -96,6 +104,9 @@ func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
 func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	now := w.loop.Now()
 	target := max(minTargetLatency, w.turnoverTime)
+	if w.isDirect {
+		target = max(target, directTargetLatency)
+	}
 	// A client that joins a busy cluster needs many samples for one that has hardly waited.
 	if w.roundTripCount >= txnsPerNode || w.roundTripCount > 0 && w.latestTurnoverTime == 0 {
 		target = max(target, roundTripsPerStep*w.lowestRoundTrip)

@@ -88,6 +88,18 @@ func TestLatencyWithoutLoadDelaysNoTxn(t *testing.T) {
 		m.Advance(2 * time.Second)
 		require.Zero(t, c.waited+c.refused)
 	})
+	t.Run("slow client of a busy cluster", func(t *testing.T) {
+		m := newClusterModel()
+		m.startClient(0.6*modelCapacity, time.Millisecond)
+		c := m.startClient(0.3*modelCapacity, time.Millisecond)
+		c.window.SetDirect(true)
+		m.Advance(time.Second)
+		c.latency = 200 * time.Millisecond
+		m.Advance(5 * time.Second)
+		c.waited = 0
+		m.Advance(2 * time.Second)
+		require.Zero(t, c.waited+c.refused)
+	})
 	t.Run("slow disks", func(t *testing.T) {
 		m := newClusterModel()
 		c := m.startClient(txnsPerNode, time.Millisecond)

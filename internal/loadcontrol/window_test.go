@@ -110,7 +110,7 @@ func TestLimitGrowsToFillALongRoute(t *testing.T) {
 }
 
 func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
-	for _, senderCount := range []int{1, 4, 24} {
+	for _, senderCount := range []int{1, 4, 24, 200} {
 		t.Run(fmt.Sprint(senderCount), func(t *testing.T) {
 			m := startModel(3 * time.Millisecond)
 			var senders []*modelSender
@@ -129,7 +129,7 @@ func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
 			}
 			require.InEpsilon(t, modelCapacity, total, 0.02)
 			require.InEpsilon(t, slices.Min(completed), slices.Max(completed), 0.3)
-			require.Less(t, inFlightCount, modelCapacity/20, "the leader's queue exceeds 50 ms")
+			require.LessOrEqual(t, inFlightCount, max(modelCapacity/20, senderCount*minLimit), "the leader's queue exceeds 50 ms")
 			require.Positive(t, senders[0].refused)
 			require.Zero(t, m.refusalCount)
 			require.False(t, senders[0].window.TryRefuse(0))
