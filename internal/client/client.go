@@ -18,6 +18,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -57,10 +58,10 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
 	shardCount := len(clusterMap.Groups) - 1
-	loadShare := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount))
+	loadShare, trend := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount)), new(loadcontrol.Trend)
 	for index := range c.workers {
 		w := &c.workers[index]
-		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare})
+		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare, Trend: trend})
 	}
 	c.startBalancer()
 	return c, nil

@@ -131,8 +131,8 @@ func (w *ClientWindow) SetLimit(limit float64) {
 }
 
 // Wait is Gate.Wait.
-func (w *ClientWindow) Wait(timeout time.Duration, start func(*wire.Error)) {
-	w.Gate.Wait(timeout, start)
+func (w *ClientWindow) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
+	w.Gate.Wait(trend, timeout, start)
 	w.scheduleStallCheck()
 }
 

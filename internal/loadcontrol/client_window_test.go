@@ -31,7 +31,7 @@ type modelClient struct {
 
 func (m *clusterModel) startClient(rate float64, latency time.Duration) *modelClient {
 	c := &modelClient{clusterModel: m, window: NewClientWindow(m, 1), latency: latency}
-	c.offerTxns(m, rate, c.window, c.startTxn)
+	c.offerTxns(m, rate, c.window, new(Trend), c.startTxn)
 	return c
 }
 
@@ -134,7 +134,7 @@ func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	for w.IsOpen() {
 		w.Enter()
 	}
-	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
+	w.Wait(new(Trend), 0, func(failure *wire.Error) { hasStarted = failure == nil })
 	scheduler.Advance(5 * stallTimeout)
 	require.False(t, hasStarted)
 	w.EndOracleRequest(0, nil)
