@@ -81,14 +81,23 @@ func (t *Txn) beginStep() bottleneck {
 	b := t.enterClientWindow()
 	if b.gate == nil && !t.load.isInStep {
 		t.load.isInStep, t.load.stepStart = true, t.coordinator.loop.Now()
+		t.coordinator.clientWindow.BeginStep()
 	}
 	return b
 }
 
 func (t *Txn) endStep() {
 	if t.load.isInStep {
-		t.load.isInStep = false
 		t.coordinator.clientWindow.RecordStep(t.load.stepStart)
+		t.discardStep()
+	}
+}
+
+// discardStep ends the step, if there is one, without recording its latency.
+func (t *Txn) discardStep() {
+	if t.load.isInStep {
+		t.load.isInStep = false
+		t.coordinator.clientWindow.EndStep()
 	}
 }
 
@@ -109,7 +118,7 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 	// The client's window counts no wait for a shard, or one slow shard would fill it.
-	t.load.isInStep = false // resume begins the step again.
+	t.discardStep() // resume begins the step again.
 	t.leaveClientWindow()
 	b.gate.Wait(t.coordinator.trend, t.getRemainingTime(), func(failure *wire.Error) {
 		switch {

@@ -135,3 +135,26 @@ func TestOpenTxnsDelayNoNewOne(t *testing.T) {
 		require.False(t, h.begin(Options{}).NeedsSnapshot())
 	}
 }
+
+func TestBurstOfOpenTxnsStartsWithoutAStall(t *testing.T) {
+	h := newHarness(t)
+	results := make([]*result, 1000)
+	for index := range results {
+		results[index] = h.newResult()
+		h.beginLazily().WaitToStart(results[index].set)
+	}
+	h.advance(200 * time.Millisecond)
+	for _, started := range results {
+		started.expect()
+	}
+}
+
+func TestClientWindowDoesNotGrowDuringAStep(t *testing.T) {
+	h := newHarness(t)
+	_, fetched := h.startRead(h.begin(Options{}), key1)
+	h.fillClientWindow()
+	started := h.newResult()
+	h.beginLazily().WaitToStart(started.set)
+	h.advance(900 * time.Millisecond)
+	require.False(t, fetched.isDone || started.isDone)
+}

@@ -25,6 +25,9 @@ const (
 	baseTxnLimit = 1024
 	// stallTimeout is the time without the end of a step after which a full window grows.
 	stallTimeout = time.Second
+	// idleTimeout is the time without a step in progress after which a full window grows. It lets the
+	// transactions that have just started reach their first step.
+	idleTimeout = minTargetLatency / 4
 )
 
 // ClientWindow is the Gate for the transactions of one coordinator. Its limit follows the latency of their
@@ -55,6 +58,10 @@ type ClientWindow struct {
 
 	isCheckScheduled bool
 	hasStepEnded     bool // Since the check was scheduled.
+
+	activeStepCount      int
+	isIdleCheckScheduled bool
+	hasStepBegun         bool // Since the idle check was scheduled.
 }
 
 // NewClientWindow returns an open window for a cluster in which nodeCount nodes lead shards.
@@ -100,6 +107,15 @@ func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
 	w.firstTS, w.firstTSAt = ts, w.loop.Now()
 }
 
+// BeginStep must be followed by EndStep.
+func (w *ClientWindow) BeginStep() { w.activeStepCount, w.hasStepBegun = w.activeStepCount+1, true }
+
+// EndStep undoes BeginStep.
+func (w *ClientWindow) EndStep() {
+	w.activeStepCount--
+	w.scheduleIdleCheck()
+}
+
 // RecordStep adapts the limit to a step that started at startedAt, and whose transaction has not left yet.
 func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	now := w.loop.Now()
@@ -134,6 +150,30 @@ func (w *ClientWindow) SetLimit(limit float64) {
 func (w *ClientWindow) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
 	w.Gate.Wait(trend, timeout, start)
 	w.scheduleStallCheck()
+	w.scheduleIdleCheck()
+}
+
+func (w *ClientWindow) scheduleIdleCheck() {
+	if w.activeStepCount == 0 && !w.isIdleCheckScheduled && w.HasWaiters() {
+		w.isIdleCheckScheduled, w.hasStepBegun = true, false
+		w.loop.After(idleTimeout, w.checkIdle)
+	}
+}
+
+// checkIdle raises a limit whose transactions are all in application code, where they cause no load.
+func (w *ClientWindow) checkIdle() {
+	if !w.hasStepBegun {
+		w.doubleLimit()
+	}
+	w.isIdleCheckScheduled = false
+	w.scheduleIdleCheck()
+}
+
+// doubleLimit does nothing while the oracle is awaited, because no new transaction could proceed.
+func (w *ClientWindow) doubleLimit() {
+	if w.pendingRequestCount == 0 {
+		w.SetLimit(max(w.limit, 2*float64(w.inFlightCount)))
+	}
 }
 
 func (w *ClientWindow) scheduleStallCheck() {
@@ -143,11 +183,11 @@ func (w *ClientWindow) scheduleStallCheck() {
 	}
 }
 
-// checkStall raises a limit under which no step ends. The transactions may be waiting for locks, or in
-// application code, for one that has not started. If they wait for the oracle, that one could not help.
+// checkStall raises a limit under which no step ends. The transactions may be waiting for locks that only
+// a transaction that has not started can release.
 func (w *ClientWindow) checkStall() {
-	if !w.hasStepEnded && w.pendingRequestCount == 0 {
-		w.SetLimit(max(w.limit, 2*float64(w.inFlightCount)))
+	if !w.hasStepEnded {
+		w.doubleLimit()
 	}
 	w.isCheckScheduled = false
 	w.scheduleStallCheck()

@@ -40,12 +40,14 @@ func (c *modelClient) startTxn() {
 	c.latestTS += keyspace.TimestampStep
 	c.busyUntil = max(c.busyUntil, startedAt) + time.Second/modelCapacity
 	c.window.Enter()
+	c.window.BeginStep()
 	c.window.BeginOracleRequest()
 	c.window.EndOracleRequest(startedAt-c.latency/4, nil)
 	c.window.RecordTimestamp(c.latestTS)
 	c.After(c.busyUntil-startedAt+c.latency, func() {
 		c.completed++
 		c.window.RecordStep(startedAt)
+		c.window.EndStep()
 		c.window.Leave()
 	})
 }
@@ -130,6 +132,7 @@ func TestMinorityOfSlowStepsLowersNoLimit(t *testing.T) {
 func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	scheduler, hasStarted := eventloop.NewScheduler(1), false
 	w := NewClientWindow(scheduler, 1)
+	w.BeginStep()
 	w.BeginOracleRequest()
 	for w.IsOpen() {
 		w.Enter()
