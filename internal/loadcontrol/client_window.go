@@ -23,11 +23,6 @@ const (
 	initialTxnLimit = 16
 	// baseTxnLimit transactions fill the batches of a client.
 	baseTxnLimit = 1024
-	// stallTimeout is the time without the end of a step after which a full window grows.
-	stallTimeout = time.Second
-	// idleTimeout is the time without a step in progress after which a full window grows. It lets the
-	// transactions that have just started reach their first step.
-	idleTimeout = minTargetLatency / 4
 )
 
 // ClientWindow is the Gate for the transactions of one coordinator. Its limit follows the latency of their
@@ -56,8 +51,7 @@ type ClientWindow struct {
 	firstTS   keyspace.Timestamp
 	firstTSAt time.Duration
 
-	isCheckScheduled bool
-	hasStepEnded     bool // Since the check was scheduled.
+	isStallCheckScheduled bool
 
 	activeStepCount      int
 	isIdleCheckScheduled bool
@@ -129,7 +123,7 @@ func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	}
 	// The bound keeps a few long waits, as for a lock or a failed shard, from lowering the limit.
 	w.latencySum += min(now-startedAt, maxDelayRatio*target)
-	w.stepCount, w.hasStepEnded = w.stepCount+1, true
+	w.stepCount++
 	if meanLatency := w.latencySum / time.Duration(w.stepCount); w.activeLimit.recordEnd(startedAt, now, meanLatency, w.inFlightCount) {
 		w.activeLimit.endRound(now, float64(meanLatency)/float64(target))
 		w.latencySum, w.stepCount = 0, 0
@@ -144,51 +138,4 @@ func (w *ClientWindow) GetLimit() float64 { return w.limit }
 func (w *ClientWindow) SetLimit(limit float64) {
 	w.activeLimit.value = limit
 	w.setLimit(limit)
-}
-
-// Wait is Gate.Wait.
-func (w *ClientWindow) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
-	w.Gate.Wait(trend, timeout, start)
-	w.scheduleStallCheck()
-	w.scheduleIdleCheck()
-}
-
-func (w *ClientWindow) scheduleIdleCheck() {
-	if w.activeStepCount == 0 && !w.isIdleCheckScheduled && w.HasWaiters() {
-		w.isIdleCheckScheduled, w.hasStepBegun = true, false
-		w.loop.After(idleTimeout, w.checkIdle)
-	}
-}
-
-// checkIdle raises a limit whose transactions are all in application code, where they cause no load.
-func (w *ClientWindow) checkIdle() {
-	if !w.hasStepBegun {
-		w.doubleLimit()
-	}
-	w.isIdleCheckScheduled = false
-	w.scheduleIdleCheck()
-}
-
-// doubleLimit does nothing while the oracle is awaited, because no new transaction could proceed.
-func (w *ClientWindow) doubleLimit() {
-	if w.pendingRequestCount == 0 {
-		w.SetLimit(max(w.limit, 2*float64(w.inFlightCount)))
-	}
-}
-
-func (w *ClientWindow) scheduleStallCheck() {
-	if !w.isCheckScheduled && w.HasWaiters() {
-		w.isCheckScheduled, w.hasStepEnded = true, false
-		w.loop.After(stallTimeout, w.checkStall)
-	}
-}
-
-// checkStall raises a limit under which no step ends. The transactions may be waiting for locks that only
-// a transaction that has not started can release.
-func (w *ClientWindow) checkStall() {
-	if !w.hasStepEnded {
-		w.doubleLimit()
-	}
-	w.isCheckScheduled = false
-	w.scheduleStallCheck()
 }

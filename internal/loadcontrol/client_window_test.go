@@ -141,6 +141,7 @@ func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	scheduler.Advance(5 * stallTimeout)
 	require.False(t, hasStarted)
 	w.EndOracleRequest(0, nil)
+	w.RecordStep(0) // The slow steps of a long transaction are no progress for the waiters.
 	scheduler.Advance(stallTimeout)
 	require.True(t, hasStarted)
 }

@@ -1,0 +1,64 @@
+package loadcontrol
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// This file raises the limit of a ClientWindow whose transactions end no round.
+
+const (
+	// stallTimeout is the time without the end of a transaction after which a full window grows.
+	stallTimeout = time.Second
+	// idleTimeout is the time without a step in progress after which a full window grows. It lets the
+	// transactions that have just started reach their first step.
+	idleTimeout = minTargetLatency / 4
+)
+
+// Wait is Gate.Wait.
+func (w *ClientWindow) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
+	w.Gate.Wait(trend, timeout, start)
+	w.scheduleStallCheck()
+	w.scheduleIdleCheck()
+}
+
+func (w *ClientWindow) scheduleIdleCheck() {
+	if w.activeStepCount == 0 && !w.isIdleCheckScheduled && w.HasWaiters() {
+		w.isIdleCheckScheduled, w.hasStepBegun = true, false
+		w.loop.After(idleTimeout, w.checkIdle)
+	}
+}
+
+// checkIdle raises a limit whose transactions are all in application code, where they cause no load.
+func (w *ClientWindow) checkIdle() {
+	if !w.hasStepBegun {
+		w.doubleLimit()
+	}
+	w.isIdleCheckScheduled = false
+	w.scheduleIdleCheck()
+}
+
+// doubleLimit does nothing while the oracle is awaited, because no new transaction could proceed.
+func (w *ClientWindow) doubleLimit() {
+	if w.pendingRequestCount == 0 {
+		w.SetLimit(max(w.limit, 2*float64(w.inFlightCount)))
+	}
+}
+
+func (w *ClientWindow) scheduleStallCheck() {
+	if !w.isStallCheckScheduled && w.HasWaiters() {
+		w.isStallCheckScheduled = true
+		w.loop.After(stallTimeout, w.checkStall)
+	}
+}
+
+// checkStall raises a limit under which no transaction ends. They may be long, or wait for locks that only
+// a transaction that has not started can release.
+func (w *ClientWindow) checkStall() {
+	if w.loop.Now()-w.lastLeaveAt >= stallTimeout {
+		w.doubleLimit()
+	}
+	w.isStallCheckScheduled = false
+	w.scheduleStallCheck()
+}
