@@ -140,7 +140,7 @@ func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	w.Wait(new(Trend), 0, func(failure *wire.Error) { hasStarted = failure == nil })
 	scheduler.Advance(5 * stallTimeout)
 	require.False(t, hasStarted)
-	w.EndOracleRequest(0, nil)
+	w.EndOracleRequest(scheduler.Now(), nil)
 	w.RecordStep(0) // The slow steps of a long transaction are no progress for the waiters.
 	scheduler.Advance(stallTimeout)
 	require.True(t, hasStarted)
