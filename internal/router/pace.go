@@ -39,9 +39,10 @@ func (c *callRate) update(count int, now time.Duration) float64 {
 }
 
 // recordLatency updates baseLatency with the response to call. Lock waits and a slow node delay only some
-// responses, so the estimate falls at once and rises gradually.
+// responses, so the estimate falls at once and rises gradually. A response for a group without a leader has
+// waited for that outage, and must not delay the search that ends it.
 func (r *Router) recordLatency(call *call) {
-	if r.isClient && !call.isPoll {
+	if r.isClient && !call.isPoll && (call.route == nil || call.route.leader != "") {
 		latency := r.loop.Now() - call.sentAt
 		r.baseLatency = min(latency, (r.baseLatency+latency)/2, maxBaseLatency)
 	}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // newOverloadedCluster returns a client whose first calls have each taken 1.5 s.
@@ -49,5 +51,24 @@ func TestClientFindsANewLeaderDuringAndAfterAnOverload(t *testing.T) {
 	c.elect("c")
 	reads = c.startReads(1)
 	c.Advance(1500 * time.Millisecond)
+	requireSuccess(t, reads...)
+}
+
+// A delegate answers a forwarded request even after it has lost its leadership.
+func TestResponseThatWaitedForAnOutageDelaysNoSearch(t *testing.T) {
+	c := newCluster()
+	c.router = router.New(router.Config{Loop: c, Sender: c, IsClient: true})
+	c.router.SetClusterMap(c.clusterMap)
+	var pendingCall rpc.Call
+	c.serveRead = func(call rpc.Call) { pendingCall, c.serveRead = call, nil }
+	reads := c.startReads(1)
+	c.Advance(10 * time.Millisecond)
+	c.elect("")
+	reads = append(reads, c.startReads(1)...)
+	c.Advance(2 * time.Second)
+
+	c.elect("b")
+	pendingCall.Reply(&wire.Response{})
+	c.Advance(time.Second)
 	requireSuccess(t, reads...)
 }
