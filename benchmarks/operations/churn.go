@@ -32,6 +32,10 @@ func measureOldQueueWithSnapshot(ctx context.Context, f *fixture) error {
 		return err
 	}
 	return f.client.View(ctx, func(txn *primakv.Txn) error {
+		// View takes its snapshot at the first read.
+		if err := oldQueue.checkScan(ctx, txn, 0, 0, 1); err != nil {
+			return err
+		}
 		if err := f.measureHeadScans(ctx, time.Now().Add(f.snapshotAge)); err != nil {
 			return err
 		}
