@@ -70,7 +70,7 @@ One run per row, on 20 CPUs and tmpfs. The nodes' `GOMAXPROCS` was 20 in the fir
 
 ## What remains
 
-- **The scenario's ratio understates the effect.** Its first phase follows the deletion, so it already overlaps the cleanup. Once that has ended, p99
+- **These ratios understate the effect.** Until [it was corrected](one-machine-figures.md#interference), the first phase overlapped the cleanup. Once that has ended, p99
   is about 12 ms, a quarter of the figures above. For 10 to 20 s, one checkpoint, the flush and the compactions take up to 2.3 cores per node, and the
   six nodes saturate 20 CPUs. Pauses between the checkpoints would trade that for a later return of the space, and were not tried.
 - Nothing prevents another long-lived iterator from emptying the block cache.
