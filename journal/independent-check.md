@@ -487,3 +487,86 @@ The runs shared 20 CPUs at load averages of up to 256, with their data in memory
 The [gateway `Wait` that did not fire](test-tools.md#a-wait-that-did-not-fire-on-2-cpus) did not recur in nine oracle histories, and a review of the watch sessions found no lost event. Its cause remains inferred.
 
 Not checked: a power loss, real disks, TLS in a history, and every latency target.
+
+## Ninth check
+
+Four rounds on fresh seeds, by a checker who had written none of the code. **Two bugs were found and fixed: a gap in P7 for the errors of an `Update`, and a
+delayed search for a leader** (findings 23 and 24). The checker wrote both fixes. No run of the last round, at `2ef40b3`, failed.
+
+| | `33fd3dc`, with the first fix | `5d571e5` | `378f00b` | `2ef40b3`, with both |
+| --- | --- | --- | --- | --- |
+| black-box seeds, all passed | 9011 to 9022 | 9101 to 9112 | 9201 to 9212 | 9301 to 9312 |
+| their faults; attempts; commits | 140; 1,124,408; 382,679 | 136; 928,435; 312,588 | 138; 1,114,320; 351,529 | 135; 919,619; 302,081 |
+| attempts that read before `Txn.ID` | 595,299 | 497,622 | 618,506 | 501,796 |
+| of which failed with an older snapshot, as allowed | 19,080 | 12,481 | 14,886 | 13,334 |
+| simulator seeds, with `-tags invariants` | 26,000 from 50,004,000 | 4,000 from 50,100,000 | 4,000 from 50,200,000 | 4,000 from 50,300,000 |
+| failed | **50,026,787** | none | none | none |
+| seed of the 8 fault scenarios, all passed | 7102 | 7201 | 7301 | 7401 |
+| their checked transactions | 279,560 | 285,796 | 260,380 | 214,757 |
+| interference scenarios | seed 7103: 26 passed, **1 failed** (finding 25) | not run | not run | seed 7402: `polled-restart --nodes 3` passed |
+| upgrade and README | passed | passed | passed | passed |
+| `go test ./...` in a fresh clone | passed | not run | not run | passed |
+
+The twelve black-box seeds of a round are, in order: many clients twice, TLS, degradation (`-cold-keys 40000 -memory-limit 128MiB`), oracle, disk loss, `TestHistory`,
+growth, large writes, deletion, `TestHistory` with 3,000 updaters for 15 s, and TLS with 200 clients. The others ran for 40 s. They shared 12 CPUs with the simulator and the
+scenarios, with their data in memory, so **they check answers, not latency**.
+
+At `d29395c`, 4,000 simulator seeds from 50,000,000 and scenario seed 7101 passed. At `33fd3dc`, both new histories passed with `-race` in nodes and clients (seed 9041).
+
+23. **`Update` could return an error that rested on an outdated early read.** It skipped the confirmation if the function had called `Rollback`, and ignored its failure
+    if the context had ended. It then reported, for example, `ErrNotFound` for a key in its snapshot. [Early reads](early-reads.md) shows the cycle that this permits.
+    No write was affected. Found in review, and reproduced in 100 of 100 calls on each path. Seed 9003 had 22 wrong reads once its functions also rolled back.
+    `Rollback` now confirms first, and a failed confirmation replaces the function's error.
+24. **One slow response delayed a client's search for a leader by 1.9 s.** In seed 50,026,787, commits resumed 3.28 s after a restart beside a dead node, against the promised 3 s.
+    The election took 1.1 s. The former delegate then answered a request that had waited for it. That response and its `QUEUED` notices raised `baseLatency` to 957 ms, as in an overload,
+    and a search waits twice that between rounds. Responses for a group without a known leader are no longer samples, and the same faults then took 1.37 s.
+    `TestResponseThatWaitedForAnOutageDelaysNoSearch` failed before the fix. The seed alone is no evidence, since it also passes at `5d571e5`, which has the bug.
+    The fix was not measured on a fleet. `QUEUED` notices from a known leader still count as samples.
+25. `polled-restart` on 6 nodes failed as in finding 20, with 1,663 violations. The five printed ones are `too many open files` in the runner.
+
+### New paths
+
+Every `Update` of `blackbox` used to call `Txn.ID` before a read. Three quarters now call it afterward, mostly once `Update` has returned. Coverage counters in the client
+and a temporary log line in the nodes gave these counts, for 30 s of faults:
+
+| path | many clients, seed 9001 | TLS, seed 9002 |
+| --- | ---: | ---: |
+| early reads | 18,351 | 16,175 |
+| early `SkipLocked` pages accepted below the start timestamp | 511 | 458 |
+| commits with an unconfirmed read | 9,396 | 8,169 |
+| confirmations; those that found another value | 7,908; 127 | 7,027; 148 |
+| delegated commits | 18,126 | 16,121 |
+| starts of a shared connection; its intervals of 100 ms | 18; 364 | 47; 1,934 |
+
+| injected bug | one history of 8 s, seed 9031 |
+| --- | --- |
+| a prewrite checks from the start timestamp | 29 wrong reads |
+| a later read never confirms | 14 wrong reads |
+| a confirmation accepts any value | 35 wrong reads |
+| answers without a common timestamp are accepted | **missed** |
+| the lease is not compared with the start timestamp (oracle history) | **missed** |
+
+The simulator [detects the last two](early-reads.md#checks) in 2 and 5 of 300 seeds.
+
+### Upgrade from `e702103`
+
+| check | result |
+| --- | --- |
+| Three data directories with 42,223 keys and 40 MB, after SIGTERM, and copied from paused nodes | A full scan is identical. The first version then refuses the directory. |
+| A committed, an aborted and a prepared transaction, in their earlier text forms | The outcomes are kept, and the prepared one commits. |
+| A backup of those 8 shards, restored to 5 | A full scan is identical. |
+| A queue of 1,000 jobs with 200 running leases, on each of these three clusters | The leases complete, renew, retry and expire. Each job finishes once, and the counters match. |
+| A cluster of one node | It serves after `recover`, as in the changelog. |
+| The first version's five Go examples, README program and `curl` example | They run from an outside module, with only the port changed. |
+| Its tests of the public packages | They pass after two edits for the new fields of `TxnID` and `Lease`, which the changelog lists. |
+| Its Node.js worker | **Refused**, as the changelog says: it sends a `Commit` without read tokens. |
+| Today's README in a fresh clone, on other ports | Every command works. |
+
+### Changed tests
+
+| change | judgement |
+| --- | --- |
+| `TestOverloadKeepsTheCapacityAndSharesItEqually` allows 16 requests per sender | **Weaker, because the behaviour changed.** The model leader's queue, which had to stay below 50 ms, is 38, 319 and 1,601 ms at 24, 200 and 1,000 senders. Capacity and equal shares are still required at 200. The model with 300 clients has only the client window, so neither bounds the delay of one shard under hundreds of clients. |
+| `9e4c16a` measures the baseline of `mass-deletion` before the load | Stricter. |
+
+Not checked: a power loss, real disks, gRPC in a history, and every latency target.
