@@ -1,5 +1,7 @@
 # The fleet's tail and capacity: bottlenecks in turn
 
+[fleet-capacity.md](fleet-capacity.md) continues this entry.
+
 48 servers with 8 cores, 128 shards, 16 and later 24 generators. e702103 had p50 151 and p99 713 ms at 400,000 txn/s, and 515,000 txn/s
 with timeouts. Every figure is one run, and the network drifts by 30% within minutes, so only large differences count.
 
@@ -80,3 +82,52 @@ client's window. Two rounds at 80,000 offered to 4 CPUs, on a busy machine, did 
 | neither | 32,614, 26,138 |
 
 Those rounds did not include 1,000 clients, which kept under 5%. At the same commit, the healthy rates were 1.01 (`jobqueue`) and 0.97 (`claim`) times those of e702103.
+
+## The figures of these builds
+
+| nodes | offered txn/s | achieved | p50, p99, p99.9 in ms | failed | server cores | target |
+| --- | --- | ---: | --- | ---: | ---: | --- |
+| 48 | 400,000 for 5 minutes | 399,995 | 49, 126, 442 | 0 | 139 | 50, 100, 250: **p99 and p99.9 missed** |
+| 48, mutual TLS | 400,000 for 5 minutes | 400,026 | 48, 122, 165 | 0 | 145 | the same: **p99 missed** |
+| 48, mutual TLS | 600,000 for 5 minutes | 600,225 | 79, 340, 627 | 0 | 163 | |
+| 48 | 800,000 for 20 to 30 s, three runs | 634,000-647,000 | 987-2,195, over 10,000 | 2.5-7.6 million | 170-183 | p99 250: **missed** |
+| 48 | 200,000 from 1,008 clients for 5 minutes | 199,853 | 129, 709, 2,212 | 47,351 | 112 | p99 250: **missed** |
+| 48, mutual TLS | the same for 70 s, with later load control | 200,030 | 120, 389, 725 | 0 | 118 | p99 250: **missed** |
+| 384 | 400,000 for 5 minutes | 399,948 | 95, 391, 692 | 0 | 217 | p99 150: **missed** |
+
+Cores are those of the node processes. With the kernel and the tunnel, the machines used 60 to 80 more. A node has `--memory-limit 16GiB`,
+or 2GiB with 8 nodes per machine.
+
+### Faults
+
+48 nodes without resident keys ran 400,000 txn/s through these faults, with no failed queue transaction. p99 was otherwise 90 to 140 ms.
+A history of 144,100 transactions beside the load had no anomaly, and 107 of them failed under its timeout of 2 s. The two kills are from a second run, without a history.
+
+![Rate and latency through the faults](fleet-tail-faults.svg)
+
+| fault | highest p99 of a half second | target: within twice after 3 s |
+| --- | --- | --- |
+| `kill -9` of a machine's node; of the oracle's leader | 487; 647 ms | back in 1 s |
+| a disk of 20 IOPS; 10% packet loss | 174; 243 ms | met |
+| a coordinator killed with 5,000 transactions | 134 ms | met, but **its locks took 3.9 s** instead of 3 |
+| 200 resolvers on one lock | 129 ms | met |
+| one zone partitioned | 1,122 ms | back in 2 s |
+| rolling restart, one machine per second | 1,040 ms, and twice more above 900 | **missed** in those three seconds |
+| rebuild of a wiped machine, in 6 s | 278 ms | met |
+
+**With 384 nodes and 2 billion keys, the fleet did not survive the sequence.** It recovered from the kill of a machine and of the oracle's
+leader within 3 s, and had no failure with a disk of 20 IOPS or with packet loss, although p99 reached 1.1 and 1.2 s. With its machines at 6.7 of 8 cores,
+it then fell behind during the coordinator's crash and never caught up: through the partition, the restarts and the rebuild, 50 million transactions failed and the
+rate fell to 57,000 txn/s. The queue verified, and a history of 194,604 transactions had no anomaly.
+
+### Small clusters on separate machines
+
+| measurement | result | target |
+| --- | --- | --- |
+| `jobqueue`, one worker, p50, three runs | 11.5, 13.3, 15.4 ms: 4.8, 4.6, 5.3 round trips (first version: 7.7-9.0) | 5: met in two runs |
+| `jobqueue` at 50,000 txn/s on 6 nodes with 8 cores, 250 million keys, 90 s | p50 34 ms, p99 113; by generator 28, 78 and 40, 124 | 28, 55: **missed** |
+| `claim` uniform at that rate without resident keys, p99, three alternating runs | 132, 79, 113 ms (first version: 118, 108, 124) | half: **missed** |
+| 75 minutes at 3,125 txn/s on each of 4 shards, 3 nodes with 4 cores | p50 21 ms, p99 62, no failure; RSS 2.0-2.2 GiB throughout; disk 4.4-4.7 GiB from minute 60 | level: met |
+| power loss of all 3 nodes at 10,000 txn/s, twice, with a restart after 3 s | no lost commit; the slowest transaction took 5.5 s | met |
+
+The long run lost a machine in about its 50th minute, after which the others' disk use rose by 2 GiB.
