@@ -18,7 +18,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -58,10 +57,10 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
 	shardCount := len(clusterMap.Groups) - 1
-	loadShare, trend := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount)), new(loadcontrol.Trend)
+	loadShare := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount))
 	for index := range c.workers {
 		w := &c.workers[index]
-		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare, Trend: trend})
+		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare})
 	}
 	c.startBalancer()
 	return c, nil

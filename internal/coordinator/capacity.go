@@ -34,7 +34,7 @@ const anyShard keyspace.GroupID = math.MaxUint32
 // gate is the client's window or that of a shard.
 type gate interface {
 	GetUsage() float64
-	Wait(trend *loadcontrol.Trend, timeout time.Duration, start func(*wire.Error))
+	Wait(timeout time.Duration, start func(*wire.Error))
 }
 
 // bottleneck is the gate at which a step must wait.
@@ -120,7 +120,7 @@ func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
 	// The client's window counts no wait for a shard, or one slow shard would fill it.
 	t.discardStep() // resume begins the step again.
 	t.leaveClientWindow()
-	b.gate.Wait(t.coordinator.trend, t.getRemainingTime(), func(failure *wire.Error) {
+	b.gate.Wait(t.getRemainingTime(), func(failure *wire.Error) {
 		switch {
 		case t.isReleased || t.coordinator.isClosed:
 			fail(ErrClosed)
@@ -177,7 +177,7 @@ func (t *Txn) endReservation(window *loadcontrol.Window) {
 // CheckLoad may be called before a new transaction with timeout. It fails if the transaction cannot start in
 // time. If the transaction must wait, Txn.WaitToStart does so before its caller has spent any time on it.
 func (c *Coordinator) CheckLoad(timeout time.Duration) (mustWait bool, err error) {
-	if mustWait = c.clientWindow.HasWaiters(); mustWait && c.clientWindow.TryRefuse(c.trend, timeout) {
+	if mustWait = c.clientWindow.HasWaiters(); mustWait && c.clientWindow.TryRefuse(timeout) {
 		err = refusalError(anyShard)
 	}
 	return mustWait, err

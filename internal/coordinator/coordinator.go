@@ -9,7 +9,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -46,8 +45,6 @@ type Config struct {
 	ShardCount int
 	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
-	// Trend is common to them too. Nil selects a new one.
-	Trend *loadcontrol.Trend
 }
 
 // Task is an operation in progress.
@@ -68,7 +65,6 @@ type Coordinator struct {
 	router     Router
 	shardCount int
 	loadShare  *LoadShare
-	trend      *loadcontrol.Trend
 
 	// The other fields belong to the loop.
 
@@ -98,7 +94,6 @@ func New(config Config) *Coordinator {
 	}
 	return &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare,
-		trend:        cmp.Or(config.Trend, new(loadcontrol.Trend)),
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()),
 	}
 }

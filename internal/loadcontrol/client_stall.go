@@ -17,8 +17,8 @@ const (
 )
 
 // Wait is Gate.Wait.
-func (w *ClientWindow) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
-	w.Gate.Wait(trend, timeout, start)
+func (w *ClientWindow) Wait(timeout time.Duration, start func(*wire.Error)) {
+	w.Gate.Wait(timeout, start)
 	w.scheduleStallCheck()
 	w.scheduleIdleCheck()
 }

@@ -31,7 +31,7 @@ type modelClient struct {
 
 func (m *clusterModel) startClient(rate float64, latency time.Duration) *modelClient {
 	c := &modelClient{clusterModel: m, window: NewClientWindow(m, 1), latency: latency}
-	c.offerTxns(m, rate, c.window, new(Trend), c.startTxn)
+	c.offerTxns(m, rate, c.window, c.startTxn)
 	return c
 }
 
@@ -137,7 +137,7 @@ func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	for w.IsOpen() {
 		w.Enter()
 	}
-	w.Wait(new(Trend), 0, func(failure *wire.Error) { hasStarted = failure == nil })
+	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
 	scheduler.Advance(5 * stallTimeout)
 	require.False(t, hasStarted)
 	w.EndOracleRequest(scheduler.Now(), nil)

@@ -8,6 +8,19 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 )
 
+const (
+	// sufficientRunTime is enough time for a transaction to finish, however long it has waited.
+	sufficientRunTime = time.Second
+	// sheddingDivisor is the ratio of a caller's timeout to its longest wait in a lasting overload. A long
+	// queue completes no more than a short one, and its blocked callers slow their process.
+	sheddingDivisor = 32
+	// A Gate compares arrivals with starts over a period in this range.
+	minTrendInterval = 250 * time.Millisecond
+	maxTrendInterval = time.Second
+	// minOutageArrivals without a start indicate an outage. Fewer are normal for a client with a small share.
+	minOutageArrivals = 16
+)
+
 // Refusal is the failure of a transaction that a Gate cannot start in time. It is immutable.
 var Refusal = &wire.Error{Code: wire.ErrorCode_OVERLOADED, Message: "too many transactions are waiting for this one to start in time"}
 
@@ -21,14 +34,40 @@ type Gate struct {
 	waiters         []waiter     // In order of arrival.
 	waiterCount     atomic.Int64 // Invariant: len(waiters).
 	isStartDeferred bool
-	headWait        atomic.Int64 // A time.Duration: the wait of the first waiter, at the latest arrival or start.
 	lastLeaveAt     time.Duration
+	trend           trend
 }
 
 type waiter struct {
 	arrivedAt, timeout time.Duration
-	trend              *Trend
 	start              func(*wire.Error)
+}
+
+// trend measures for how long transactions have been arriving faster than they start. That excludes an
+// outage, in which no work ends, and the backlog that drains after one.
+type trend struct {
+	intervalStart            time.Duration
+	arrivalCount, startCount int          // Since intervalStart.
+	hasProgressed            bool         // Work has ended since intervalStart.
+	hasRefused               atomic.Bool  // Since intervalStart.
+	overloadDuration         atomic.Int64 // A time.Duration.
+	timePerStart             atomic.Int64 // A time.Duration. Meaningful if overloadDuration is positive.
+}
+
+func (t *trend) recordArrival(now time.Duration) {
+	elapsed := now - t.intervalStart
+	if elapsed >= maxTrendInterval || elapsed >= minTrendInterval && (t.hasProgressed || t.arrivalCount >= minOutageArrivals) {
+		// The margin covers the noise of a closed loop, whose arrivals equal its starts.
+		isGrowing := t.hasRefused.Swap(false) || t.arrivalCount > t.startCount+t.startCount/16
+		if isGrowing && t.hasProgressed && elapsed < maxTrendInterval {
+			t.overloadDuration.Add(int64(elapsed))
+			t.timePerStart.Store(int64(elapsed) / int64(max(t.startCount, 1)))
+		} else {
+			t.overloadDuration.Store(0)
+		}
+		t.intervalStart, t.arrivalCount, t.startCount, t.hasProgressed = now, 0, 0, false
+	}
+	t.arrivalCount++
 }
 
 // GetUsage returns the ratio of the work in flight to its limit.
@@ -47,20 +86,20 @@ func (g *Gate) HasWaiters() bool { return g.waiterCount.Load() > 0 }
 
 // TryRefuse reports whether a transaction with timeout should fail without calling Wait, which saves most
 // of the cost of a refusal. It may be called from any goroutine.
-func (g *Gate) TryRefuse(trend *Trend, timeout time.Duration) bool {
-	return trend.isShedding(timeout) && trend.tryRefuse(2*time.Duration(g.headWait.Load()), timeout)
+func (g *Gate) TryRefuse(timeout time.Duration) bool {
+	predictedWait := time.Duration(g.waiterCount.Load() * g.trend.timePerStart.Load())
+	isRefused := timeout > 0 && g.isShedding(timeout) && predictedWait > g.getMaxWait(timeout)/2
+	if isRefused {
+		g.trend.hasRefused.Store(true)
+	}
+	return isRefused
 }
 
 // Wait calls start with nil once the gate has room, which start should use before it returns. It passes
 // Refusal instead if too little of timeout would remain. 0 means no timeout. The gate must not be open.
-func (g *Gate) Wait(trend *Trend, timeout time.Duration, start func(*wire.Error)) {
-	arrivalCount := 1
-	if g.loop.Now()-g.lastLeaveAt > maxTrendInterval {
-		arrivalCount = 0 // An outage, in which no work ends, is no overload.
-	}
-	trend.addCounts(g.loop.Now(), arrivalCount, 0)
-	g.setWaiters(append(g.waiters, waiter{g.loop.Now(), timeout, trend, start}))
-	g.headWait.Store(int64(g.loop.Now() - g.waiters[0].arrivedAt))
+func (g *Gate) Wait(timeout time.Duration, start func(*wire.Error)) {
+	g.trend.recordArrival(g.loop.Now())
+	g.setWaiters(append(g.waiters, waiter{g.loop.Now(), timeout, start}))
 }
 
 // Enter counts a unit of work as in flight.
@@ -68,7 +107,7 @@ func (g *Gate) Enter() { g.inFlightCount++ }
 
 // Leave undoes Enter.
 func (g *Gate) Leave() {
-	g.inFlightCount, g.lastLeaveAt = g.inFlightCount-1, g.loop.Now()
+	g.inFlightCount, g.lastLeaveAt, g.trend.hasProgressed = g.inFlightCount-1, g.loop.Now(), true
 	g.deferStart()
 }
 
@@ -104,12 +143,23 @@ func (g *Gate) startWaiters() {
 		next := g.waiters[0]
 		g.waiters[0] = waiter{}
 		g.setWaiters(g.waiters[1:])
-		wait := g.loop.Now() - next.arrivedAt
-		if g.headWait.Store(int64(wait)); next.trend.tryRefuse(wait, next.timeout) {
+		if next.timeout > 0 && g.loop.Now()-next.arrivedAt > g.getMaxWait(next.timeout) {
+			g.trend.hasRefused.Store(true)
 			next.start(Refusal)
 		} else {
-			next.trend.addCounts(g.loop.Now(), 0, 1)
+			g.trend.startCount++
 			next.start(nil)
 		}
 	}
+}
+
+func (g *Gate) isShedding(timeout time.Duration) bool {
+	return time.Duration(g.trend.overloadDuration.Load()) >= timeout/2
+}
+
+func (g *Gate) getMaxWait(timeout time.Duration) time.Duration {
+	if g.isShedding(timeout) {
+		return timeout / sheddingDivisor
+	}
+	return timeout - min(timeout/2, sufficientRunTime)
 }

@@ -61,5 +61,6 @@ func (w *Window) SetSuspended(isSuspended bool) {
 // Reset discards the measurements of the shard's previous leader.
 func (w *Window) Reset() {
 	w.activeLimit.value = baseLimit
+	w.trend.overloadDuration.Store(0)
 	w.SetSuspended(false)
 }

@@ -44,25 +44,24 @@ type modelSender struct {
 	*model
 	senderCounts
 	window    *Window
-	trend     Trend
 	sendTimes []time.Duration // Of the requests in flight, which are served in order.
 }
 
 type modelGate interface {
 	IsOpen() bool
-	Wait(trend *Trend, timeout time.Duration, start func(*wire.Error))
+	Wait(timeout time.Duration, start func(*wire.Error))
 }
 
 // offerTxns calls startTxn for each of rate transactions per second that passes gate.
-func (c *senderCounts) offerTxns(loop eventloop.Loop, rate float64, gate modelGate, trend *Trend, startTxn func()) {
+func (c *senderCounts) offerTxns(loop eventloop.Loop, rate float64, gate modelGate, startTxn func()) {
 	loop.After(time.Duration(loop.Rand().ExpFloat64()/rate*float64(time.Second)), func() {
-		c.offerTxns(loop, rate, gate, trend, startTxn)
+		c.offerTxns(loop, rate, gate, startTxn)
 		if gate.IsOpen() {
 			startTxn()
 			return
 		}
 		c.waited++
-		gate.Wait(trend, modelTimeout, func(failure *wire.Error) {
+		gate.Wait(modelTimeout, func(failure *wire.Error) {
 			if failure != nil {
 				c.refused++
 			} else {
@@ -74,7 +73,7 @@ func (c *senderCounts) offerTxns(loop eventloop.Loop, rate float64, gate modelGa
 
 func (m *model) startSender(rate float64) *modelSender {
 	s := &modelSender{model: m, window: NewWindow(m)}
-	s.offerTxns(m, rate, s.window, &s.trend, s.startTxn)
+	s.offerTxns(m, rate, s.window, s.startTxn)
 	return s
 }
 
@@ -133,9 +132,8 @@ func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
 			require.LessOrEqual(t, inFlightCount, max(modelCapacity/20, senderCount*minLimit), "the leader's queue exceeds 50 ms")
 			require.Positive(t, senders[0].refused)
 			require.Zero(t, m.refusalCount)
-			last := senders[len(senders)-1]
-			require.False(t, last.window.TryRefuse(&last.trend, 0))
-			require.True(t, last.window.TryRefuse(&last.trend, modelTimeout))
+			require.False(t, senders[0].window.TryRefuse(0))
+			require.True(t, senders[len(senders)-1].window.TryRefuse(modelTimeout))
 		})
 	}
 }

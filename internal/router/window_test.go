@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 )
@@ -19,7 +18,7 @@ func (c *fakeCluster) fillWindow(timeout time.Duration) *result {
 		c.call(newRead(), timeout)
 	}
 	waiter := new(result)
-	window.Wait(new(loadcontrol.Trend), 0, func(failure *wire.Error) { waiter.response = &wire.Response{Error: failure} })
+	window.Wait(0, func(failure *wire.Error) { waiter.response = &wire.Response{Error: failure} })
 	return waiter
 }
 
