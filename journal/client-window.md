@@ -1,4 +1,4 @@
-# The client's window: one rule for one client and for thousands
+# The client's window, for one client and for thousands
 
 ## Problem
 
@@ -72,6 +72,26 @@ Part of the remaining loss is the workload's. A refused heartbeat abandons its j
 - A generator of the fleet lost over 4 of its 8 cores to its host. Its steps then exceeded 100 ms whatever its load, and it fell 4 s behind with about 1.5 cores
   idle. A client without a delegate now has a target of 250 ms. On 6 machines at 180,000 offered, the two targets gave 48,000 to 55,000
   and 46,000 to 55,000 txn/s per generator.
+
+- A review found that 300 transactions that a new client opened at once, and kept open, waited 2 to 4 s: no step was left to end a round. A full window
+  now doubles after 25 ms without a step in progress, which gave 8 to 112 ms. One long transaction could also hold a limit of 1, so only an ended transaction counts as progress.
+
+## The target is a trade-off
+
+| one machine, twice the peak | target of 100 ms (d29395c) | 250 ms (5d571e5) | 250 ms (d5e1805) |
+| --- | --- | --- | --- |
+| `jobqueue`, % of the peak | 89, 88, 76 | 69, 67, 79 | 59, 70, 67 |
+| e702103 in the same series | 92, 103, 94 | 79, 89, 83 | 86, 104, 87 |
+| `claim` | 83, 88, 87 | 63, 64, 65 | |
+| 1,000 clients, % of their own peak | 97, 92, 91 | 86, 77, 83 | |
+
+We had taken the runs on 6 machines to show that the target does not matter. They were only 15% above the peak, with 16,384 callers. **At twice the peak, 250 ms
+gives back all that one client had gained.** It stays for the fleet's tail: p99.9 was 160 ms with it and 2,671 with 100 ms. That evidence is weak, because no generator
+lost as much CPU time in the better run. The next design should tell a client's own slow path from the cluster's queues, and then needs no compromise.
+
+**One overload trend for all of a client's gates** (76b91a4) was meant to stop the waits of a second that remain in a lasting overload, where e702103 has a p99 of 0.2 s.
+On busy CPUs it gave 11,700 txn/s twice, against 11,900 to 16,000 without, and p99 stayed at 0.85 to 1.5 s on an idle machine. It was reverted. In one profile, a third of the generator's
+time went into scanning and shrinking the stacks of blocked callers. e702103 refuses by predicted wait, before they pile up.
 
 ## Costs
 
