@@ -570,3 +570,33 @@ The simulator [detects the last two](early-reads.md#checks) in 2 and 5 of 300 se
 | `9e4c16a` measures the baseline of `mass-deletion` before the load | Stricter. |
 
 Not checked: a power loss, real disks, gRPC in a history, and every latency target.
+
+## Tenth check
+
+One round of the ninth check at `d5e1805`, which reverts `76b91a4` and detects an overload per gate again. The checker had written none of the code.
+**No run had a violation, and none was repeated.** The runs shared 20 CPUs of a busy machine, with their data in memory, so they check answers, not latency.
+
+| check | result |
+| --- | --- |
+| 12 black-box histories, seeds 9401 to 9412, in the order above | Passed, with 135 faults, 974,263 attempts and 342,815 commits. |
+| their attempts that read before `Txn.ID` | 495,178, of which 17,795 failed with an older snapshot, as allowed. |
+| 4,000 simulator seeds from 51,000,000, with `-tags invariants` | Passed, with 1,015,936 checked transactions. |
+| `chaos --scenario all --seed 7501` | All 8 passed, with 302,121 checked transactions and no lock left. |
+| upgrade from `e702103`, restore of its backup, its Go and `curl` examples, and the README | Passed. Its Node.js worker is refused, as the changelog says. |
+| tests of `router`, `loadcontrol`, `coordinator` and `client` | Passed. |
+
+### Reviewed commits
+
+| commit | judgement |
+| --- | --- |
+| `2ef40b3` takes no latency sample for a group without a known leader | No defect found. It affects only timers, and its test fails with the previous `pace.go`. By inspection, a delayed response that arrives after the client has found the new leader is still a sample, bounded by `maxBaseLatency`. |
+| `9e4c16a` measures the baseline of `mass-deletion` before the load | Stricter. No assertion was removed. Both job queues have their own key prefix, are verified, and count toward `failed`. |
+| `b618b46` reads in the old snapshot of `queue-snapshot` before the deletions | Correct: `View` takes its snapshot at the first read, as the changelog says. The last scan still checks every original entry. The suite passed with `-churn 200000`. |
+
+`mass-deletion --nodes 3 --rate 2000 --seed 7502` had no violation and no failed transaction. Its p99 rose from 15 to 56 ms beside the other runs,
+which agrees with the miss in [Performance](../docs/performance.md). Its figures have two limitations:
+
+- `after_p99_ms` begins at least 10.5 s after the last deletion, so the latency target does not cover the deletion or the start of its cleanup. That was so before `9e4c16a`.
+- Since `9e4c16a`, `txn_per_s` includes the load between the two job queues in its duration. It was 299 at an offered rate of 2,000. The target does not use it.
+
+Not checked: a power loss, real disks, gRPC in a history, the other interference scenarios, the whole test suite, and every latency target.
