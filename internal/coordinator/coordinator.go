@@ -135,6 +135,11 @@ func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
 	c.router.Call(request, RequestTimeout, done)
 }
 
+// runAfterRandomDelay calls callback after a delay in [0, bound).
+func (c *Coordinator) runAfterRandomDelay(bound time.Duration, callback func()) {
+	c.loop.After(time.Duration(c.loop.Rand().Int64N(int64(bound))), callback)
+}
+
 func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 	c.clientWindow.BeginOracleRequest()
 	startedAt := c.loop.Now()

@@ -115,7 +115,7 @@ func (c *Coordinator) callWithBackoff(request *wire.Request, maxDelay time.Durat
 			done(response)
 			return
 		}
-		c.loop.After(time.Duration(c.loop.Rand().Int64N(int64(maxDelay))), func() {
+		c.runAfterRandomDelay(maxDelay, func() {
 			c.callWithBackoff(&wire.Request{Group: group, Body: body}, min(2*maxDelay, maxResendDelay), isCancelled, done)
 		})
 	})

@@ -107,9 +107,8 @@ func (t *Txn) findDeletedHead() *scannedRange {
 func (r *scannedRange) getQueueKey() []byte { return keyspace.GetLowestKey(r.whole.Start) }
 
 func (t *Txn) startAfterBackoff(done func(error)) {
-	loop := t.coordinator.loop
 	bound := min(minBackoff<<min(t.options.Retry.Attempt-1, 16), maxBackoff) * time.Duration(min(1+t.previousSize/backoffSizeUnit, maxBackoffFactor))
-	loop.After(time.Duration(loop.Rand().Int64N(int64(bound))), func() { t.start(done) })
+	t.coordinator.runAfterRandomDelay(bound, func() { t.start(done) })
 }
 
 // startInTurn takes the StartTS only after the turn is granted, so that the snapshot includes the

@@ -146,7 +146,7 @@ func (s *watchSession) reopen() {
 	s.remote = remoteSession{isOpening: true}
 	bound := min(minBackoff<<min(s.failureCount, 16), maxReopenDelay)
 	s.failureCount++
-	s.loop.After(time.Duration(s.loop.Rand().Int64N(int64(bound))), func() {
+	s.runAfterRandomDelay(bound, func() {
 		s.call(&wire.Request{Group: s.shard, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}, func(*wire.Response) {
 			s.remote.isOpening = false
 			s.send()

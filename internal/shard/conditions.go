@@ -17,10 +17,7 @@ import (
 // evaluateConditions reports whether all conditions of prewrite hold. Otherwise r has been refused or
 // parked. Every lock on their keys must be released.
 func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) bool {
-	keys := make([][]byte, 0, 4)
-	for _, condition := range prewrite.Conditions {
-		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
-	}
+	keys := appendConditionKeys(make([][]byte, 0, 4), prewrite)
 	if l.intents.coversKeys(math.MaxUint64, keys...) {
 		l.waitForIntents(r)
 		return false
@@ -39,6 +36,13 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 		return false
 	}
 	return true
+}
+
+func appendConditionKeys(keys [][]byte, prewrite *wire.PrewriteRequest) [][]byte {
+	for _, condition := range prewrite.Conditions {
+		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
+	}
+	return keys
 }
 
 // isWrittenAfter includes the commits whose Finalize is not applied yet.

@@ -88,10 +88,7 @@ func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) b
 // startPrewritePreload is startPreload for the latest values that prewrite needs: those of its conditions,
 // and the counters, which Apply reads.
 func (l *leader) startPrewritePreload(r request, prewrite *wire.PrewriteRequest) bool {
-	keys := make([][]byte, 0, 4)
-	for _, condition := range prewrite.Conditions {
-		keys = append(keys, prewrite.Mutations[condition.MutationIndex].Key)
-	}
+	keys := appendConditionKeys(make([][]byte, 0, 4), prewrite)
 	for _, mutation := range prewrite.Mutations {
 		if isAdd(mutation) {
 			keys = append(keys, mutation.Key)

@@ -12,8 +12,7 @@ import (
 	api "github.com/primakv/primakv/api/gateway"
 )
 
-// Txn is like primakv.Txn, except that it retains its arguments, refuses to read its own writes, and
-// is not safe for concurrent use.
+// Txn is like primakv.Txn, except that it refuses to read its own writes and is not safe for concurrent use.
 type Txn struct {
 	client       *Client
 	commit       api.CommitRequest
@@ -104,14 +103,22 @@ func (t *Txn) scanPage(ctx context.Context, request *api.ScanRequest) (*api.Scan
 	return page, nil
 }
 
+func newPut(key, value []byte) *api.Mutation {
+	return &api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_PutBytes{PutBytes: bytes.Clone(value)}}
+}
+
+func newDelete(key []byte) *api.Mutation {
+	return &api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Delete{Delete: true}}
+}
+
 // Put buffers a put.
 func (t *Txn) Put(key, value []byte) error {
-	return t.bufferMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_PutBytes{PutBytes: bytes.Clone(value)}})
+	return t.bufferMutation(newPut(key, value))
 }
 
 // Delete buffers a delete.
 func (t *Txn) Delete(key []byte) error {
-	return t.bufferMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Delete{Delete: true}})
+	return t.bufferMutation(newDelete(key))
 }
 
 // Add buffers an add.
@@ -121,12 +128,12 @@ func (t *Txn) Add(key []byte, delta int64) error {
 
 // PutIf buffers a conditional put.
 func (t *Txn) PutIf(key, value, expected []byte) error {
-	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_PutBytes{PutBytes: bytes.Clone(value)}}, expected)
+	return t.bufferConditionalMutation(newPut(key, value), expected)
 }
 
 // DeleteIf buffers a conditional delete.
 func (t *Txn) DeleteIf(key, expected []byte) error {
-	return t.bufferConditionalMutation(&api.Mutation{KeyBytes: bytes.Clone(key), Operation: &api.Mutation_Delete{Delete: true}}, expected)
+	return t.bufferConditionalMutation(newDelete(key), expected)
 }
 
 func (t *Txn) bufferConditionalMutation(mutation *api.Mutation, expected []byte) error {
