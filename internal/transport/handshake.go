@@ -23,7 +23,7 @@ const SenderHeader = "Primakv-Sender"
 
 const (
 	// protocol is the value of the Upgrade header. It contains the version of the wire format.
-	protocol        = "primakv/2"
+	protocol        = "primakv/3"
 	clusterIDHeader = "Primakv-Cluster-Id"
 	// sharingHeader means that the connecting side also serves requests and Raft messages on the connection.
 	sharingHeader = "Primakv-Sharing"
