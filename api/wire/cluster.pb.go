@@ -576,8 +576,12 @@ type ClusterMap struct {
 	// 1 if the cluster has one node and refuses others, and otherwise 3. It never changes once it is set.
 	// A map of data format 1 has 0 until its next metadata leader sets it.
 	ReplicationFactor uint32 `protobuf:"varint,5,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch of the metadata group's term in which the map was made. See package recovery.
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Above every timestamp of earlier epochs, and below every timestamp of this one.
+	OracleFloor   uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -641,6 +645,20 @@ func (x *ClusterMap) GetGroups() []*Placement {
 func (x *ClusterMap) GetReplicationFactor() uint32 {
 	if x != nil {
 		return x.ReplicationFactor
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetOracleFloor() uint64 {
+	if x != nil {
+		return x.OracleFloor
 	}
 	return 0
 }
@@ -2187,7 +2205,9 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes nothing.
-	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The sender's clock. It orders two recoveries of which the later cannot reach any replica of the earlier.
+	UnixTimeMs    uint64 `protobuf:"varint,2,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2247,13 @@ func (x *RecoverRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetUnixTimeMs() uint64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
 }
 
 type RecoverResponse struct {
@@ -3056,7 +3083,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\"\x16\n" +
-	"\x14GetClusterMapRequest\"\xcf\x01\n" +
+	"\x14GetClusterMapRequest\"\x88\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3064,7 +3091,10 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x12.primakv.wire.NodeR\x05nodes\x12/\n" +
 	"\x06groups\x18\x04 \x03(\v2\x17.primakv.wire.PlacementR\x06groups\x12-\n" +
-	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\"s\n" +
+	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x12!\n" +
+	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\"s\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3179,9 +3209,11 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\")\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"K\n" +
 	"\x0eRecoverRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"f\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12 \n" +
+	"\funix_time_ms\x18\x02 \x01(\x04R\n" +
+	"unixTimeMs\"f\n" +
 	"\x0fRecoverResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.primakv.wire.ReplicaStatusR\breplicas\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"@\n" +

@@ -178,6 +178,8 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.ClusterId = m.ClusterId
 	r.Version = m.Version
 	r.ReplicationFactor = m.ReplicationFactor
+	r.Epoch = m.Epoch
+	r.OracleFloor = m.OracleFloor
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -783,6 +785,7 @@ func (m *RecoverRequest) CloneVT() *RecoverRequest {
 	}
 	r := new(RecoverRequest)
 	r.DryRun = m.DryRun
+	r.UnixTimeMs = m.UnixTimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1493,6 +1496,16 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OracleFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OracleFloor))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReplicationFactor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationFactor))
@@ -3019,6 +3032,11 @@ func (m *RecoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixTimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -3944,6 +3962,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.ReplicationFactor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicationFactor))
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.OracleFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OracleFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4592,6 +4616,9 @@ func (m *RecoverRequest) SizeVT() (n int) {
 	_ = l
 	if m.DryRun {
 		n += 2
+	}
+	if m.UnixTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5852,6 +5879,44 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicationFactor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleFloor", wireType)
+			}
+			m.OracleFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OracleFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9321,6 +9386,25 @@ func (m *RecoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixTimeMs", wireType)
+			}
+			m.UnixTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12161,6 +12245,44 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicationFactor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleFloor", wireType)
+			}
+			m.OracleFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OracleFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15675,6 +15797,25 @@ func (m *RecoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixTimeMs", wireType)
+			}
+			m.UnixTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,7 @@ const (
 	// Asks a node to describe its replica of the group, whatever its incarnation.
 	RaftMessageType_RAFT_PROBE RaftMessageType = 14
 	// commit is 0 if the node has no data of the group, and term is 0 unless the replica may follow its leader.
+	// index and log_term name its last entry if it is a voter.
 	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
 )
 
@@ -313,6 +314,10 @@ type RaftMessage struct {
 	IsRecipientRemoved bool `protobuf:"varint,23,opt,name=is_recipient_removed,json=isRecipientRemoved,proto3" json:"is_recipient_removed,omitempty"`
 	// A random number that changes when the sender restarts.
 	RunId uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The latest epoch in which the sender knows that a forced election was won. See package recovery.
+	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If not 0: an operator has forced the sender, and the election must start this epoch or a later one.
+	MinForcedEpoch uint64 `protobuf:"varint,51,opt,name=min_forced_epoch,json=minForcedEpoch,proto3" json:"min_forced_epoch,omitempty"`
 	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
 	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
@@ -515,6 +520,20 @@ func (x *RaftMessage) GetIsRecipientRemoved() bool {
 func (x *RaftMessage) GetRunId() uint64 {
 	if x != nil {
 		return x.RunId
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetMinForcedEpoch() uint64 {
+	if x != nil {
+		return x.MinForcedEpoch
 	}
 	return 0
 }
@@ -800,7 +819,11 @@ type ReplicaState struct {
 	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	Vote uint64 `protobuf:"varint,10,opt,name=vote,proto3" json:"vote,omitempty"`
 	// If not 0: the space in the replica's log records, which a repair has replaced with this one.
-	LogSpace      uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
+	LogSpace uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
+	// The fence and the epoch, as in RaftMessage. The write-ahead log may have later ones.
+	FenceTerm     uint64 `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex    uint64 `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +942,27 @@ func (x *ReplicaState) GetLogSpace() uint32 {
 	return 0
 }
 
+func (x *ReplicaState) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // LogRecord is one record of the write-ahead log.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -929,8 +973,12 @@ type LogRecord struct {
 	Vote   uint64 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Unless entries is empty, it replaces the log from first_index onward.
-	FirstIndex    uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	Entries       []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	FirstIndex uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Entries    []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// As in ReplicaState.
+	FenceTerm     uint64 `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex    uint64 `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1062,27 @@ func (x *LogRecord) GetEntries() []*RaftEntry {
 	return nil
 }
 
+func (x *LogRecord) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
+	}
+	return 0
+}
+
+func (x *LogRecord) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *LogRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // ReplicaStatus is one replica's view of its group.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,7 +1108,11 @@ type ReplicaStatus struct {
 	// The requests that were refused since the replica was opened, because its event loop had a full backlog.
 	RefusedCalls uint64 `protobuf:"varint,14,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
 	// Describes the replica's damaged table. Empty if none is known.
-	Damage        string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The term of the entry at last_index.
+	LastTerm uint64 `protobuf:"varint,50,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// `primakv recover` has run, and the group has had no leader since.
+	IsForced      bool `protobuf:"varint,51,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,11 +1252,25 @@ func (x *ReplicaStatus) GetDamage() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x82\a\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xc2\a\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1214,7 +1301,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"mapVersion\x12(\n" +
 	"\x10desired_node_ids\x18\x16 \x03(\rR\x0edesiredNodeIds\x120\n" +
 	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
-	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12/\n" +
+	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12\x14\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
+	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
@@ -1237,7 +1326,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
 	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xf5\x02\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xcb\x03\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1253,7 +1342,12 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\n" +
 	" \x01(\x04R\x04vote\x12\x1b\n" +
-	"\tlog_space\x18\v \x01(\rR\blogSpace\"\xdc\x01\n" +
+	"\tlog_space\x18\v \x01(\rR\blogSpace\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\r \x01(\x04R\tfenceTerm\x12\x1f\n" +
+	"\vfence_index\x18\x0e \x01(\x04R\n" +
+	"fenceIndex\x12\x14\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xb2\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1262,7 +1356,13 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x121\n" +
-	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\"\xfc\x03\n" +
+	"\aentries\x18\a \x03(\v2\x17.primakv.wire.RaftEntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\b \x01(\x04R\tfenceTerm\x12\x1f\n" +
+	"\vfence_index\x18\t \x01(\x04R\n" +
+	"fenceIndex\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"\xb6\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1284,7 +1384,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
 	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls\x12\x16\n" +
-	"\x06damage\x18( \x01(\tR\x06damage*\xf3\x02\n" +
+	"\x06damage\x18( \x01(\tR\x06damage\x12\x1b\n" +
+	"\tlast_term\x182 \x01(\x04R\blastTerm\x12\x1b\n" +
+	"\tis_forced\x183 \x01(\bR\bisForced*\xf3\x02\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
