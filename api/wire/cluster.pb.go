@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RestorePhase int32
+
+const (
+	RestorePhase_RESTORE_IDLE RestorePhase = 0
+	// The restore has written nothing, and the cluster may hold keys of applications.
+	RestorePhase_RESTORE_CHECKING RestorePhase = 1
+	// Every key of the cluster comes from the backup.
+	RestorePhase_RESTORE_LOADING RestorePhase = 2
+	// The restore has finished, but no run is known to have learned that.
+	RestorePhase_RESTORE_LOADED RestorePhase = 3
+)
+
+// Enum value maps for RestorePhase.
+var (
+	RestorePhase_name = map[int32]string{
+		0: "RESTORE_IDLE",
+		1: "RESTORE_CHECKING",
+		2: "RESTORE_LOADING",
+		3: "RESTORE_LOADED",
+	}
+	RestorePhase_value = map[string]int32{
+		"RESTORE_IDLE":     0,
+		"RESTORE_CHECKING": 1,
+		"RESTORE_LOADING":  2,
+		"RESTORE_LOADED":   3,
+	}
+)
+
+func (x RestorePhase) Enum() *RestorePhase {
+	p := new(RestorePhase)
+	*p = x
+	return p
+}
+
+func (x RestorePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (RestorePhase) Type() protoreflect.EnumType {
+	return &file_wire_cluster_proto_enumTypes[0]
+}
+
+func (x RestorePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePhase.Descriptor instead.
+func (RestorePhase) EnumDescriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type NodeState int32
 
 const (
@@ -54,11 +109,11 @@ func (x NodeState) String() string {
 }
 
 func (NodeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_cluster_proto_enumTypes[0].Descriptor()
+	return file_wire_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (NodeState) Type() protoreflect.EnumType {
-	return &file_wire_cluster_proto_enumTypes[0]
+	return &file_wire_cluster_proto_enumTypes[1]
 }
 
 func (x NodeState) Number() protoreflect.EnumNumber {
@@ -67,7 +122,7 @@ func (x NodeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeState.Descriptor instead.
 func (NodeState) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{0}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 type InitPhase int32
@@ -108,11 +163,11 @@ func (x InitPhase) String() string {
 }
 
 func (InitPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_cluster_proto_enumTypes[1].Descriptor()
+	return file_wire_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (InitPhase) Type() protoreflect.EnumType {
-	return &file_wire_cluster_proto_enumTypes[1]
+	return &file_wire_cluster_proto_enumTypes[2]
 }
 
 func (x InitPhase) Number() protoreflect.EnumNumber {
@@ -121,7 +176,7 @@ func (x InitPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InitPhase.Descriptor instead.
 func (InitPhase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 type GetTimestampsRequest struct {
@@ -411,12 +466,21 @@ func (x *PinRequest) GetRelease() bool {
 	return false
 }
 
-// RestoreState is what a snapshot read of the restore's marker key found. The metadata group keeps
-// the state with the highest ts, so a delayed or repeated request changes nothing.
+// RestoreState is the progress of the cluster's latest restore. As a request it is a compare-and-swap:
+// the metadata group stores it only if its version is the current one plus 1, and responds with the
+// state that it then has. Version 0 therefore only reads.
 type RestoreState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
-	IsIncomplete  bool                   `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if no restore has ever started.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The oracle refuses applications. Set in RESTORE_CHECKING and RESTORE_LOADING. With RESTORE_IDLE, the
+	// state comes from data directory format 2, where a marker key named the backup.
+	IsIncomplete bool         `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	Phase        RestorePhase `protobuf:"varint,3,opt,name=phase,proto3,enum=primakv.wire.RestorePhase" json:"phase,omitempty"`
+	// Identifies the backup.
+	Checksum uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Identifies the run that stored this state. No other run may write keys.
+	RunId         string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,9 +515,9 @@ func (*RestoreState) Descriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *RestoreState) GetTs() uint64 {
+func (x *RestoreState) GetVersion() uint64 {
 	if x != nil {
-		return x.Ts
+		return x.Version
 	}
 	return 0
 }
@@ -465,6 +529,72 @@ func (x *RestoreState) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *RestoreState) GetPhase() RestorePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return RestorePhase_RESTORE_IDLE
+}
+
+func (x *RestoreState) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RestoreState) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+// FenceRequest raises Watermarks.restore_fence of one shard to ts, and is answered once that is applied.
+type FenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceRequest) Reset() {
+	*x = FenceRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceRequest) ProtoMessage() {}
+
+func (x *FenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
+func (*FenceRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FenceRequest) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
 type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -474,13 +604,15 @@ type Watermarks struct {
 	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Primary records below outcome_horizon are dropped.
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Prewrites that start below restore_fence get RESTORE_INCOMPLETE. Only a shard has it; see FenceRequest.
+	RestoreFence  uint64 `protobuf:"varint,4,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +624,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +637,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -529,6 +661,13 @@ func (x *Watermarks) GetOutcomeHorizon() uint64 {
 	return 0
 }
 
+func (x *Watermarks) GetRestoreFence() uint64 {
+	if x != nil {
+		return x.RestoreFence
+	}
+	return 0
+}
+
 type GetClusterMapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -537,7 +676,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +688,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +701,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type ClusterMap struct {
@@ -586,7 +725,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +737,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +750,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -676,7 +815,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +827,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +840,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetId() uint32 {
@@ -744,7 +883,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +895,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +908,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -807,7 +946,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +958,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +971,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1016,7 +1155,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1167,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1180,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1172,7 +1311,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1323,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1336,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1224,7 +1363,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1375,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1388,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1297,7 +1436,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1448,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1461,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1342,7 +1481,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1493,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1506,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1391,7 +1530,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1542,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1555,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1455,7 +1594,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1606,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1619,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 // NodeReport describes one node and its replicas.
@@ -1501,7 +1640,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1652,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1665,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1582,7 +1721,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1733,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1746,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -1652,7 +1791,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1803,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1816,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -1817,7 +1956,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1968,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1981,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -1870,7 +2009,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2021,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2034,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -1926,7 +2065,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2077,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2090,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2000,7 +2139,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2151,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2164,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2053,7 +2192,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2204,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2217,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2106,7 +2245,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2257,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2270,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2159,7 +2298,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2310,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2323,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2214,7 +2353,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2365,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2378,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2268,7 +2407,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2419,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2432,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2321,7 +2460,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2472,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2485,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2374,7 +2513,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2525,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2538,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2424,7 +2563,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2575,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2588,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type ClusterStatus struct {
@@ -2476,7 +2615,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2627,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2640,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2596,7 +2735,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2747,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2760,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2708,7 +2847,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2859,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2872,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2804,7 +2943,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2955,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2968,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Problem) GetDescription() string {
@@ -2862,7 +3001,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3013,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3026,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -2942,7 +3081,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3093,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3106,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3008,7 +3147,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3159,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3172,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3073,16 +3212,22 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"C\n" +
-	"\fRestoreState\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"n\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"\xb2\x01\n" +
+	"\fRestoreState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x1a.primakv.wire.RestorePhaseR\x05phase\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\"\x1e\n" +
+	"\fFenceRequest\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\x93\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12'\n" +
-	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\"\x16\n" +
+	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x12#\n" +
+	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\"\x16\n" +
 	"\x14GetClusterMapRequest\"\x88\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
@@ -3278,7 +3423,12 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x0fhorizon_samples\x18\x04 \x03(\v2\x1d.primakv.wire.TimestampSampleR\x0ehorizonSamples\"<\n" +
 	"\x0fTimestampSample\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts*2\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts*_\n" +
+	"\fRestorePhase\x12\x10\n" +
+	"\fRESTORE_IDLE\x10\x00\x12\x14\n" +
+	"\x10RESTORE_CHECKING\x10\x01\x12\x13\n" +
+	"\x0fRESTORE_LOADING\x10\x02\x12\x12\n" +
+	"\x0eRESTORE_LOADED\x10\x03*2\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3302,115 +3452,118 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 	return file_wire_cluster_proto_rawDescData
 }
 
-var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_wire_cluster_proto_goTypes = []any{
-	(NodeState)(0),                  // 0: primakv.wire.NodeState
-	(InitPhase)(0),                  // 1: primakv.wire.InitPhase
-	(*GetTimestampsRequest)(nil),    // 2: primakv.wire.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),   // 3: primakv.wire.GetTimestampsResponse
-	(*GetTermRequest)(nil),          // 4: primakv.wire.GetTermRequest
-	(*ReplicaTerm)(nil),             // 5: primakv.wire.ReplicaTerm
-	(*PinRequest)(nil),              // 6: primakv.wire.PinRequest
-	(*RestoreState)(nil),            // 7: primakv.wire.RestoreState
-	(*Watermarks)(nil),              // 8: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),    // 9: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),              // 10: primakv.wire.ClusterMap
-	(*Node)(nil),                    // 11: primakv.wire.Node
-	(*Placement)(nil),               // 12: primakv.wire.Placement
-	(*AdminRequest)(nil),            // 13: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),           // 14: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),            // 15: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),           // 16: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),   // 17: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),  // 18: primakv.wire.ActivateClusterRequest
-	(*NodeIdentity)(nil),            // 19: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),    // 20: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),              // 21: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),           // 22: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),             // 23: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),        // 24: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),               // 25: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                 // 26: primakv.wire.OldLock
-	(*ContendedKey)(nil),            // 27: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),          // 28: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),     // 29: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),     // 30: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),          // 31: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),         // 32: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),      // 33: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),            // 34: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil), // 35: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 36: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),              // 37: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),             // 38: primakv.wire.GroupStatus
-	(*Problem)(nil),                 // 39: primakv.wire.Problem
-	(*MetadataState)(nil),           // 40: primakv.wire.MetadataState
-	(*RetentionState)(nil),          // 41: primakv.wire.RetentionState
-	(*TimestampSample)(nil),         // 42: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),              // 43: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),           // 44: primakv.wire.ReplicaStatus
+	(RestorePhase)(0),               // 0: primakv.wire.RestorePhase
+	(NodeState)(0),                  // 1: primakv.wire.NodeState
+	(InitPhase)(0),                  // 2: primakv.wire.InitPhase
+	(*GetTimestampsRequest)(nil),    // 3: primakv.wire.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),   // 4: primakv.wire.GetTimestampsResponse
+	(*GetTermRequest)(nil),          // 5: primakv.wire.GetTermRequest
+	(*ReplicaTerm)(nil),             // 6: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),              // 7: primakv.wire.PinRequest
+	(*RestoreState)(nil),            // 8: primakv.wire.RestoreState
+	(*FenceRequest)(nil),            // 9: primakv.wire.FenceRequest
+	(*Watermarks)(nil),              // 10: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),    // 11: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),              // 12: primakv.wire.ClusterMap
+	(*Node)(nil),                    // 13: primakv.wire.Node
+	(*Placement)(nil),               // 14: primakv.wire.Placement
+	(*AdminRequest)(nil),            // 15: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),           // 16: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),            // 17: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),           // 18: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),   // 19: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),  // 20: primakv.wire.ActivateClusterRequest
+	(*NodeIdentity)(nil),            // 21: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),    // 22: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),              // 23: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),           // 24: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),             // 25: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),        // 26: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),               // 27: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                 // 28: primakv.wire.OldLock
+	(*ContendedKey)(nil),            // 29: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),          // 30: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),     // 31: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),     // 32: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),          // 33: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),         // 34: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),      // 35: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),            // 36: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil), // 37: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 38: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),              // 39: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),             // 40: primakv.wire.GroupStatus
+	(*Problem)(nil),                 // 41: primakv.wire.Problem
+	(*MetadataState)(nil),           // 42: primakv.wire.MetadataState
+	(*RetentionState)(nil),          // 43: primakv.wire.RetentionState
+	(*TimestampSample)(nil),         // 44: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),              // 45: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),           // 46: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	5,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
-	11, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	12, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	0,  // 3: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	15, // 4: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	17, // 5: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	18, // 6: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	20, // 7: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	31, // 8: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	33, // 9: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	21, // 10: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	29, // 11: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	30, // 12: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	35, // 13: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	16, // 14: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	21, // 15: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	32, // 16: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	34, // 17: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	28, // 18: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	10, // 19: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	36, // 20: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	1,  // 21: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	10, // 22: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 23: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	10, // 24: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	22, // 25: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	43, // 26: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	44, // 27: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	23, // 28: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	24, // 29: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	26, // 30: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	27, // 31: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	25, // 32: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	25, // 33: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	25, // 34: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	8,  // 35: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	10, // 36: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	0,  // 37: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	44, // 38: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	37, // 39: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	38, // 40: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	38, // 41: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	8,  // 42: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	39, // 43: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	0,  // 44: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	43, // 45: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	44, // 46: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	23, // 47: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	10, // 48: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 49: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	7,  // 50: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	8,  // 51: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	42, // 52: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	42, // 53: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
+	0,  // 1: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
+	13, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	14, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	1,  // 4: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	17, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	19, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	20, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	22, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	33, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	35, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	23, // 11: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	31, // 12: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	32, // 13: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	37, // 14: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	18, // 15: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	23, // 16: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	34, // 17: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	36, // 18: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	30, // 19: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	12, // 20: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	38, // 21: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 22: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	12, // 23: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 24: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	12, // 25: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	24, // 26: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	45, // 27: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	46, // 28: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	25, // 29: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	26, // 30: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	28, // 31: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	29, // 32: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	27, // 33: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	27, // 34: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	27, // 35: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	10, // 36: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	12, // 37: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 38: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	46, // 39: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	39, // 40: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	40, // 41: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	40, // 42: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	10, // 43: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	41, // 44: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	1,  // 45: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	45, // 46: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	46, // 47: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	25, // 48: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	12, // 49: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	43, // 50: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 51: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	10, // 52: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 53: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	44, // 54: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3420,7 +3573,7 @@ func file_wire_cluster_proto_init() {
 	}
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[11].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -3432,7 +3585,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[12].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -3446,8 +3599,8 @@ func file_wire_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   41,
+			NumEnums:      3,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

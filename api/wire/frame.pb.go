@@ -47,7 +47,7 @@ const (
 	ErrorCode_CONDITION_FAILED    ErrorCode = 17
 	// The leader still holds the request, and sends another response later. The sender keeps waiting.
 	ErrorCode_QUEUED ErrorCode = 24
-	// The oracle refuses applications until a restore has finished.
+	// The oracle refuses applications until a restore has finished, and a shard those that began before it.
 	ErrorCode_RESTORE_INCOMPLETE ErrorCode = 30
 )
 
@@ -267,6 +267,7 @@ type Request struct {
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
 	//	*Request_Watch
+	//	*Request_Fence
 	//	*Request_Forward
 	//	*Request_DelegateCommit
 	//	*Request_GetTimestamps
@@ -474,6 +475,15 @@ func (x *Request) GetWatch() *WatchRequest {
 	return nil
 }
 
+func (x *Request) GetFence() *FenceRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetForward() *ForwardRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Forward); ok {
@@ -620,6 +630,10 @@ type Request_Watch struct {
 	Watch *WatchRequest `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
 }
 
+type Request_Fence struct {
+	Fence *FenceRequest `protobuf:"bytes,31,opt,name=fence,proto3,oneof"`
+}
+
 type Request_Forward struct {
 	Forward *ForwardRequest `protobuf:"bytes,41,opt,name=forward,proto3,oneof"`
 }
@@ -691,6 +705,8 @@ func (*Request_ReleaseReservations) isRequest_Body() {}
 func (*Request_ListLocks) isRequest_Body() {}
 
 func (*Request_Watch) isRequest_Body() {}
+
+func (*Request_Fence) isRequest_Body() {}
 
 func (*Request_Forward) isRequest_Body() {}
 
@@ -768,6 +784,7 @@ type Response struct {
 	//	*Response_Admin
 	//	*Response_Term
 	//	*Response_Watch
+	//	*Response_RestoreState
 	//	*Response_DelegateCommit
 	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -914,6 +931,15 @@ func (x *Response) GetWatch() *WatchResponse {
 	return nil
 }
 
+func (x *Response) GetRestoreState() *RestoreState {
+	if x != nil {
+		if x, ok := x.Body.(*Response_RestoreState); ok {
+			return x.RestoreState
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_DelegateCommit); ok {
@@ -972,6 +998,10 @@ type Response_Watch struct {
 	Watch *WatchResponse `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
 }
 
+type Response_RestoreState struct {
+	RestoreState *RestoreState `protobuf:"bytes,30,opt,name=restore_state,json=restoreState,proto3,oneof"`
+}
+
 type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -998,6 +1028,8 @@ func (*Response_Admin) isResponse_Body() {}
 func (*Response_Term) isResponse_Body() {}
 
 func (*Response_Watch) isResponse_Body() {}
+
+func (*Response_RestoreState) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1220,7 +1252,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb8\f\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xec\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1242,7 +1274,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
-	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x128\n" +
+	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x122\n" +
+	"\x05fence\x18\x1f \x01(\v2\x1a.primakv.wire.FenceRequestH\x00R\x05fence\x128\n" +
 	"\aforward\x18) \x01(\v2\x1c.primakv.wire.ForwardRequestH\x00R\aforward\x12N\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2#.primakv.wire.DelegateCommitRequestH\x00R\x0edelegateCommit\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
@@ -1253,7 +1286,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xd3\x05\n" +
+	"\vPingRequest\"\x96\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1270,7 +1303,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x12/\n" +
 	"\x04term\x18\n" +
 	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
-	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12O\n" +
+	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12A\n" +
+	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
 	"\x04body\"I\n" +
@@ -1356,23 +1390,24 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ReleaseReservationsRequest)(nil), // 22: primakv.wire.ReleaseReservationsRequest
 	(*ListLocksRequest)(nil),           // 23: primakv.wire.ListLocksRequest
 	(*WatchRequest)(nil),               // 24: primakv.wire.WatchRequest
-	(*DelegateCommitRequest)(nil),      // 25: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 26: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 27: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 28: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 29: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 30: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 31: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 32: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 33: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 34: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 35: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 36: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 37: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 38: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 39: primakv.wire.ReplicaTerm
-	(*WatchResponse)(nil),              // 40: primakv.wire.WatchResponse
-	(TxnState)(0),                      // 41: primakv.wire.TxnState
+	(*FenceRequest)(nil),               // 25: primakv.wire.FenceRequest
+	(*DelegateCommitRequest)(nil),      // 26: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 27: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 28: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 29: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 30: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 31: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 32: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 33: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 34: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 35: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 36: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 37: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 38: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 39: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 40: primakv.wire.ReplicaTerm
+	(*WatchResponse)(nil),              // 41: primakv.wire.WatchResponse
+	(TxnState)(0),                      // 42: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1394,34 +1429,36 @@ var file_wire_frame_proto_depIdxs = []int32{
 	22, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
 	23, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
 	24, // 18: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
-	6,  // 19: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
-	25, // 20: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	26, // 21: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	27, // 22: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	28, // 23: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 24: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	29, // 25: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	30, // 26: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	31, // 27: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	8,  // 28: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	32, // 29: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	33, // 30: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	34, // 31: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	35, // 32: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	36, // 33: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	37, // 34: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	38, // 35: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	39, // 36: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	40, // 37: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	7,  // 38: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	41, // 39: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 40: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 41: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	25, // 19: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
+	6,  // 20: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
+	26, // 21: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	27, // 22: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	28, // 23: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	29, // 24: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 25: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	30, // 26: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	31, // 27: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	32, // 28: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 29: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	33, // 30: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	34, // 31: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	35, // 32: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	36, // 33: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	37, // 34: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	38, // 35: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	39, // 36: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	40, // 37: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	41, // 38: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	29, // 39: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	7,  // 40: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	42, // 41: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 42: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 43: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1450,6 +1487,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),
+		(*Request_Fence)(nil),
 		(*Request_Forward)(nil),
 		(*Request_DelegateCommit)(nil),
 		(*Request_GetTimestamps)(nil),
@@ -1470,6 +1508,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Admin)(nil),
 		(*Response_Term)(nil),
 		(*Response_Watch)(nil),
+		(*Response_RestoreState)(nil),
 		(*Response_DelegateCommit)(nil),
 		(*Response_Forwarded)(nil),
 	}

@@ -38,7 +38,9 @@ The cluster refuses applications until the restore has succeeded. If it is inter
 		if *verifyOnly {
 			return flags.printSummary(command.OutOrStdout(), "verified", path, file.Summary, time.Since(start))
 		}
-		if err := flags.transferKeys(command, "restoring", file.KeyCount, file.Restore); err != nil {
+		if err := flags.transferKeys(command, "restoring", file.KeyCount, file.Restore); errors.Is(err, backup.ErrAlreadyRestored) {
+			fmt.Fprintln(command.ErrOrStderr(), err)
+		} else if err != nil {
 			return explainRestoreError(command.Context(), err)
 		}
 		return flags.printSummary(command.OutOrStdout(), "restored", path, file.Summary, time.Since(start))
@@ -65,11 +67,18 @@ func openBackup(ctx context.Context, progressOutput io.Writer, path string) (fil
 }
 
 func explainRestoreError(ctx context.Context, err error) error {
-	if !errors.Is(err, backup.ErrIncomplete) {
+	var sentinel error
+	var consequence string
+	switch {
+	case errors.Is(err, backup.ErrIncomplete):
+		sentinel, consequence = backup.ErrIncomplete, "The cluster holds part of the backup and refuses applications"
+	case errors.Is(err, backup.ErrStateUnknown):
+		sentinel, consequence = backup.ErrStateUnknown, "The cluster may refuse applications"
+	default:
 		return err
 	}
 	if ctx.Err() != nil {
-		err = fmt.Errorf("%w: %w", backup.ErrIncomplete, errInterrupted)
+		err = fmt.Errorf("%w: %w", sentinel, errInterrupted)
 	}
-	return fmt.Errorf("%w\nThe cluster holds part of the backup and refuses applications. Run the same command again", err)
+	return fmt.Errorf("%w\n%s. Run the same command again", err, consequence)
 }

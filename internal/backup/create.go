@@ -32,7 +32,7 @@ type Options struct {
 
 // Create writes the cluster's current snapshot to a new file at path.
 func Create(ctx context.Context, cluster *client.Client, path string, options Options) (summary Summary, err error) {
-	cluster.IgnoreRestore() // checkNoMarker refuses an unfinished restore at once, instead of after options.Timeout.
+	cluster.IgnoreRestore() // pinSnapshot refuses an unfinished restore at once, instead of after options.Timeout.
 	err = publishFile(path, func(output io.Writer) (err error) {
 		summary, err = writeSnapshot(ctx, cluster, output, options)
 		return err
@@ -69,10 +69,22 @@ func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer
 // pinSnapshot begins the transaction that keeps the snapshot from being garbage collected.
 func pinSnapshot(ctx context.Context, cluster *client.Client, timeout time.Duration) (txn *client.Txn, err error) {
 	err = retryTransient(ctx, timeout, func(ctx context.Context) error {
-		if txn, err = cluster.Begin(ctx, coordinator.Options{ReadOnly: true, Primary: markerKey}); err != nil {
+		before, err := cluster.GetRestoreState(ctx)
+		if err != nil {
 			return err
 		}
-		if err = checkNoMarker(ctx, txn); err != nil {
+		if before.IsIncomplete {
+			return fmt.Errorf("the cluster holds only part of a backup: %w; finish it first", ErrIncomplete)
+		}
+		// Resume needs an ID with a primary key.
+		if txn, err = cluster.Begin(ctx, coordinator.Options{ReadOnly: true, Primary: []byte{0}}); err != nil {
+			return err
+		}
+		after, err := cluster.GetRestoreState(ctx)
+		if err == nil && after.Version != before.Version {
+			err = fmt.Errorf("%w: a restore was running while the snapshot was taken", coordinator.ErrUnavailable)
+		}
+		if err != nil {
 			txn.Release()
 		}
 		return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -28,60 +29,51 @@ const (
 
 // restoreRun is one call of Restore.
 type restoreRun struct {
-	cluster *client.Client
-	options Options
-	marker  marker
+	cluster  *client.Client
+	options  Options
+	checksum uint64 // Of the backup.
+	id       string
+	state    *wire.RestoreState // The latest that the metadata group has reported.
 }
 
 // Restore loads the backup into cluster, which must be empty or hold an unfinished restore of the
-// same backup. After ErrIncomplete, it should be called again. Until it succeeds, other clients get
-// coordinator.ErrUnavailable.
+// same backup. After ErrIncomplete or ErrStateUnknown, it should be called again, and may then return
+// ErrAlreadyRestored. Until it succeeds, other clients get coordinator.ErrUnavailable.
 func (f *File) Restore(ctx context.Context, cluster *client.Client, options Options) error {
 	cluster.IgnoreRestore()
-	run := &restoreRun{cluster: cluster, options: options, marker: newMarker(f.Summary)}
-	switch err := run.runTxn(ctx, run.marker.acquire); {
-	case errors.Is(err, coordinator.ErrOutcomeUnknown):
+	run := &restoreRun{cluster: cluster, options: options, checksum: f.Checksum, id: rand.Text()}
+	err := run.acquire(ctx)
+	if err == nil {
+		err = run.loadFile(ctx, f)
+	}
+	isClassified := errors.Is(err, errSuperseded) || errors.Is(err, ErrNotEmpty) || errors.Is(err, ErrStateUnknown)
+	if err != nil && !isClassified && run.state.GetIsIncomplete() {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
-	case errors.Is(err, ErrNotEmpty):
-		// An earlier run may have stopped between its last two steps.
-		return errors.Join(err, run.publishMarker(ctx))
-	case err != nil:
-		return err
-	}
-	err := run.publishMarker(ctx)
-	if err == nil {
-		err = run.loadEntries(ctx, f)
-	}
-	if err == nil {
-		return run.finish(ctx)
-	}
-	if errors.Is(err, errSuperseded) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrIncomplete, err)
-}
-
-// finish lets applications use the cluster.
-func (r *restoreRun) finish(ctx context.Context) error {
-	err := r.runTxn(ctx, r.marker.release)
-	if err == nil {
-		err = r.publishMarker(ctx)
-	}
-	if err != nil && !errors.Is(err, errSuperseded) {
-		return fmt.Errorf("all keys were loaded, but the restore may not be marked as finished; a rerun marks it, even if it reports that the cluster is not empty: %w", err)
 	}
 	return err
 }
 
-// publishMarker tells the oracle whether a marker exists. It refuses applications while one does.
-func (r *restoreRun) publishMarker(ctx context.Context) error {
-	return r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
-		stored, err := readMarker(ctx, txn)
-		if err != nil {
-			return err
-		}
-		return r.cluster.SetRestoreState(ctx, &wire.RestoreState{Ts: txn.ID().StartTS, IsIncomplete: stored != nil})
-	})
+// loadFile runs the steps that follow acquire. The oracle refuses new transactions, and the fence stops
+// those that have a start timestamp: of applications, and of earlier runs.
+func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
+	if err := retryTransient(ctx, r.options.Timeout, r.cluster.FenceShards); err != nil {
+		return err
+	}
+	prepare := r.startLoading
+	if r.state.Phase == wire.RestorePhase_RESTORE_LOADING {
+		prepare = r.deleteMarker
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	if err := r.loadEntries(ctx, file); err != nil {
+		return err
+	}
+	if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED); err != nil {
+		return err
+	}
+	r.acknowledgeFinish(ctx)
+	return nil
 }
 
 func (r *restoreRun) runTxn(ctx context.Context, body func(context.Context, *client.Txn) error) error {
@@ -139,17 +131,23 @@ func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func
 }
 
 func (r *restoreRun) writeBatch(ctx context.Context, batch block) error {
-	err := r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
-		if err := r.marker.checkHeld(ctx, txn); err != nil {
-			return err
-		}
-		return visitEntries(batch.data, txn.Put)
-	})
-	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
-		return unknown.Cause // A rerun writes the batch again, whatever its outcome.
-	}
+	err := r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
 	if err == nil {
 		r.options.OnProgress(batch.entryCount)
+	}
+	return err
+}
+
+// runWrite commits the writes of body, unless another run has taken over.
+func (r *restoreRun) runWrite(ctx context.Context, body func(*client.Txn) error) error {
+	err := r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
+		if err := r.checkCurrent(ctx, txn); err != nil {
+			return err
+		}
+		return body(txn)
+	})
+	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
+		return unknown.Cause // A rerun repeats the writes, whatever their outcome.
 	}
 	return err
 }

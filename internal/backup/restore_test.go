@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -159,16 +158,6 @@ func TestUnfinishedRestoreRefusesApplications(t *testing.T) {
 	require.NoError(t, file.Restore(t.Context(), restorer, options))
 	require.Equal(t, newEntries("restored"), backUpEntries(t, restorer, options))
 	require.NoError(t, writeEntries(t.Context(), application, newEntries("first")))
-
-	// This is the state after a run that deleted its marker and stopped.
-	txn, err := restorer.Begin(t.Context(), coordinator.Options{})
-	require.NoError(t, err)
-	delayed := &wire.RestoreState{Ts: txn.ID().StartTS, IsIncomplete: true}
-	require.NoError(t, restorer.SetRestoreState(t.Context(), delayed))
-	requireRefusal()
-	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrNotEmpty)
-	require.NoError(t, restorer.SetRestoreState(t.Context(), delayed))
-	require.NoError(t, writeEntries(t.Context(), application, newEntries("second")))
 }
 
 // On a large cluster, the shards' own requests for timestamps leave a restore a small share of them.

@@ -14,10 +14,27 @@ func (c *Client) IgnoreRestore() {
 	}
 }
 
-// SetRestoreState returns once the metadata group has committed state or a later one.
-func (c *Client) SetRestoreState(ctx context.Context, state *wire.RestoreState) error {
-	w := c.newWaiter()
-	c.chooseCoordinator().SetRestoreState(state, w.done)
-	_, err := c.wait(ctx, w)
-	return err
+// SetRestoreState stores state if its version follows the current one. It returns the resulting state.
+func (c *Client) SetRestoreState(ctx context.Context, state *wire.RestoreState) (*wire.RestoreState, error) {
+	var result *wire.RestoreState
+	err := c.fetch(ctx, fetchFunc(func(done func(error)) {
+		c.chooseCoordinator().SetRestoreState(state, func(current *wire.RestoreState, err error) {
+			result = current
+			done(err)
+		})
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// GetRestoreState returns the current state, whose version is 0 if no restore has ever started.
+func (c *Client) GetRestoreState(ctx context.Context) (*wire.RestoreState, error) {
+	return c.SetRestoreState(ctx, new(wire.RestoreState))
+}
+
+// FenceShards returns once no transaction that began before the call can take another lock.
+func (c *Client) FenceShards(ctx context.Context) error {
+	return c.fetch(ctx, fetchFunc(c.chooseCoordinator().FenceShards))
 }

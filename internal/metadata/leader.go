@@ -24,8 +24,7 @@ type leader struct {
 	// latestMap includes the proposed changes. Only state.ClusterMap may leave the leader.
 	latestMap  *wire.ClusterMap
 	mapWaiters []mapWaiter
-	// restoreCalls wait until their RestoreState, or a later one, is committed.
-	restoreCalls []rpc.Call
+	restore    restoreUpdates
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
@@ -51,7 +50,7 @@ func (l *leader) start() {
 func (l *leader) stop() {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
 	l.oracle.Stop(failure)
-	for _, call := range slices.Concat(l.unconfirmedPins, l.restoreCalls) {
+	for _, call := range slices.Concat(l.unconfirmedPins, l.restore.calls) {
 		call.Fail(failure)
 	}
 	for _, waiter := range l.mapWaiters {

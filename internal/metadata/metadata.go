@@ -68,7 +68,7 @@ func (g *Group) Apply(data []byte, _ bool) {
 	if update.Retention != nil {
 		g.state.Retention = update.Retention
 	}
-	if update.Restore.GetTs() > g.state.Restore.GetTs() {
+	if update.Restore.GetVersion() > g.state.Restore.GetVersion() {
 		g.state.Restore = update.Restore
 	}
 	if update.ClusterMap != nil {

@@ -7,29 +7,41 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) {
-	switch {
-	case state.GetTs() >= l.oracle.Position():
-		// Only a later leader can have issued it. Storing one that nobody issued would block later states.
-		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "timestamp %d is ahead of the oracle, which is at %d", state.GetTs(), l.oracle.Position()))
-	case len(l.restoreCalls) >= maxWaitingCalls:
-		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d changes of the restore state are pending", maxWaitingCalls))
-	default:
-		if proposal := l.editProposal(); state.GetTs() > proposal.Restore.GetTs() {
-			proposal.Restore = state
-		}
-		l.restoreCalls = append(l.restoreCalls, call)
-	}
+// restoreUpdates is the unreplicated part of the restore state during one term.
+type restoreUpdates struct {
+	proposedVersion uint64     // 0 until the term's first proposal.
+	calls           []rpc.Call // Each waits until the leadership is confirmed and proposedVersion is committed.
+	confirmedCount  int        // The first calls, which need no further confirmation.
 }
 
-// applyRestoreState passes the committed state to the oracle and answers the calls that it covers.
-func (l *leader) applyRestoreState() {
-	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
-	l.restoreCalls = slices.DeleteFunc(l.restoreCalls, func(call rpc.Call) bool {
-		isCommitted := l.state.Restore.GetTs() >= call.Request.GetSetRestoreState().GetTs()
-		if isCommitted {
-			call.Reply(new(wire.Response))
-		}
-		return isCommitted
+// handleSetRestoreState stores state if it is the successor of the latest one. It replies with the state
+// that is then committed, as a confirmed leader, so a call is also a linearizable read.
+func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) {
+	updates := &l.restore
+	if len(updates.calls) >= maxWaitingCalls {
+		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d requests for the restore state are pending", maxWaitingCalls))
+		return
+	}
+	if state.GetVersion() == max(updates.proposedVersion, l.state.Restore.GetVersion())+1 {
+		updates.proposedVersion, l.editProposal().Restore = state.Version, state
+	}
+	updates.calls = append(updates.calls, call)
+	l.ConfirmLeadership(func() {
+		// Any confirmation that started after the oldest unconfirmed call arrived serves it.
+		updates.confirmedCount++
+		l.applyRestoreState()
 	})
+}
+
+// applyRestoreState passes the committed state to the oracle and answers the calls that waited for it.
+func (l *leader) applyRestoreState() {
+	updates := &l.restore
+	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
+	if l.state.Restore.GetVersion() < updates.proposedVersion {
+		return
+	}
+	for _, call := range updates.calls[:updates.confirmedCount] {
+		call.Reply(&wire.Response{Body: &wire.Response_RestoreState{RestoreState: l.state.Restore}})
+	}
+	updates.calls, updates.confirmedCount = slices.Delete(updates.calls, 0, updates.confirmedCount), 0
 }

@@ -77,6 +77,9 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 		}
 	case command.Watermarks != nil:
 		s.applyWatermarks(command.Watermarks)
+		if origin != nil {
+			origin.Reply(new(wire.Response))
+		}
 	case command.LeaseEnd != 0:
 		s.leaseEnd = max(s.leaseEnd, command.LeaseEnd)
 		if origin != nil {

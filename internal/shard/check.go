@@ -35,6 +35,8 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 		return checkFinalize(body.Finalize)
 	case *wire.Request_AcquireTurn:
 		return s.checkKeys(body.AcquireTurn.Key)
+	case *wire.Request_Fence:
+		return checkTimestamp(body.Fence.Ts)
 	case *wire.Request_Watch:
 		return checkWatches(body.Watch.Added)
 	}

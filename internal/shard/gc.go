@@ -23,6 +23,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.SafePoint = max(current.SafePoint, watermarks.GetSafePoint())
 	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
 	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
+	current.RestoreFence = max(current.RestoreFence, watermarks.GetRestoreFence())
 	s.store.SetSafePoint(s.getRecordFloor())
 	s.store.DropOutcomes(current.Horizon, current.OutcomeHorizon)
 }

@@ -297,6 +297,8 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
 	case "inspect":
 		request.Body = &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: startTS, Primary: primary}}
+	case "fence":
+		request.Body = &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: commitTS}}
 	case "heartbeat":
 		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":

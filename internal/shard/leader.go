@@ -129,6 +129,8 @@ func (l *leader) dispatch(r request) {
 		l.handleReleaseReservations(r, body.ReleaseReservations)
 	case *wire.Request_Watch:
 		l.handleWatch(r, body.Watch)
+	case *wire.Request_Fence:
+		l.handleFence(r, body.Fence)
 	case *wire.Request_Ping:
 		r.Reply(new(wire.Response))
 	default:

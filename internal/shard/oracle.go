@@ -30,7 +30,7 @@ type oracleSync struct {
 	arrived, checking []request
 }
 
-// getRequestTimestamp returns the timestamp in received that can reach a lease or a version, or 0.
+// getRequestTimestamp returns the timestamp in received that can reach a lease, a version or the restore fence, or 0.
 func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 	switch body := received.Body.(type) {
 	case *wire.Request_Read:
@@ -45,6 +45,8 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 		return body.Commit.CommitTs
 	case *wire.Request_Finalize:
 		return body.Finalize.CommitTs
+	case *wire.Request_Fence:
+		return body.Fence.Ts
 	}
 	return 0
 }

@@ -30,7 +30,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		return
 	}
 	record := l.getRecord(prewrite.StartTs)
-	if _, err := txnstate.DecidePrewrite(prewrite, record, l.watermarks.SafePoint); err != nil || record.State != wire.TxnState_NONE {
+	if _, err := l.decidePrewrite(prewrite, record); err != nil || record.State != wire.TxnState_NONE {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
@@ -86,7 +86,7 @@ func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timesta
 
 func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 	before := s.getRecord(prewrite.StartTs)
-	record, err := txnstate.DecidePrewrite(prewrite, before, s.watermarks.SafePoint)
+	record, err := s.decidePrewrite(prewrite, before)
 	if err != nil || before.State != wire.TxnState_NONE {
 		return prewriteResult{record: record, err: err}
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/api/wire"
 	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/localcluster"
 )
@@ -134,31 +136,34 @@ func TestInterruptedRestoreIsReportedAndRerun(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "bank.pkv")
 	written := decodeLastLine[backupSummary](t, sourceCLI.requireSuccess("backup", path, "--json"))
 
-	// The marker of an earlier run makes the restore skip its scan, so a lock stalls only one batch.
+	// The state of an earlier run makes the restore skip its scan, so a lock stalls only one batch.
 	target, targetCLI := startCluster(t, localcluster.Config{NodeCount: 1})
 	client, ctx := openClient(t, target.Endpoints()), newContext(t)
-	const markerKey = "\xff\xffprimakv/restore-in-progress"
-	targetCLI.requireSuccess("put", markerKey, "v1 checksum="+written.Checksum+" run=earlier")
 	blocker, err := client.Begin(ctx, primakv.WithLockTTL(primakv.MaxLockTTL))
 	require.NoError(t, err)
 	require.NoError(t, blocker.Delete(getBankAccountKey(0)))
 	_, err = blocker.Prepare(ctx)
 	require.NoError(t, err)
+	checksum, err := strconv.ParseUint(written.Checksum, 16, 64)
+	require.NoError(t, err)
+	restorer := (*internalclient.Client)(client)
+	_, err = restorer.SetRestoreState(ctx, &wire.RestoreState{
+		Version: 1, IsIncomplete: true, Phase: wire.RestorePhase_RESTORE_LOADING, Checksum: checksum, RunId: "earlier",
+	})
+	require.NoError(t, err)
 
 	targetCLI.requireFailure(exitUnavailable, "Run the same command again", "restore", path, "--timeout=2s")
 	targetCLI.requireFailure(exitUnavailable, "only part of a backup", "scan")
 	require.Contains(t, targetCLI.run("status").stdout, "a restore is unfinished")
-	(*internalclient.Client)(client).IgnoreRestore()
-	readMarker := func() (marker []byte) {
-		require.NoError(t, client.View(ctx, func(txn *primakv.Txn) (err error) {
-			marker, err = txn.Get(ctx, []byte(markerKey))
-			return err
-		}))
-		return marker
+	restorer.IgnoreRestore()
+	getRunID := func() string {
+		state, err := restorer.GetRestoreState(ctx)
+		require.NoError(t, err)
+		return state.RunId
 	}
-	earlierMarker := readMarker()
+	earlierRunID := getRunID()
 	restore := targetCLI.start("restore", path)
-	waitUntil(t, "the restore has written its marker", func() bool { return !bytes.Equal(readMarker(), earlierMarker) })
+	waitUntil(t, "the restore has taken over", func() bool { return getRunID() != earlierRunID })
 	interrupted := restore.stop(syscall.SIGINT)
 	require.Equal(t, exitInterrupted, interrupted.exitCode, "%s", interrupted)
 	require.Contains(t, interrupted.stderr, "Run the same command again")

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// This file moves a restore through the phases of wire.RestoreState. The metadata group holds that
+// state and derives the oracle's refusal of applications from it, so no interruption separates the two.
+
+var (
+	// ErrNotEmpty refuses a restore before it has written anything.
+	ErrNotEmpty = errors.New("the cluster is not empty")
+	// ErrIncomplete means that a restore has started and not finished.
+	ErrIncomplete = errors.New("the restore is incomplete")
+	// ErrStateUnknown means that the request that starts or ends a restore got no response.
+	ErrStateUnknown = errors.New("the restore may be incomplete")
+	// ErrAlreadyRestored is the result of the rerun after a run that finished without learning it.
+	ErrAlreadyRestored = errors.New("an earlier run has finished this restore, so nothing was written")
+
+	errSuperseded = errors.New("another restore has taken over")
+)
+
+// setPhase replaces r.state, or returns errSuperseded if another run has done so.
+func (r *restoreRun) setPhase(ctx context.Context, phase wire.RestorePhase) error {
+	next := &wire.RestoreState{
+		Version: r.state.Version + 1, Phase: phase, Checksum: r.checksum, RunId: r.id,
+		IsIncomplete: phase == wire.RestorePhase_RESTORE_CHECKING || phase == wire.RestorePhase_RESTORE_LOADING,
+	}
+	err := retryTransient(ctx, r.options.Timeout, func(ctx context.Context) error {
+		current, err := r.cluster.SetRestoreState(ctx, next)
+		if err != nil {
+			return err
+		}
+		if r.state = current; current.Version != next.Version || current.RunId != r.id {
+			return errSuperseded
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errSuperseded) && next.IsIncomplete != r.state.IsIncomplete {
+		return fmt.Errorf("%w: %w", ErrStateUnknown, err)
+	}
+	return err
+}
+
+// acquire makes r the run of an unfinished restore. It has no effect on a cluster that it refuses.
+func (r *restoreRun) acquire(ctx context.Context) error {
+	err := retryTransient(ctx, r.options.Timeout, func(ctx context.Context) (err error) {
+		r.state, err = r.cluster.GetRestoreState(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for {
+		phase, err := r.chooseFirstPhase(ctx)
+		if err != nil {
+			return err
+		}
+		// A delayed request of an interrupted run may change the state first.
+		if err := r.setPhase(ctx, phase); !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+}
+
+func (r *restoreRun) chooseFirstPhase(ctx context.Context) (phase wire.RestorePhase, err error) {
+	state := r.state
+	if state.IsIncomplete && state.Phase == wire.RestorePhase_RESTORE_IDLE {
+		if state, err = r.readMarkerState(ctx); err != nil {
+			return phase, err
+		}
+	}
+	isSameBackup := state.Checksum == r.checksum
+	switch state.Phase {
+	case wire.RestorePhase_RESTORE_CHECKING:
+		return state.Phase, nil
+	case wire.RestorePhase_RESTORE_LOADING:
+		if !isSameBackup {
+			err = fmt.Errorf("%w: it holds an unfinished restore of the backup with checksum %016x; rerun that one, or create a new cluster", ErrNotEmpty, state.Checksum)
+		}
+		return state.Phase, err
+	}
+	if err = r.checkEmpty(ctx); errors.Is(err, ErrNotEmpty) && isSameBackup && state.Phase == wire.RestorePhase_RESTORE_LOADED {
+		r.acknowledgeFinish(ctx)
+		err = ErrAlreadyRestored
+	}
+	return wire.RestorePhase_RESTORE_CHECKING, err
+}
+
+// checkEmpty waits for the outcome of each transaction that holds a lock.
+func (r *restoreRun) checkEmpty(ctx context.Context) error {
+	return r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
+		for entry, err := range txn.Scan(ctx, coordinator.KeyRange{}, coordinator.ScanOptions{Limit: 1, KeysOnly: true}) {
+			if err == nil {
+				err = fmt.Errorf("%w: it holds key %.64q; restore into a new cluster", ErrNotEmpty, entry.Key)
+			}
+			return err
+		}
+		return nil
+	})
+}
+
+// startLoading ends RESTORE_CHECKING, after the shards are fenced. If an application has committed
+// since acquire, it admits the applications again and returns ErrNotEmpty.
+func (r *restoreRun) startLoading(ctx context.Context) error {
+	err := r.checkEmpty(ctx)
+	switch {
+	case err == nil:
+		return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADING)
+	case errors.Is(err, ErrNotEmpty):
+		if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// checkCurrent keeps txn from writing after a later run has fenced the shards: that run takes over
+// after this check, and so its fence is above the start timestamp.
+func (r *restoreRun) checkCurrent(ctx context.Context, txn *client.Txn) error {
+	txn.ID() // Takes the start timestamp. After a failure, txn refuses writes.
+	current, err := r.cluster.GetRestoreState(ctx)
+	if err == nil && current.RunId != r.id {
+		return errSuperseded
+	}
+	return err
+}
+
+// acknowledgeFinish makes a later restore of the same backup a new one, and no longer a rerun.
+func (r *restoreRun) acknowledgeFinish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), coordinator.RequestTimeout)
+	defer cancel()
+	_ = r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE) // The restore has succeeded in any case.
+}
