@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,6 +63,8 @@ type FileLog struct {
 	manifestMutex sync.Mutex // Guards this group.
 	manifest      manifest
 	manifestFile  vfs.File
+
+	checksTruncation atomic.Bool
 
 	writerWakeup   chan struct{}
 	recyclerWakeup chan struct{}

@@ -55,9 +55,32 @@ func (l *FileLog) updateManifest(update func(*manifest)) {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	update(&l.manifest)
-	_, err := l.manifestFile.WriteAt(l.manifest.encode(), 0)
-	l.check(err)
-	if err := l.manifestFile.SyncData(); err != nil {
-		l.check(fmt.Errorf("sync manifest: %w", err))
+	l.check(l.persistManifest())
+}
+
+func (l *FileLog) persistManifest() error {
+	if err := l.writeManifest(); err != nil {
+		return err
 	}
+	if err := l.manifestFile.SyncData(); err != nil {
+		return fmt.Errorf("sync manifest: %w", err)
+	}
+	return nil
+}
+
+func (l *FileLog) writeManifest() error {
+	_, err := l.manifestFile.WriteAt(l.manifest.encode(), 0)
+	return err
+}
+
+// EnableTruncationCheck makes each later sync write its end to the manifest. Open then reports the loss of the
+// last synced records, which otherwise looks like a torn tail, because their sync markers are lost with them.
+// That write is not synced, so after a power loss the check covers what the kernel had written back.
+func (l *FileLog) EnableTruncationCheck() { l.checksTruncation.Store(true) }
+
+func (l *FileLog) recordDurableEnd(end Position) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.manifest.durable = end
+	l.check(l.writeManifest())
 }

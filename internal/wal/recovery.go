@@ -38,6 +38,11 @@ func (l *FileLog) recoverFiles() error {
 	if err := l.recoverTail(l.segments[len(l.segments)-1]); err != nil {
 		return err
 	}
+	// The previous process may have ended before its sync of the manifest, or because that sync failed.
+	// The page then looks clean, so only another write makes it durable.
+	if err := l.persistManifest(); err != nil {
+		return err
+	}
 	return l.removeSegments(slices.Concat(starts[:first], starts[last+1:]))
 }
 
@@ -59,9 +64,8 @@ func (l *FileLog) openManifest() error {
 	if err != nil {
 		return err
 	}
-	// The previous process may have ended between a write of the manifest and its sync.
 	l.manifestFile = file
-	return errors.Join(file.SyncData(), durable.SyncDirectory(l.config.fileSystem, l.config.Directory))
+	return durable.SyncDirectory(l.config.fileSystem, l.config.Directory)
 }
 
 // createLog writes the manifest last, so an interrupted call leaves at most an empty first segment.

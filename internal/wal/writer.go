@@ -53,6 +53,9 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 	if group.needsSync || isSegmentFull {
 		l.check(group.segment.sync())
 		l.markDurable(end)
+		if l.checksTruncation.Load() {
+			l.recordDurableEnd(end)
+		}
 	}
 	if len(group.waiters) > 0 {
 		l.config.Observer.BeginBatch()
