@@ -52,14 +52,17 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 			config.NodeID, len(config.Loops), keyspace.MaxNodeID)
 	}
 	config = config.withDefaults()
+	topology := newTopology(clusterMap)
 	stores, lastSpace, err := loadStores(&config)
+	if err == nil && !topology.isReplicated {
+		err = verifyOnlyCopy(config.Marker, stores)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open replicas of node %d: %w", config.NodeID, err)
 	}
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
 	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
 	h.lastSpace.Store(uint32(lastSpace))
-	topology := newTopology(clusterMap)
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)
 	}

@@ -35,6 +35,11 @@ func (m Marker) GetSlot(group keyspace.GroupID) *MarkerSlot {
 	return &m[group]
 }
 
+// GetDurableEntry returns the last entry that the replica of group has reported as durable, or the zero Position.
+func (m Marker) GetDurableEntry(group keyspace.GroupID) Position {
+	return m.GetSlot(group).load().durable.Last
+}
+
 func (s *MarkerSlot) load() markerRecord { return s.records[s.writeCount.Load()%2] }
 
 func (s *MarkerSlot) store(record markerRecord) {

@@ -24,8 +24,9 @@ const (
 // dataDirectory is a locked directory of the current format:
 //
 //	LOCK, FORMAT
-//	store/wal, store/engine   created together, in store.tmp
-//	damaged-TIME/             a former store, which only an operator deletes
+//	UNKNOWN_PEERS, store/ONLY_COPY   see only_copy.go
+//	store/wal, store/engine          created together, in store.tmp
+//	damaged-TIME/                    a former store, which only an operator deletes
 type dataDirectory struct {
 	path string
 	lock io.Closer
@@ -64,31 +65,50 @@ func (d *dataDirectory) open(path string) error {
 		return fmt.Errorf("in use by another server: %w", err)
 	}
 	if version < formatVersion {
-		// Version 2 reads all data of version 1, so the upgrade only keeps earlier builds out.
-		if err := durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion)); err != nil {
+		if err := d.upgradeFormat(version); err != nil {
 			return errors.Join(err, d.lock.Close())
 		}
 	}
 	return nil
 }
 
-// readFormatVersion returns 0 for a new directory.
+// upgradeFormat converts no data. The new version in FORMAT keeps earlier builds out.
+func (d *dataDirectory) upgradeFormat(version int) error {
+	if version == 1 {
+		if err := durable.WriteFile(vfs.Default, d.getPath(unknownPeersFileName), nil); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion))
+}
+
+// readFormatVersion returns 0 for a new directory. A store whose FORMAT file is damaged or missing counts as
+// version 1, so that the upgrade rewrites that file. The log and the engine check their own versions.
 func (d *dataDirectory) readFormatVersion() (int, error) {
 	content, err := os.ReadFile(d.getPath(formatFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, d.checkEmpty()
-	}
-	if err != nil {
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isMissing {
 		return 0, err
 	}
 	var version int
-	if _, err := fmt.Sscanf(string(content), formatTemplate, &version); err != nil || version < 1 {
-		return 0, fmt.Errorf("not a PrimaKV data directory: its %s file holds %.40q", formatFileName, content)
-	}
-	if version > formatVersion {
+	_, err = fmt.Sscanf(string(content), formatTemplate, &version)
+	switch isValid := err == nil && version >= 1; {
+	case isValid && version > formatVersion:
 		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv", version, formatVersion)
+	case isValid:
+		return version, nil
+	case d.hasStore():
+		return 1, nil
+	case isMissing:
+		return 0, d.checkEmpty()
 	}
-	return version, nil
+	return 0, fmt.Errorf("not a PrimaKV data directory: its %s file holds %.40q", formatFileName, content)
+}
+
+func (d *dataDirectory) hasStore() bool {
+	_, logErr := os.Stat(filepath.Join(d.path, storeDirectoryName, logDirectoryName))
+	_, engineErr := os.Stat(filepath.Join(d.path, storeDirectoryName, engineDirectoryName))
+	return logErr == nil && engineErr == nil
 }
 
 // checkEmpty allows what a mount point or an interrupted first start holds.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -49,10 +50,20 @@ func (s *Server) explainFailure() error {
 			return errors.Join(s.failure, err)
 		}
 		return fmt.Errorf("node stopped and moved its damaged data to %s; start it again to rebuild it from its peers: %w", path, s.failure)
-	case errors.Is(s.failure, syscall.ENOSPC), errors.Is(s.failure, syscall.EDQUOT):
-		return fmt.Errorf("node stopped because the disk of %s is full; free some space and start it again: %w", s.directory.path, s.failure)
 	}
-	return fmt.Errorf("node stopped: %w", s.failure)
+	return cmp.Or(s.explainDiskError(s.failure), fmt.Errorf("node stopped: %w", s.failure))
+}
+
+// explainDiskError adds what an operator should do if the disk has caused err, and otherwise returns nil.
+func (s *Server) explainDiskError(err error) error {
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("node stopped because the disk of %s is full; free some space and start it again: %w", s.directory.path, err)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("node stopped because the disk of %s has failed; repair it and start the node again, or, if the cluster has other nodes, "+
+			"start it on an empty directory: %w", s.directory.path, err)
+	}
+	return nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -8,6 +8,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -87,7 +88,7 @@ func (s *Server) start(listener net.Listener) error {
 	}
 	if err != nil {
 		s.network.close()
-		return errors.Join(err, s.directory.lock.Close())
+		return errors.Join(cmp.Or(s.explainDiskError(err), err), s.directory.lock.Close())
 	}
 	s.network.attachNode(s.node, s.store.log, monitoring.Config{Address: s.address, TLS: s.config.TLS, GetStatus: s.node.GetStatus, GetResources: s.getResources})
 	return nil
@@ -137,8 +138,11 @@ func (s *Server) startNode() error {
 		OutcomeRetention:   s.config.OutcomeRetention,
 		ReplaceAfter:       s.config.ReplaceAfter,
 	})
+	if err == nil {
+		err = s.classifyStore()
+	}
 	if err != nil {
-		return errors.Join(err, s.stopNode())
+		return errors.Join(s.explainLostEntries(err), s.stopNode())
 	}
 	return nil
 }

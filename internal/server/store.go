@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,7 +21,6 @@ const (
 	storeDirectoryName     = "store"
 	logDirectoryName       = "wal"
 	engineDirectoryName    = "engine"
-	onlyCopyFileName       = "ONLY_COPY"
 	damagedDirectoryPrefix = "damaged-"
 )
 
@@ -31,6 +29,8 @@ const (
 type store struct {
 	log    *wal.FileLog
 	engine *engine.Pebble
+
+	onlyCopyOnce sync.Once
 
 	mutex    sync.Mutex // Orders close and getSizes, whose HTTP request can outlive the listener.
 	isClosed bool
@@ -112,21 +112,10 @@ func (s *Server) openStoreAt(path string, mustExist bool) (*store, error) {
 	return &store{log: log, engine: pebble}, nil
 }
 
-// markOnlyCopy uses a file of its own, which stays readable when the engine cannot be opened.
-func (s *Server) markOnlyCopy() {
-	if err := durable.WriteFile(vfs.Default, s.directory.getOnlyCopyPath(), nil); err != nil {
-		s.haltOnFailure(err)
-	}
-}
-
-func (d *dataDirectory) getOnlyCopyPath() string {
-	return filepath.Join(d.path, storeDirectoryName, onlyCopyFileName)
-}
-
 // moveStoreAside durably renames the store, and returns its new path.
 func (d *dataDirectory) moveStoreAside() (string, error) {
-	if _, err := os.Lstat(d.getOnlyCopyPath()); !errors.Is(err, fs.ErrNotExist) {
-		return "", cmp.Or(err, fmt.Errorf("%s is the cluster's only copy and stays in place: repair it, or restore a backup into a new cluster", d.getPath(storeDirectoryName)))
+	if err := d.checkRebuildable(); err != nil {
+		return "", err
 	}
 	path := d.getPath(damagedDirectoryPrefix + time.Now().UTC().Format("20060102T150405.000000Z"))
 	if err := durable.Rename(vfs.Default, d.getPath(storeDirectoryName), path); err != nil {
