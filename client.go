@@ -39,7 +39,8 @@ func (c *Client) Close() error {
 }
 
 // Update runs fn in a transaction and commits it if fn returns nil. If fn returns an error or
-// panics, the transaction is rolled back.
+// panics, the transaction is rolled back. After a Prepare or Commit in fn, that rollback can fail: Update
+// then returns ErrTxnCommitted, or ErrOutcomeUnknown at most a second after the end of ctx.
 //
 // Update reruns fn, until ctx ends, after ErrConflict, ErrTxnAborted, ErrOverloaded or
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
@@ -75,7 +76,8 @@ func (c *Client) Begin(ctx context.Context, options ...TxnOption) (*Txn, error) 
 
 // CommitPrepared commits a transaction that any client prepared, and removes its locks. If the
 // transaction was aborted first, it returns that outcome with ErrTxnAborted. It retries until ctx
-// ends, and is safe to repeat and to race with Abort and Resolve.
+// ends or c is closed, and then fails with ErrOutcomeUnknown. It is safe to repeat and to race with
+// Abort and Resolve.
 func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outcome, error) {
 	return exportOutcome(c.unwrap().CommitPrepared(ctx, prepared.prepared))
 }
@@ -83,8 +85,8 @@ func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outc
 // Abort aborts the transaction id and removes its locks. If the transaction committed first, Abort
 // completes that commit and returns its outcome with ErrTxnCommitted. keys names keys that the
 // transaction may have locked, in case its primary key's shard knows nothing of it. Abort is safe to
-// repeat and to race. After ErrUnavailable, ErrOverloaded or the end of ctx, a Pending result means
-// that the outcome is unknown.
+// repeat and to race. After ErrUnavailable, ErrOverloaded, ErrClosed or the end of ctx, a Pending result
+// means that the outcome is unknown.
 func (c *Client) Abort(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
 	return exportOutcome(c.unwrap().Abort(ctx, id.unwrap(), keys))
 }

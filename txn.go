@@ -1,6 +1,7 @@
 package primakv
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -21,7 +22,8 @@ const (
 
 // Txn is a transaction. It reads one snapshot, overlaid with its own writes, which it buffers until
 // Commit. Its methods copy their arguments, and returned slices belong to the caller. Concurrent
-// calls are safe and run one at a time.
+// calls are safe and run one at a time. A read that fails with ErrConflict, ErrOverloaded or
+// ErrUnavailable aborts it.
 type Txn client.Txn
 
 func (t *Txn) unwrap() *client.Txn { return (*client.Txn)(t) }
@@ -70,7 +72,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 // the sequence. The loop body may use t, but the scan sees only the writes made before the loop. A
 // scan stopped by Limit or break has read only through its last returned key.
 func (t *Txn) Scan(ctx context.Context, start, end []byte, options ScanOptions) iter.Seq2[KeyValue, error] {
-	entries := t.unwrap().Scan(ctx, coordinator.KeyRange{Start: start, End: end}, coordinator.ScanOptions(options))
+	entries := t.unwrap().Scan(ctx, coordinator.KeyRange{Start: bytes.Clone(start), End: bytes.Clone(end)}, coordinator.ScanOptions(options))
 	return func(yield func(KeyValue, error) bool) {
 		entries(func(entry coordinator.KeyValue, err error) bool { return yield(KeyValue(entry), err) })
 	}

@@ -6,8 +6,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net"
@@ -138,7 +140,17 @@ func (c *Client) stop() {
 
 // CommitPrepared implements primakv.Client.CommitPrepared.
 func (c *Client) CommitPrepared(ctx context.Context, prepared coordinator.PreparedTxn) (coordinator.Outcome, error) {
-	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().CommitPrepared(prepared, done) })
+	isStarted := false
+	outcome, err := c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task {
+		isStarted = true
+		return c.chooseCoordinator().CommitPrepared(prepared, done)
+	})
+	if isStarted && outcome.State == coordinator.Pending && errors.Is(err, coordinator.ErrClosed) && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		// The loop stopped before the task ended.
+		prepared.ID.Primary = bytes.Clone(prepared.ID.Primary)
+		err = &coordinator.OutcomeUnknownError{ID: prepared.ID, Cause: err}
+	}
+	return outcome, err
 }
 
 // Abort implements primakv.Client.Abort.
@@ -159,7 +171,7 @@ func (c *Client) GetStatus(ctx context.Context, id coordinator.TxnID) (coordinat
 type outcomeFunc = func(coordinator.Outcome, error)
 
 func (c *Client) runRecovery(ctx context.Context, start func(outcomeFunc) coordinator.Task) (coordinator.Outcome, error) {
-	if err := ctx.Err(); err != nil {
+	if err := c.checkActive(ctx); err != nil {
 		return coordinator.Outcome{}, err
 	}
 	var result coordinator.Outcome

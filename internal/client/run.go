@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 )
@@ -26,7 +27,7 @@ func (c *Client) Run(ctx context.Context, options coordinator.Options, body func
 			}
 		}
 		if !txn.IsRetryable() {
-			if errors.Is(err, ctx.Err()) && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+			if errors.Is(err, ctx.Err()) && !errors.Is(err, coordinator.ErrOutcomeUnknown) && !errors.Is(err, coordinator.ErrTxnCommitted) {
 				return addPreviousError(err, previousErr)
 			}
 			return err
@@ -70,16 +71,36 @@ var errPanicked = errors.New("the transaction function did not return")
 
 func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error) {
 	err = errPanicked
+	hasBodySucceeded := false
 	defer func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.txn.Discard(err)
+		if t.txn.Discard(err); !hasBodySucceeded {
+			err = t.rollBackBody(ctx, err)
+		}
 		t.txn.RecycleWrites()
 	}()
 	if err = body(t); err != nil {
 		return t.confirmError(err)
 	}
+	hasBodySucceeded = true
 	return t.Commit(ctx)
+}
+
+// rollbackTimeout is how long rollBackBody continues after the end of its context, which may be why the body failed.
+const rollbackTimeout = time.Second
+
+// rollBackBody aborts an attempt whose body has called Prepare or Commit and then failed with bodyErr.
+// It returns bodyErr only if nothing was written or can be. It requires t.mutex.
+func (t *Txn) rollBackBody(ctx context.Context, bodyErr error) error {
+	if t.txn.IsInDoubt() {
+		rollbackCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(rollbackTimeout, cancel) })()
+		w := t.client.newWaiter()
+		_ = t.client.waitForTask(rollbackCtx, w, t.txn.AbortInDoubt(bodyErr, w.done)) // The state of t.txn has the result.
+	}
+	return t.txn.ExplainFailure(bodyErr)
 }
 
 // confirmError returns bodyErr, or the reason why the reads that may have caused it are not confirmed.

@@ -77,10 +77,10 @@ func (t *Txn) confirmReads() {
 	}
 }
 
-// fetch requires t.mutex. A conflict aborts the attempt, so that Run repeats it whatever its body does next.
+// fetch requires t.mutex. A retryable error promises that the attempt cannot commit, so it aborts the attempt.
 func (t *Txn) fetch(ctx context.Context, read fetcher) error {
 	err := t.client.fetch(ctx, read)
-	if errors.Is(err, coordinator.ErrConflict) {
+	if coordinator.IsRetryable(err) {
 		t.txn.Discard(err)
 	}
 	return err
@@ -258,9 +258,8 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 	}
 	w := t.client.newWaiter()
 	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
-	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && t.txn.ID().StartTS != 0 && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
-		// The loop stopped before the task ended.
-		return &coordinator.OutcomeUnknownError{ID: t.txn.ID(), Cause: err}
+	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		return t.txn.RecordInterruption(err)
 	}
 	return err
 }

@@ -28,6 +28,17 @@ func (m *commit) cancel(cause error) {
 	}
 }
 
+// abortForDrain is like cancel, but waits for the primary's answer if only that can tell the outcome.
+func (m *commit) abortForDrain() {
+	switch {
+	case m.isCommitSent || m.isStopped:
+	case m.isShared && m.ownsRecord:
+		m.abortShared(fmt.Errorf("commit txn %v: %w", m.prepared.ID, ErrClosed))
+	default:
+		m.cancel(ErrClosed)
+	}
+}
+
 // fail handles the first error before Commit was sent.
 func (m *commit) fail(cause error) {
 	switch {

@@ -28,7 +28,6 @@ type commit struct {
 	ownsRecord    bool
 	isStopped     bool // No further step may start. Late responses are ignored.
 	isCommitSent  bool
-	isDelegated   bool               // A delegate's response is awaited.
 	hasOldStartTS bool               // StartTS was issued before the transaction began. See chooseStartTS.
 	sentCount     int                // The participants with isSent.
 	pendingCount  int                // The unanswered requests of the current step.

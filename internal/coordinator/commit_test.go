@@ -279,9 +279,10 @@ func TestDrainAbortsUnsentCommitsAndWaitsForTheOthers(t *testing.T) {
 	isDrained := false
 	h.coordinator.Drain(func() { isDrained = true })
 	h.expectSent("prewrite@3", "abort@3")
-	unsent.expect(ErrClosed)
 
 	h.answer(abortedResponse, "abort@3")
+	unsent.expect(ErrClosed)
+	require.NotErrorIs(t, unsent.err, ErrOutcomeUnknown)
 	require.False(t, isDrained)
 	h.answer(committedResponse, "commit@1")
 	h.expectSent("finalize(COMMITTED)@2")

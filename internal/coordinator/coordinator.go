@@ -78,6 +78,7 @@ type Coordinator struct {
 	commits              list[commit] // The commits that may hold locks.
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
+	recoveryCount        int // The recoveries in progress.
 
 	watchSessions btree.Map[keyspace.GroupID, *watchSession]
 
@@ -101,17 +102,15 @@ func New(config Config) *Coordinator {
 // ShardCount returns the number of shards of the cluster.
 func (c *Coordinator) ShardCount() int { return c.shardCount }
 
-// Drain refuses new transactions, aborts the commits that have not sent Commit and releases the
-// pin. It calls done once every remaining commit and abort has been answered and has passed its
+// Drain refuses new transactions and recoveries, aborts the commits that have not sent Commit and releases
+// the pin. It calls done once every remaining commit, abort and recovery has been answered and has passed its
 // Finalize requests to the router. It may be called once.
 func (c *Coordinator) Drain(done func()) {
 	c.loop.Post(func() {
 		c.isClosed = true
 		c.failWaitingTxns()
 		for running := range c.commits.iterate {
-			if !running.isCommitSent && !running.isDelegated {
-				running.cancel(ErrClosed)
-			}
+			running.abortForDrain()
 		}
 		c.releasePin()
 		c.closeWatches()
@@ -121,7 +120,7 @@ func (c *Coordinator) Drain(done func()) {
 }
 
 func (c *Coordinator) checkDrained() {
-	if done := c.onDrained; done != nil && c.commits.isEmpty() && c.abortCount == 0 {
+	if done := c.onDrained; done != nil && c.commits.isEmpty() && c.abortCount == 0 && c.recoveryCount == 0 {
 		c.onDrained = nil
 		done()
 	}

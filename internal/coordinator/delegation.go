@@ -23,7 +23,7 @@ func (m *commit) tryDelegate() bool {
 	if request.SizeVT() > maxForwardedSize {
 		return false
 	}
-	m.isShared, m.ownsRecord, m.isDelegated = true, true, true
+	m.isShared, m.ownsRecord = true, true
 	sentAt := m.loop.Now()
 	m.call(request, func(response *wire.Response) { m.completeDelegation(response, sentAt) })
 	return true
@@ -52,7 +52,6 @@ func countMilliseconds(duration time.Duration) uint32 {
 // completeDelegation reports the delegate's outcome, which it has finalized. Without one, it asks
 // the primary to abort.
 func (m *commit) completeDelegation(response *wire.Response, sentAt time.Duration) {
-	m.isDelegated = false
 	result := response.GetDelegateCommit()
 	if ts := result.GetUnusedTs(); ts != 0 {
 		m.recordTimestamp(ts)

@@ -19,9 +19,10 @@ type recovery struct {
 	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
 	done   func(Outcome, error) // Nil once called.
 
-	isCommit bool // The request is CommitPrepared, which somebody else may also have sent.
-	outcome  Outcome
-	refusal  error // Set if outcome is the opposite of the requested one.
+	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
+	isCounted bool // By recoveryCount.
+	outcome   Outcome
+	refusal   error // Set if outcome is the opposite of the requested one.
 }
 
 // CommitPrepared commits prepared and finalizes its participants. It repeats Commit until the
@@ -113,6 +114,12 @@ func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstS
 		return finishedTask{}
 	}
 	r.loop.Post(func() {
+		if r.isClosed {
+			r.fail(ErrClosed)
+			return
+		}
+		r.isCounted = true
+		r.recoveryCount++
 		r.checkTimestamp(highestTS, func(err error) {
 			if err != nil {
 				r.fail(err)
@@ -273,5 +280,9 @@ func (r *recovery) report(outcome Outcome, err error) {
 	if done := r.done; done != nil {
 		r.done = nil
 		done(outcome, err)
+		if r.isCounted {
+			r.recoveryCount--
+			r.checkDrained()
+		}
 	}
 }

@@ -169,6 +169,37 @@ func (t *Txn) Rollback(done func(error)) Task {
 	return finishedTask{}
 }
 
+// AbortInDoubt repeats Abort until the primary answers or the task is cancelled. It requires IsInDoubt.
+// Retry examines cause.
+func (t *Txn) AbortInDoubt(cause error, done func(error)) Task {
+	return t.coordinator.abortUntilAnswered(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
+		t.recordOutcome(outcome, cause)
+		done(err)
+	})
+}
+
+// ExplainFailure returns cause, with which the caller has given up the transaction, unless its writes are
+// or may be committed. The result then says so, and is not retryable.
+func (t *Txn) ExplainFailure(cause error) error {
+	switch {
+	case t.state == stateInDoubt:
+		return newOutcomeUnknownError(t.getID(), cause)
+	case t.state == stateCommitted && t.prepared.CommitTS != 0:
+		return fmt.Errorf("cannot roll back txn %v: %w at %d: %w", t.getID(), ErrTxnCommitted, t.prepared.CommitTS, hideRetryable(cause))
+	}
+	return cause
+}
+
+// RecordInterruption returns the result of a task that the closing of the coordinator has ended with cause, and
+// keeps it for a repeated Commit. It requires IsInDoubt.
+func (t *Txn) RecordInterruption(cause error) error {
+	if t.startTS.Load() == 0 { // Nothing was sent.
+		t.state = stateAborted
+	}
+	t.failure = t.ExplainFailure(cause)
+	return t.failure
+}
+
 // recordOutcome stores a terminal outcome. abortCause explains it if it is Aborted.
 func (t *Txn) recordOutcome(outcome Outcome, abortCause error) {
 	switch outcome.State {
