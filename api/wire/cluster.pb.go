@@ -935,6 +935,7 @@ type AdminRequest struct {
 	//	*AdminRequest_GetNodeReport
 	//	*AdminRequest_Recover
 	//	*AdminRequest_GetChecksum
+	//	*AdminRequest_CancelPreparation
 	//	*AdminRequest_Report
 	//	*AdminRequest_RegisterNode
 	//	*AdminRequest_SetNodeState
@@ -1035,6 +1036,15 @@ func (x *AdminRequest) GetGetChecksum() *GetChecksumRequest {
 	return nil
 }
 
+func (x *AdminRequest) GetCancelPreparation() *CancelPreparationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_CancelPreparation); ok {
+			return x.CancelPreparation
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetReport() *NodeReport {
 	if x != nil {
 		if x, ok := x.Body.(*AdminRequest_Report); ok {
@@ -1100,6 +1110,10 @@ type AdminRequest_GetChecksum struct {
 	GetChecksum *GetChecksumRequest `protobuf:"bytes,6,opt,name=get_checksum,json=getChecksum,proto3,oneof"`
 }
 
+type AdminRequest_CancelPreparation struct {
+	CancelPreparation *CancelPreparationRequest `protobuf:"bytes,20,opt,name=cancel_preparation,json=cancelPreparation,proto3,oneof"`
+}
+
 type AdminRequest_Report struct {
 	// Served by the metadata group's leader.
 	Report *NodeReport `protobuf:"bytes,7,opt,name=report,proto3,oneof"`
@@ -1128,6 +1142,8 @@ func (*AdminRequest_GetNodeReport) isAdminRequest_Body() {}
 func (*AdminRequest_Recover) isAdminRequest_Body() {}
 
 func (*AdminRequest_GetChecksum) isAdminRequest_Body() {}
+
+func (*AdminRequest_CancelPreparation) isAdminRequest_Body() {}
 
 func (*AdminRequest_Report) isAdminRequest_Body() {}
 
@@ -1305,6 +1321,8 @@ type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's advertised address. Empty if the sender is not a node.
 	SenderAddress string `protobuf:"bytes,1,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
+	// If it is set, the node probes this address, and returns that response instead of its own.
+	TargetAddress string `protobuf:"bytes,2,opt,name=target_address,json=targetAddress,proto3" json:"target_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,17 +1364,30 @@ func (x *ProbeRequest) GetSenderAddress() string {
 	return ""
 }
 
+func (x *ProbeRequest) GetTargetAddress() string {
+	if x != nil {
+		return x.TargetAddress
+	}
+	return ""
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The advertised address.
 	Address string    `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string    `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Phase   InitPhase `protobuf:"varint,3,opt,name=phase,proto3,enum=primakv.wire.InitPhase" json:"phase,omitempty"`
-	// Empty in PHASE_EMPTY.
+	// The cluster that the node belongs to, is prepared for or is joining, if any.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The nodes that probed this one or that it joins. Set until PHASE_INITIALIZED, and only for a
+	// The nodes that probed this one, and those that it joins. Set until PHASE_INITIALIZED, and only for a
 	// sender that is not a node.
 	PeerAddresses []string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	JoinAddresses []string `protobuf:"bytes,6,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	// A random number that changes when the node restarts.
+	ProcessId uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// In PHASE_PREPARED: the size of the cluster.
+	NodeCount     uint32 `protobuf:"varint,8,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	ShardCount    uint32 `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,7 +1457,37 @@ func (x *ProbeResponse) GetPeerAddresses() []string {
 	return nil
 }
 
-// PrepareClusterRequest is the first step of init. It replaces an earlier preparation.
+func (x *ProbeResponse) GetJoinAddresses() []string {
+	if x != nil {
+		return x.JoinAddresses
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+// PrepareClusterRequest is the first step of init. The first node of cluster_map receives it before the others.
+// A node that cluster_map omits only records it. A node replaces an earlier preparation once that is cancelled,
+// and answers CONFLICT if it cannot.
 type PrepareClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterMap    *ClusterMap            `protobuf:"bytes,1,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
@@ -1516,13 +1577,59 @@ func (x *ActivateClusterRequest) GetClusterId() string {
 	return ""
 }
 
+// CancelPreparationRequest asks the first node of a prepared map never to activate that cluster. It
+// is refused with CONFLICT if the node has done so.
+type CancelPreparationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelPreparationRequest) Reset() {
+	*x = CancelPreparationRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelPreparationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelPreparationRequest) ProtoMessage() {}
+
+func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
+func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CancelPreparationRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // NodeIdentity is a node's durable record in engine.NodeSpace.
 type NodeIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Phase         InitPhase              `protobuf:"varint,2,opt,name=phase,proto3,enum=primakv.wire.InitPhase" json:"phase,omitempty"`
 	NodeId        uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The newest map that the node has received.
+	// The newest map that the node has received. In PHASE_EMPTY, it is absent or a prepared map that omits the node.
 	ClusterMap    *ClusterMap `protobuf:"bytes,4,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1530,7 +1637,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1649,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1662,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1594,7 +1701,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1713,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1726,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // NodeReport describes one node and its replicas.
@@ -1632,7 +1739,9 @@ type NodeReport struct {
 	// In ascending order of group.
 	Replicas []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The node's advertised address. The metadata leader refuses it if its map has another for node_id.
-	Address       string      `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	// As in ProbeResponse.
+	ProcessId     uint64      `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Health        *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1640,7 +1749,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1761,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1774,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1703,6 +1812,13 @@ func (x *NodeReport) GetAddress() string {
 	return ""
 }
 
+func (x *NodeReport) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 func (x *NodeReport) GetHealth() *NodeHealth {
 	if x != nil {
 		return x.Health
@@ -1721,7 +1837,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1849,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1862,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -1791,7 +1907,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1919,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1932,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -1956,7 +2072,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2084,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2097,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2009,7 +2125,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2137,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2150,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2065,7 +2181,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2193,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2206,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2139,7 +2255,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2267,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2280,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2185,14 +2301,16 @@ type ReportResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks *Watermarks            `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Set only if it is newer than the report's map_version.
-	ClusterMap    *ClusterMap `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	ClusterMap *ClusterMap `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	// The report is ignored, because the node's address leads to another process with its ID.
+	IsDuplicate   bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2322,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2335,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2234,6 +2352,13 @@ func (x *ReportResponse) GetClusterMap() *ClusterMap {
 	return nil
 }
 
+func (x *ReportResponse) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
 // RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
 type RegisterNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2245,7 +2370,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2382,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2395,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2298,7 +2423,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2435,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2448,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2353,7 +2478,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2490,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2503,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2407,7 +2532,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2544,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2557,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2460,7 +2585,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2597,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2610,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2513,7 +2638,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2650,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2663,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2563,7 +2688,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2700,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2713,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type ClusterStatus struct {
@@ -2615,7 +2740,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2752,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2765,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2735,7 +2860,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2872,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2885,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2847,7 +2972,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2984,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2997,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2943,7 +3068,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3080,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3093,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3001,7 +3126,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3138,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3151,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3081,7 +3206,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3218,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3231,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3147,7 +3272,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3284,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3297,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3247,14 +3372,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"L\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xdc\x05\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xb5\x06\n" +
 	"\fAdminRequest\x122\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1a.primakv.wire.ProbeRequestH\x00R\x05probe\x12N\n" +
 	"\x0fprepare_cluster\x18\x02 \x01(\v2#.primakv.wire.PrepareClusterRequestH\x00R\x0eprepareCluster\x12Q\n" +
 	"\x10activate_cluster\x18\x03 \x01(\v2$.primakv.wire.ActivateClusterRequestH\x00R\x0factivateCluster\x12L\n" +
 	"\x0fget_node_report\x18\x04 \x01(\v2\".primakv.wire.GetNodeReportRequestH\x00R\rgetNodeReport\x128\n" +
 	"\arecover\x18\x05 \x01(\v2\x1c.primakv.wire.RecoverRequestH\x00R\arecover\x12E\n" +
-	"\fget_checksum\x18\x06 \x01(\v2 .primakv.wire.GetChecksumRequestH\x00R\vgetChecksum\x122\n" +
+	"\fget_checksum\x18\x06 \x01(\v2 .primakv.wire.GetChecksumRequestH\x00R\vgetChecksum\x12W\n" +
+	"\x12cancel_preparation\x18\x14 \x01(\v2&.primakv.wire.CancelPreparationRequestH\x00R\x11cancelPreparation\x122\n" +
 	"\x06report\x18\a \x01(\v2\x18.primakv.wire.NodeReportH\x00R\x06report\x12H\n" +
 	"\rregister_node\x18\b \x01(\v2!.primakv.wire.RegisterNodeRequestH\x00R\fregisterNode\x12I\n" +
 	"\x0eset_node_state\x18\t \x01(\v2!.primakv.wire.SetNodeStateRequestH\x00R\fsetNodeState\x12U\n" +
@@ -3271,20 +3397,31 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vcluster_map\x18\x06 \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
 	"clusterMap\x12D\n" +
 	"\x0ecluster_status\x18\a \x01(\v2\x1b.primakv.wire.ClusterStatusH\x00R\rclusterStatusB\x06\n" +
-	"\x04body\"5\n" +
+	"\x04body\"\\\n" +
 	"\fProbeRequest\x12%\n" +
-	"\x0esender_address\x18\x01 \x01(\tR\rsenderAddress\"\xb2\x01\n" +
+	"\x0esender_address\x18\x01 \x01(\tR\rsenderAddress\x12%\n" +
+	"\x0etarget_address\x18\x02 \x01(\tR\rtargetAddress\"\xb8\x02\n" +
 	"\rProbeResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12-\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12%\n" +
-	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\"R\n" +
+	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\x12%\n" +
+	"\x0ejoin_addresses\x18\x06 \x03(\tR\rjoinAddresses\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\x06R\tprocessId\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\b \x01(\rR\tnodeCount\x12\x1f\n" +
+	"\vshard_count\x18\t \x01(\rR\n" +
+	"shardCount\"R\n" +
 	"\x15PrepareClusterRequest\x129\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"7\n" +
 	"\x16ActivateClusterRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"9\n" +
+	"\x18CancelPreparationRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb8\x01\n" +
 	"\fNodeIdentity\x12%\n" +
@@ -3293,7 +3430,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xdf\x01\n" +
+	"\x14GetNodeReportRequest\"\xfe\x01\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -3301,7 +3438,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"mapVersion\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x127\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\tR\aaddress\x120\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x14 \x01(\x06R\tprocessId\x120\n" +
 	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
@@ -3342,13 +3481,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
 	"\fContendedKey\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x85\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa8\x01\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
-	"clusterMap\"C\n" +
+	"clusterMap\x12!\n" +
+	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\"C\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +
@@ -3453,55 +3593,56 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_wire_cluster_proto_goTypes = []any{
-	(RestorePhase)(0),               // 0: primakv.wire.RestorePhase
-	(NodeState)(0),                  // 1: primakv.wire.NodeState
-	(InitPhase)(0),                  // 2: primakv.wire.InitPhase
-	(*GetTimestampsRequest)(nil),    // 3: primakv.wire.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),   // 4: primakv.wire.GetTimestampsResponse
-	(*GetTermRequest)(nil),          // 5: primakv.wire.GetTermRequest
-	(*ReplicaTerm)(nil),             // 6: primakv.wire.ReplicaTerm
-	(*PinRequest)(nil),              // 7: primakv.wire.PinRequest
-	(*RestoreState)(nil),            // 8: primakv.wire.RestoreState
-	(*FenceRequest)(nil),            // 9: primakv.wire.FenceRequest
-	(*Watermarks)(nil),              // 10: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),    // 11: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),              // 12: primakv.wire.ClusterMap
-	(*Node)(nil),                    // 13: primakv.wire.Node
-	(*Placement)(nil),               // 14: primakv.wire.Placement
-	(*AdminRequest)(nil),            // 15: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),           // 16: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),            // 17: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),           // 18: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),   // 19: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),  // 20: primakv.wire.ActivateClusterRequest
-	(*NodeIdentity)(nil),            // 21: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),    // 22: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),              // 23: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),           // 24: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),             // 25: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),        // 26: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),               // 27: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                 // 28: primakv.wire.OldLock
-	(*ContendedKey)(nil),            // 29: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),          // 30: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),     // 31: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),     // 32: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),          // 33: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),         // 34: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),      // 35: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),            // 36: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil), // 37: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 38: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),              // 39: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),             // 40: primakv.wire.GroupStatus
-	(*Problem)(nil),                 // 41: primakv.wire.Problem
-	(*MetadataState)(nil),           // 42: primakv.wire.MetadataState
-	(*RetentionState)(nil),          // 43: primakv.wire.RetentionState
-	(*TimestampSample)(nil),         // 44: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),              // 45: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),           // 46: primakv.wire.ReplicaStatus
+	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
+	(NodeState)(0),                   // 1: primakv.wire.NodeState
+	(InitPhase)(0),                   // 2: primakv.wire.InitPhase
+	(*GetTimestampsRequest)(nil),     // 3: primakv.wire.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),    // 4: primakv.wire.GetTimestampsResponse
+	(*GetTermRequest)(nil),           // 5: primakv.wire.GetTermRequest
+	(*ReplicaTerm)(nil),              // 6: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),               // 7: primakv.wire.PinRequest
+	(*RestoreState)(nil),             // 8: primakv.wire.RestoreState
+	(*FenceRequest)(nil),             // 9: primakv.wire.FenceRequest
+	(*Watermarks)(nil),               // 10: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 11: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 12: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 13: primakv.wire.Node
+	(*Placement)(nil),                // 14: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 15: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 16: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 17: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 18: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 19: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 20: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 21: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 22: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 23: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 24: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 25: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 26: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 27: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 28: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 29: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 30: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 31: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 32: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 33: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),           // 34: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),          // 35: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),       // 36: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 37: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 38: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 39: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 40: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 41: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 42: primakv.wire.Problem
+	(*MetadataState)(nil),            // 43: primakv.wire.MetadataState
+	(*RetentionState)(nil),           // 44: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 45: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),               // 46: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 47: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
@@ -3512,58 +3653,59 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	17, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
 	19, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
 	20, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	22, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	33, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	35, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	23, // 11: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	31, // 12: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	32, // 13: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	37, // 14: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	18, // 15: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	23, // 16: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	34, // 17: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	36, // 18: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	30, // 19: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	12, // 20: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	38, // 21: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 22: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	12, // 23: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 24: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	12, // 25: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	24, // 26: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	45, // 27: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	46, // 28: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	25, // 29: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	26, // 30: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	28, // 31: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	29, // 32: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	27, // 33: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	27, // 34: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	27, // 35: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	10, // 36: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	12, // 37: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 38: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	46, // 39: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	39, // 40: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	40, // 41: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	40, // 42: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	10, // 43: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	41, // 44: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	1,  // 45: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	45, // 46: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	46, // 47: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	25, // 48: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	12, // 49: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	43, // 50: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 51: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	10, // 52: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 53: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	44, // 54: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	23, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	34, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	36, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	21, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	24, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	32, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	33, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	38, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	18, // 16: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	24, // 17: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	35, // 18: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	37, // 19: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	31, // 20: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	12, // 21: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	39, // 22: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 23: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	12, // 24: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 25: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	12, // 26: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	25, // 27: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	46, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	47, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	26, // 30: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	27, // 31: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	29, // 32: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	30, // 33: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	28, // 34: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	28, // 35: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	28, // 36: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	10, // 37: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	12, // 38: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 39: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	47, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	40, // 41: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	41, // 42: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	41, // 43: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	10, // 44: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	42, // 45: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	1,  // 46: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	46, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	47, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	26, // 49: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	12, // 50: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	44, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 52: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	10, // 53: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 54: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	45, // 55: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3580,6 +3722,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_GetNodeReport)(nil),
 		(*AdminRequest_Recover)(nil),
 		(*AdminRequest_GetChecksum)(nil),
+		(*AdminRequest_CancelPreparation)(nil),
 		(*AdminRequest_Report)(nil),
 		(*AdminRequest_RegisterNode)(nil),
 		(*AdminRequest_SetNodeState)(nil),
@@ -3600,7 +3743,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -295,8 +295,10 @@ type RaftMessage struct {
 	Context    []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
 	Trust      ReplicaTrust `protobuf:"varint,13,opt,name=trust,proto3,enum=primakv.wire.ReplicaTrust" json:"trust,omitempty"`
 	// The sender's fence: a log position that a resumed replica must have reached. See package recovery.
-	FenceTerm  uint64         `protobuf:"varint,14,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex uint64         `protobuf:"varint,15,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	FenceTerm  uint64 `protobuf:"varint,14,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex uint64 `protobuf:"varint,15,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// The fences that trusted replicas must have reached. If it is empty, the one above applies to them too.
+	NodeFences []*NodeFence   `protobuf:"bytes,25,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	Chunk      *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Ack        *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
 	// The sender is behind in applying committed entries, and should not be given the leadership.
@@ -461,6 +463,13 @@ func (x *RaftMessage) GetFenceIndex() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetNodeFences() []*NodeFence {
+	if x != nil {
+		return x.NodeFences
+	}
+	return nil
+}
+
 func (x *RaftMessage) GetChunk() *SnapshotChunk {
 	if x != nil {
 		return x.Chunk
@@ -552,6 +561,68 @@ func (x *RaftMessage) GetRepairIndex() uint64 {
 	return 0
 }
 
+// NodeFence is a log position that a trusted replica on one node must have reached.
+type NodeFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 stands for all nodes.
+	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeFence) Reset() {
+	*x = NodeFence{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeFence) ProtoMessage() {}
+
+func (x *NodeFence) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeFence.ProtoReflect.Descriptor instead.
+func (*NodeFence) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeFence) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeFence) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *NodeFence) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type RaftEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -564,7 +635,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +647,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +660,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -637,7 +708,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +720,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +733,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -737,7 +808,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +820,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +833,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -830,7 +901,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +913,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +926,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -985,7 +1056,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1068,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1081,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1119,7 +1190,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1202,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1215,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1270,7 +1341,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xc2\a\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xfc\a\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1290,7 +1361,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x0e \x01(\x04R\tfenceTerm\x12\x1f\n" +
 	"\vfence_index\x18\x0f \x01(\x04R\n" +
-	"fenceIndex\x121\n" +
+	"fenceIndex\x128\n" +
+	"\vnode_fences\x18\x19 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
+	"nodeFences\x121\n" +
 	"\x05chunk\x18\x10 \x01(\v2\x1b.primakv.wire.SnapshotChunkR\x05chunk\x12+\n" +
 	"\x03ack\x18\x11 \x01(\v2\x19.primakv.wire.SnapshotAckR\x03ack\x12*\n" +
 	"\x11has_apply_backlog\x18\x12 \x01(\bR\x0fhasApplyBacklog\x12\x1c\n" +
@@ -1305,7 +1378,11 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
-	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"G\n" +
+	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"N\n" +
+	"\tNodeFence\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
@@ -1434,37 +1511,39 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_raft_proto_goTypes = []any{
 	(RaftMessageType)(0),  // 0: primakv.wire.RaftMessageType
 	(ReplicaTrust)(0),     // 1: primakv.wire.ReplicaTrust
 	(SnapshotResult)(0),   // 2: primakv.wire.SnapshotResult
 	(ReplicaRole)(0),      // 3: primakv.wire.ReplicaRole
 	(*RaftMessage)(nil),   // 4: primakv.wire.RaftMessage
-	(*RaftEntry)(nil),     // 5: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil), // 6: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 7: primakv.wire.SnapshotAck
-	(*ReplicaState)(nil),  // 8: primakv.wire.ReplicaState
-	(*LogRecord)(nil),     // 9: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil), // 10: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),   // 11: primakv.wire.HealthProbe
+	(*NodeFence)(nil),     // 5: primakv.wire.NodeFence
+	(*RaftEntry)(nil),     // 6: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil), // 7: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 8: primakv.wire.SnapshotAck
+	(*ReplicaState)(nil),  // 9: primakv.wire.ReplicaState
+	(*LogRecord)(nil),     // 10: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil), // 11: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),   // 12: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	5,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	6,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
 	1,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	6,  // 3: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	7,  // 4: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	11, // 5: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
-	8,  // 6: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	2,  // 7: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	5,  // 8: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	3,  // 9: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
+	7,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	8,  // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	12, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	9,  // 7: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	2,  // 8: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	6,  // 9: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	3,  // 10: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -1479,7 +1558,7 @@ func file_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
