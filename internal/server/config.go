@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -55,10 +56,36 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// isWithin compares absolute paths, without following symbolic links.
+// isWithin reports whether path is in directory, as both are written or after following their symbolic links.
 func isWithin(path, directory string) bool {
 	path, pathErr := filepath.Abs(path)
 	directory, directoryErr := filepath.Abs(directory)
+	return cmp.Or(pathErr, directoryErr) == nil &&
+		(hasPathPrefix(path, directory) || hasPathPrefix(resolveLinks(path, maxLinkCount), resolveLinks(directory, maxLinkCount)))
+}
+
+func hasPathPrefix(path, directory string) bool {
 	relativePath, err := filepath.Rel(directory, path)
-	return cmp.Or(pathErr, directoryErr, err) == nil && filepath.IsLocal(relativePath)
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+// maxLinkCount is the number of nested symbolic links that Linux follows.
+const maxLinkCount = 40
+
+// resolveLinks is filepath.EvalSymlinks for an absolute path of which a part, or the target of a link, may not exist
+// yet. It follows at most linkCount nested links.
+func resolveLinks(path string, linkCount int) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	parent := resolveLinks(filepath.Dir(path), linkCount)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || linkCount == 0 {
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return resolveLinks(target, linkCount-1)
 }
