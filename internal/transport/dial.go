@@ -79,15 +79,16 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 		socket = tls.Client(socket, p.newTLSConfig(address))
 	}
 	reader, start := c.newReader(socket), time.Now()
-	if c.peerID, err = requestUpgrade(socket, reader, address, p.newUpgradeHeader()); err != nil {
+	if c.peerID, err = requestUpgrade(socket, reader, address, p.newUpgradeHeader(address)); err != nil {
 		return upgradedSocket{}, fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	return upgradedSocket{socket, reader, time.Since(start)}, nil
 }
 
-func (p *Pool) newUpgradeHeader() http.Header {
+func (p *Pool) newUpgradeHeader(address string) http.Header {
 	header := NewUpgradeHeader(p.config.ClusterID())
 	header.Set(SenderHeader, p.config.Name)
+	header.Set(dialedAddressHeader, address)
 	if p.server.Load() != nil {
 		header.Set(sharingHeader, "true")
 	}

@@ -25,6 +25,8 @@ const (
 	// protocol is the value of the Upgrade header. It contains the version of the wire format.
 	protocol        = "primakv/3"
 	clusterIDHeader = "Primakv-Cluster-Id"
+	// dialedAddressHeader contains the address that the connecting side has dialed, before any name lookup.
+	dialedAddressHeader = "Primakv-Dialed-Address"
 	// sharingHeader means that the connecting side also serves requests and Raft messages on the connection.
 	sharingHeader = "Primakv-Sharing"
 
@@ -127,6 +129,27 @@ func guardClusterID(getLocalID func() string, peerID string, handleFrame func(*w
 			isChecked = localID != ""
 		}
 		return handleFrame(frame)
+	}
+}
+
+// checkDialedAddress applies ServerConfig.CheckDialedAddress, unless the peer has named no address.
+func (s *Server) checkDialedAddress(address string, isPeerInCluster bool) error {
+	if address == "" || s.config.CheckDialedAddress == nil {
+		return nil
+	}
+	return s.config.CheckDialedAddress(address, isPeerInCluster)
+}
+
+// guardDialedAddress returns c.handleFrame preceded by a check of c.dialedAddress, whose result depends on
+// what either side learns after the handshake.
+func (c *acceptedConnection) guardDialedAddress() func(*wire.Frame) error {
+	isPeerInCluster := c.peerID != ""
+	return func(frame *wire.Frame) error {
+		isPeerInCluster = isPeerInCluster || frame.Sender != nil
+		if err := c.server.checkDialedAddress(c.dialedAddress, isPeerInCluster); err != nil {
+			return fmt.Errorf("%w: %w", errProtocol, err)
+		}
+		return c.handleFrame(frame)
 	}
 }
 

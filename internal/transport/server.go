@@ -27,6 +27,9 @@ type ServerConfig struct {
 	Handler rpc.Handler
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
+	// CheckDialedAddress, unless it is nil, returns an error if a peer that has dialed address expects another
+	// node. It is called from any goroutine, for the handshake and for each frame.
+	CheckDialedAddress func(address string, isPeerInCluster bool) error
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// BufferLimit bounds the bytes of unsent responses, and separately those of incomplete frames, which get
@@ -95,13 +98,18 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.refuse(writer, request, http.StatusForbidden, err)
 		return
 	}
+	peerID, dialedAddress := request.Header.Get(clusterIDHeader), request.Header.Get(dialedAddressHeader)
+	if err := s.checkDialedAddress(dialedAddress, peerID != ""); err != nil {
+		s.refuse(writer, request, http.StatusMisdirectedRequest, err)
+		return
+	}
 	socket, buffered, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		s.refuse(writer, request, http.StatusHTTPVersionNotSupported, fmt.Errorf("the upgrade needs HTTP/1.1: %w", err))
 		return
 	}
 	accepted := s.newAcceptedConnection(newConnection(s.ctx), role)
-	accepted.peerID, accepted.sharing.peerAddress = request.Header.Get(clusterIDHeader), s.getSharingPeer(request, role)
+	accepted.peerID, accepted.dialedAddress, accepted.sharing.peerAddress = peerID, dialedAddress, s.getSharingPeer(request, role)
 	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
 		accepted.abort(err)
 		s.logDisconnect(socket, err)
@@ -132,7 +140,7 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 	}
 	s.connections[accepted] = struct{}{}
 	s.goroutines.Go(func() {
-		cause := accepted.run(socket, accepted.newReader(socket), guardClusterID(s.config.ClusterID, accepted.peerID, accepted.handleFrame))
+		cause := accepted.run(socket, accepted.newReader(socket), guardClusterID(s.config.ClusterID, accepted.peerID, accepted.guardDialedAddress()))
 		s.logDisconnect(socket, cause)
 		s.removeConnection(accepted, cause)
 	})
@@ -166,6 +174,8 @@ type acceptedConnection struct {
 	server  *Server
 	role    security.Role
 	sharing sharingState
+	// dialedAddress is the value of dialedAddressHeader.
+	dialedAddress string
 }
 
 func (s *Server) newAcceptedConnection(c *connection, role security.Role) *acceptedConnection {
