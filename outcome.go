@@ -10,22 +10,26 @@ import (
 // Timestamp orders transactions. It has no relation to any clock.
 type Timestamp = uint64
 
-// TxnID identifies a transaction. Its text form is safe in URLs and shell commands, and has a
-// checksum. An ID in the earlier form without one, which starts with "t1.", is accepted only if the
-// cluster has its record, and otherwise fails with ErrInvalidArgument.
+// TxnID identifies a transaction and its cluster. Any other cluster refuses it with ErrInvalidArgument.
+// Its text form is safe in URLs and shell commands, and has a checksum.
+//
+// An ID that starts with "t2.", or that was built from the exported fields, names no cluster. A cluster
+// that was restored from a backup accepts it only if it has its record. So does every cluster for an ID
+// that starts with "t1.", which has no checksum.
 type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
 
+	cluster       coordinator.ClusterTag
 	lacksChecksum bool
 }
 
 func exportTxnID(id coordinator.TxnID) TxnID {
-	return TxnID{StartTS: id.StartTS, Primary: id.Primary, lacksChecksum: id.LacksChecksum}
+	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster, lacksChecksum: id.LacksChecksum}
 }
 
 func (id TxnID) unwrap() coordinator.TxnID {
-	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, LacksChecksum: id.lacksChecksum}
+	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, LacksChecksum: id.lacksChecksum}
 }
 
 // String returns the text form.
@@ -43,7 +47,7 @@ func (id *TxnID) UnmarshalText(text []byte) error {
 	return err
 }
 
-// PreparedTxn is the result of Prepare. Its text form lets another process commit it.
+// PreparedTxn is the result of Prepare. Its text form lets another process commit it, on the same cluster.
 type PreparedTxn struct{ prepared coordinator.PreparedTxn }
 
 // String returns the text form.

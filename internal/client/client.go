@@ -62,7 +62,9 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	loadShare := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount))
 	for index := range c.workers {
 		w := &c.workers[index]
-		w.coordinator = coordinator.New(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: shardCount, LoadShare: loadShare})
+		w.coordinator = coordinator.New(coordinator.Config{
+			Loop: w.loop, Router: w.router, ShardCount: shardCount, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId), LoadShare: loadShare,
+		})
 	}
 	c.startBalancer()
 	return c, nil
@@ -111,6 +113,9 @@ func (c *Client) getClusterID() string {
 
 // ShardCount returns the number of shards of the cluster.
 func (c *Client) ShardCount() int { return c.workers[0].coordinator.ShardCount() }
+
+// ClusterTag returns the tag in the IDs of the cluster's transactions.
+func (c *Client) ClusterTag() coordinator.ClusterTag { return c.workers[0].coordinator.ClusterTag() }
 
 // Close drains the coordinators and closes the connections. It may be repeated.
 func (c *Client) Close() {
@@ -166,6 +171,12 @@ func (c *Client) Resolve(ctx context.Context, id coordinator.TxnID, keys [][]byt
 // GetStatus implements primakv.Client.GetStatus.
 func (c *Client) GetStatus(ctx context.Context, id coordinator.TxnID) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().GetStatus(id, done) })
+}
+
+// CheckID refuses an id that may be damaged, or that this cluster may not have issued.
+func (c *Client) CheckID(ctx context.Context, id coordinator.TxnID) error {
+	_, err := c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().CheckID(id, done) })
+	return err
 }
 
 type outcomeFunc = func(coordinator.Outcome, error)

@@ -43,6 +43,7 @@ type Config struct {
 	Loop       eventloop.Loop
 	Router     Router // Runs on Loop.
 	ShardCount int
+	ClusterTag ClusterTag // Of the cluster that Router reaches.
 	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
 }
@@ -64,6 +65,7 @@ type Coordinator struct {
 	loop       eventloop.Loop
 	router     Router
 	shardCount int
+	clusterTag ClusterTag
 	loadShare  *LoadShare
 
 	// The other fields belong to the loop.
@@ -94,13 +96,16 @@ func New(config Config) *Coordinator {
 		config.Router = &forwardingRouter{Router: config.Router, loop: config.Loop, shardCount: config.ShardCount, loadShare: config.LoadShare}
 	}
 	return &Coordinator{
-		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, loadShare: config.LoadShare,
+		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()),
 	}
 }
 
 // ShardCount returns the number of shards of the cluster.
 func (c *Coordinator) ShardCount() int { return c.shardCount }
+
+// ClusterTag returns Config.ClusterTag.
+func (c *Coordinator) ClusterTag() ClusterTag { return c.clusterTag }
 
 // Drain refuses new transactions and recoveries, aborts the commits that have not sent Commit and releases
 // the pin. It calls done once every remaining commit, abort and recovery has been answered and has passed its

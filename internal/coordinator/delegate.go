@@ -218,7 +218,7 @@ func (r *delegatedCommit) planCommit(c *Coordinator, request *wire.DelegateCommi
 	t.startTS.Store(request.StartTs)
 	*m = commit{
 		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: c.locateKey(request.Primary), done: done,
-		prepared:     PreparedTxn{ID: TxnID{StartTS: request.StartTs, Primary: request.Primary}, Participants: request.Participants},
+		prepared:     PreparedTxn{ID: c.newTxnID(request.StartTs, request.Primary), Participants: request.Participants},
 		participants: make([]participant, len(request.Participants)),
 		isShared:     true, ownsRecord: true, hasOldStartTS: request.HasOldStartTs,
 	}

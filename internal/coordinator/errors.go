@@ -127,7 +127,8 @@ func (e *OutcomeUnknownError) Error() string {
 func (e *OutcomeUnknownError) Unwrap() []error { return []error{ErrOutcomeUnknown, e.Cause} }
 
 func newOutcomeUnknownError(id TxnID, cause error) error {
-	return &OutcomeUnknownError{ID: TxnID{StartTS: id.StartTS, Primary: bytes.Clone(id.Primary)}, Cause: hideRetryable(cause)}
+	id.Primary = bytes.Clone(id.Primary)
+	return &OutcomeUnknownError{ID: id, Cause: hideRetryable(cause)}
 }
 
 // checkKey formats a copy of key, so that a caller's key does not escape to the heap.

@@ -45,7 +45,7 @@ func (c *Coordinator) NewLockScan() *LockScan { return &LockScan{coordinator: c,
 func (s *LockScan) Next() (Lock, Progress) {
 	for ; len(s.page) > 0; s.page, s.keyIndex = s.page[1:], 0 {
 		if txn := s.page[0]; s.keyIndex < len(txn.Keys) {
-			key, id := txn.Keys[s.keyIndex], TxnID{StartTS: txn.StartTs, Primary: bytes.Clone(txn.Primary)}
+			key, id := txn.Keys[s.keyIndex], s.coordinator.newTxnID(txn.StartTs, bytes.Clone(txn.Primary))
 			s.keyIndex++
 			return Lock{Key: bytes.Clone(key), Txn: id, Age: time.Duration(txn.AgeMs) * time.Millisecond}, HasItem
 		}

@@ -78,6 +78,12 @@ func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
 	})
 }
 
+// CheckID applies the checks with which GetStatus starts, and reports no outcome.
+func (c *Coordinator) CheckID(id TxnID, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, nil, done)
+	return r.start(nil, id.StartTS, func() { r.report(Outcome{}, nil) })
+}
+
 func (c *Coordinator) isUnknownShard(shard keyspace.GroupID) bool {
 	return shard == keyspace.MetadataGroup || int(shard) > c.shardCount
 }
@@ -109,7 +115,7 @@ func (r *recovery) addShards(shards []keyspace.GroupID) (added []keyspace.GroupI
 
 // start runs firstStep on the loop if argumentErr is nil and the oracle has reached highestTS.
 func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstStep func()) Task {
-	if err := cmp.Or(r.id.checkComplete(), argumentErr); err != nil {
+	if err := cmp.Or(r.checkIDFields(r.id), argumentErr); err != nil {
 		r.report(Outcome{}, err)
 		return finishedTask{}
 	}
@@ -131,16 +137,33 @@ func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstS
 	return r
 }
 
-// checkID calls nextStep unless r.id may be damaged. A damaged ID usually names a shard without a
-// record, which would report any transaction as pending, and then as aborted.
+// checkID calls nextStep unless r.id may be damaged, or may come from the source of a restore. Such an
+// ID usually has no record, so its transaction would be reported as pending, and then as aborted.
 func (r *recovery) checkID(nextStep func()) {
-	if !r.id.LacksChecksum {
+	switch {
+	case r.id.LacksChecksum:
+		r.requireRecord("has no checksum and no record, so it may be damaged", nextStep)
+	case r.id.Cluster == r.clusterTag:
 		nextStep()
-		return
+	default:
+		r.SetRestoreState(new(wire.RestoreState), func(state *wire.RestoreState, err error) {
+			switch {
+			case err != nil:
+				r.fail(err)
+			case state.Version != 0:
+				r.requireRecord("names no cluster and has no record in this restored one, so it may belong to another cluster", nextStep)
+			case r.done != nil:
+				nextStep()
+			}
+		})
 	}
+}
+
+// requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id with reason.
+func (r *recovery) requireRecord(reason string, nextStep func()) {
 	r.getStatus(func(response *wire.Response) {
 		if response.GetStatus().GetState() == wire.TxnState_NONE {
-			r.fail(fmt.Errorf("%w: transaction ID %v has no checksum and no record, so it may be damaged", ErrInvalidArgument, r.id))
+			r.fail(fmt.Errorf("%w: transaction ID %v %s", ErrInvalidArgument, r.id, reason))
 		} else if r.done != nil {
 			nextStep()
 		}

@@ -107,6 +107,21 @@ func TestTextForms(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalidArgument, text)
 	}
 
+	requireTextsAreChecked(t, id)
+	parsed, err := ParsePreparedTxn("p1.AAAAAAAAAgAAAAAAAAADAAAAAAIAAAABAAERcGpvYi8A__KIXS4")
+	require.NoError(t, err)
+	require.Equal(t, PreparedTxn{id, 768, []uint32{1, 70000}}, parsed)
+
+	id.Cluster = NewClusterTag("cluster")
+	require.Equal(t, "t3.512.bQryOSlUcitqb2IvAP_wC8Wx", id.String())
+	require.Equal(t, "p2.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwam9iLwD_Hc7_3w", PreparedTxn{id, 768, []uint32{1, 70000}}.String())
+	requireTextsAreChecked(t, id)
+}
+
+func requireTextsAreChecked(t *testing.T, id TxnID) {
+	parsedID, err := ParseTxnID(id.String())
+	require.NoError(t, err)
+	require.Equal(t, id, parsedID)
 	for _, damaged := range listDamagedTexts(id.String()) {
 		parsed, err := ParseTxnID(damaged)
 		require.True(t, errors.Is(err, ErrInvalidArgument) || parsed.LacksChecksum, damaged)

@@ -106,7 +106,7 @@ func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func
 	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary, turn: options.Retry.getTurn()}
 	t.startTS.Store(id.StartTS)
 	t.load.mayStart = !options.HasOldStartTS
-	if err := cmp.Or(id.checkComplete(), options.check(), t.importReadSet(reads)); err != nil {
+	if err := cmp.Or(c.checkIDFields(id), options.check(), t.importReadSet(reads)); err != nil {
 		done(err)
 		return t
 	}
@@ -115,9 +115,9 @@ func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func
 }
 
 // ID returns the transaction's ID. Its Primary is nil until the first write, unless it was given.
-func (t *Txn) ID() TxnID { return TxnID{StartTS: t.startTS.Load(), Primary: bytes.Clone(t.primary)} }
+func (t *Txn) ID() TxnID { return t.coordinator.newTxnID(t.startTS.Load(), bytes.Clone(t.primary)) }
 
-func (t *Txn) getID() TxnID { return TxnID{StartTS: t.startTS.Load(), Primary: t.primary} }
+func (t *Txn) getID() TxnID { return t.coordinator.newTxnID(t.startTS.Load(), t.primary) }
 
 // Prepared returns the result of a successful Prepare. After a successful Commit that wrote a
 // primary record, its CommitTS is the commit timestamp.

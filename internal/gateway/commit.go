@@ -60,7 +60,7 @@ func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest
 	if err != nil {
 		return nil, err
 	}
-	reads, err := decodeReadTokens(handle.id.StartTS, request.ReadTokens)
+	reads, err := decodeReadTokens(cluster.ClusterTag(), handle.id.StartTS, request.ReadTokens)
 	if err = cmp.Or(err, checkIsolationFields(request)); err == nil && !request.NoReads {
 		err = handle.checkSnapshot()
 	}

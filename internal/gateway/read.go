@@ -199,6 +199,6 @@ func (s service) readSnapshot(ctx context.Context, txnText string, read func(*cl
 		}
 		return "", nil, err
 	}
-	token, err := encodeReadToken(handle.id.StartTS, txn.ExportReadSet())
+	token, err := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, txn.ExportReadSet())
 	return txnText, token, err
 }

@@ -11,13 +11,13 @@ import (
 )
 
 // tokenFormat is the first byte of a value that a caller receives and sends back. The payload and
-// a CRC-32 of both follow it. Format 1 was a read token without a checksum.
+// a CRC-32 of both follow it. Formats 1 and 2 were read tokens without a checksum or a cluster.
 type tokenFormat byte
 
 const (
-	readTokenFormat tokenFormat = 2 // The payload is a wire.ValidateRequest without a commit timestamp.
 	cursorFormat    tokenFormat = 3 // The payload is the last key of a page.
 	attemptFormat   tokenFormat = 4 // The payload is an attemptHeader and a queue key.
+	readTokenFormat tokenFormat = 5 // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {
@@ -40,21 +40,26 @@ const (
 	maxReadRangeCount = 10_000
 )
 
-func encodeReadToken(startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]byte, error) {
+func encodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]byte, error) {
 	content := &wire.ValidateRequest{StartTs: startTS, Keys: reads.Keys}
 	for _, keyRange := range reads.Ranges {
 		content.Ranges = append(content.Ranges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
 	}
 	encoded, err := content.MarshalVT()
-	return readTokenFormat.encode(encoded), err
+	return readTokenFormat.encode(append(cluster.AppendTo(nil), encoded...)), err
 }
 
-// decodeReadTokens returns the union of tokens, which must belong to the transaction at startTS.
-func decodeReadTokens(startTS keyspace.Timestamp, tokens [][]byte) (reads coordinator.ReadSet, err error) {
+// decodeReadTokens returns the union of tokens, which must belong to the transaction of cluster at startTS.
+func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (reads coordinator.ReadSet, err error) {
 	for index, token := range tokens {
 		content := &wire.ValidateRequest{}
-		if payload, ok := readTokenFormat.decode(token); !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil {
+		payload, ok := readTokenFormat.decode(token)
+		issuer, payload := coordinator.CutClusterTag(payload)
+		if !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil {
 			return reads, newArgumentError("read_tokens[%d] is damaged or not a token that Read or Scan returned", index)
+		}
+		if issuer != cluster {
+			return reads, newArgumentError("read_tokens[%d] belongs to another cluster", index)
 		}
 		if content.StartTs != startTS {
 			return reads, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, content.StartTs, startTS)

@@ -61,8 +61,8 @@ func (s service) resolveHandle(ctx context.Context, text string) (txnHandle, *cl
 		return handle, nil, err
 	}
 	cluster, err := s.getClient()
-	if err == nil && handle.id.LacksChecksum {
-		_, err = cluster.GetStatus(ctx, handle.id) // It fails unless the record exists.
+	if err == nil && handle.id.Cluster != cluster.ClusterTag() {
+		err = cluster.CheckID(ctx, handle.id) // It accepts some IDs that name no cluster.
 	}
 	return handle, cluster, err
 }

@@ -86,7 +86,7 @@ func buildClusterView(status *wire.ClusterStatus) clusterView {
 	for _, group := range clusterstatus.ListGroups(status) {
 		view.Groups = append(view.Groups, buildGroupView(group))
 		for _, lock := range group.Report.GetOldestLocks() {
-			view.OldestLocks = append(view.OldestLocks, buildLockView(group.Group, lock))
+			view.OldestLocks = append(view.OldestLocks, buildLockView(status.ClusterId, group.Group, lock))
 		}
 		for _, contended := range group.Report.GetContendedKeys() {
 			view.ContendedKeys = append(view.ContendedKeys, keyView{Key: formatKey(contended.Key), Shard: group.Group, Count: contended.Count})
@@ -107,10 +107,10 @@ func buildGroupView(group *wire.GroupStatus) groupView {
 	}
 }
 
-func buildLockView(group uint32, lock *wire.OldLock) lockView {
+func buildLockView(clusterID string, group uint32, lock *wire.OldLock) lockView {
 	view := lockView{Key: formatKey(lock.Key), Shard: group, AgeMs: lock.AgeMs, WaiterCount: lock.WaiterCount}
 	if !lock.Primary.GetTruncated() {
-		view.TxnID = coordinator.TxnID{StartTS: lock.StartTs, Primary: lock.Primary.GetData()}.String()
+		view.TxnID = coordinator.TxnID{StartTS: lock.StartTs, Primary: lock.Primary.GetData(), Cluster: coordinator.NewClusterTag(clusterID)}.String()
 	}
 	return view
 }

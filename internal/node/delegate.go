@@ -32,7 +32,10 @@ func (s *hostedShard) HandleCall(call rpc.Call) {
 	w := &s.node.delegateWorker
 	w.loop.Dispatch(func() {
 		if w.delegate == nil {
-			w.delegate = coordinator.NewDelegate(coordinator.Config{Loop: w.loop, Router: w.router, ShardCount: len(s.node.ClusterMap().Groups) - 1})
+			clusterMap := s.node.ClusterMap()
+			w.delegate = coordinator.NewDelegate(coordinator.Config{
+				Loop: w.loop, Router: w.router, ShardCount: len(clusterMap.Groups) - 1, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId),
+			})
 		}
 		w.delegate.HandleCall(call)
 	})

@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+func parseTxnID(t *testing.T, txn string) coordinator.TxnID {
+	id, err := coordinator.ParseTxnID(txn[strings.Index(txn, "~")+1:])
+	require.NoError(t, err)
+	return id
+}
+
+func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
+	source := startHarness(t)
+	keys, mutations := newAdds("counter", 1)
+	read := source.read("", keys...)
+	request := &api.CommitRequest{Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}, Mutations: mutations}
+	outcome, err := source.commit(request)
+	require.NoError(t, err)
+
+	t.Run("target", func(t *testing.T) {
+		target, ctx := startHarness(t), t.Context()
+		current := parseTxnID(t, target.begin())
+		for current.StartTS < parseTxnID(t, outcome.NextTxn).StartTS {
+			current = parseTxnID(t, target.begin())
+		}
+		requireRefusal := func(_ any, err error) {
+			t.Helper()
+			requireCode(t, connect.CodeInvalidArgument, err)
+			require.ErrorContains(t, err, "another cluster")
+		}
+		node := target.nodes[0]
+		requireRefusal(node.Read(ctx, &api.ReadRequest{Txn: read.Txn, Keys: keys}))
+		requireRefusal(node.Scan(ctx, &api.ScanRequest{Txn: read.Txn}))
+		requireRefusal(node.GetOutcome(ctx, &api.GetOutcomeRequest{Txn: read.Txn}))
+		requireRefusal(target.commit(request))
+		requireRefusal(target.commit(&api.CommitRequest{Txn: outcome.NextTxn, NoReads: true, Mutations: mutations}))
+		requireRefusal(node.Abort(ctx, &api.AbortRequest{Txn: read.Txn}))
+
+		// The target has issued the token's start timestamp too.
+		current.StartTS = parseTxnID(t, read.Txn).StartTS
+		requireRefusal(target.commit(&api.CommitRequest{Txn: current.String(), ReadTokens: request.ReadTokens, Mutations: mutations}))
+		target.requireCounters(keys, 0)
+	})
+}
