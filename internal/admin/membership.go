@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -33,7 +34,7 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 // Recover declares the disk of the node at address current, so that its unconfirmed replicas vote again.
 // It needs no quorum. With dryRun it only states what could be lost.
 func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wire.RecoverResponse, error) {
-	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun}}}
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun, UnixTimeMs: uint64(time.Now().UnixMilli())}}}
 	var response *wire.Response
 	err := pollUntil(ctx, func() (isDone bool, err error) {
 		response, err = c.callNode(ctx, address, wrapRequest(request), updateTimeout)

@@ -41,7 +41,8 @@ func (l *leader) start() {
 	if l.latestMap.ReplicationFactor == 0 {
 		l.editMap(placement.SetReplicationFactor)
 	}
-	l.oracle = oracle.Start(l.config.Loop, l, l.state.OracleLimit)
+	l.beginEpoch()
+	l.oracle = oracle.Start(l.config.Loop, l, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.tick()

@@ -32,6 +32,8 @@ type Config struct {
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case
 	// no node has any but the one that init created.
 	FirstMap *wire.ClusterMap
+	// GetNodeMap returns the node's current copy of the map, which is newer than the log's if that has lost entries.
+	GetNodeMap func() *wire.ClusterMap
 	// OnClusterMap receives each committed map.
 	OnClusterMap func(*wire.ClusterMap)
 	// ProbeNode tells an unresponsive node that the cluster exists, in case it has lost its disk.

@@ -17,13 +17,14 @@ type nodeRecord struct {
 }
 
 func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
+	l.restoreRegistration(report)
 	node := placement.FindNode(l.latestMap, report.GetNodeId())
 	if node == nil {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, report.GetNodeId()))
 		return
 	}
 	if report.Address != "" && report.Address != node.Address {
-		// `primakv recover` can lose a registration, whose node ID is then assigned again.
+		// Two recoveries that do not know of each other can assign one node ID twice.
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "node %d is %s, but %s reports under its ID", node.Id, node.Address, report.Address))
 		return
 	}

@@ -110,7 +110,7 @@ func (r *replica) startCheckpoint() {
 	r.isCheckpointing = true
 	w.checkpointCount++
 	state := r.applied.CloneVT()
-	state.Term, state.Vote = r.store.term, r.store.vote
+	r.store.copyHardState(state)
 	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
 	var committed *wire.ReplicaState

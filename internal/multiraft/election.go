@@ -65,6 +65,7 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
 		r.stepVotes(winningVotes)
+		r.tryForcedElection(vote)
 	}
 }
 

@@ -125,10 +125,11 @@ func (h *Host) GetStatus(done func([]*wire.ReplicaStatus)) {
 }
 
 // ForceTrust declares that the local disk is not a stale copy. If it is, committed entries can be lost.
-func (h *Host) ForceTrust(done func()) {
+// An election that relies on this starts minEpoch or a later epoch.
+func (h *Host) ForceTrust(minEpoch uint64, done func()) {
 	h.runOnWorkers(func(w *worker, finish func()) {
 		for _, r := range w.replicas {
-			r.forceTrust()
+			r.forceTrust(minEpoch)
 		}
 		finish()
 	}, done)

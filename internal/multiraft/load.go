@@ -145,7 +145,7 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 // missing entries were released because a later record replaces them. Otherwise the log ends before
 // the gap, like a stale copy.
 func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap bool) (hasGap bool) {
-	s.recordPosition = position
+	s.recordPosition, s.fence = position, s.fence.Merge(decodeFence(record))
 	if record.Term > s.term || record.Term == s.term && s.vote == 0 {
 		s.term, s.vote = record.Term, record.Vote
 	}

@@ -51,6 +51,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		r.raisePendingFences()
 		r.completeReadRounds(ready.ReadStates)
 	}
+	r.saveFence()
 }
 
 // writeRecord appends the hard state and entries to the write-ahead log. The worker's next batch

@@ -10,6 +10,9 @@ import (
 
 // This file connects a replica to package recovery, which has the rules for restarts and lost disks.
 
+// inquiryElectionTimeouts is how long a forced election waits for a node that does not answer.
+const inquiryElectionTimeouts = 4
+
 func (s *store) getLast() recovery.Position {
 	return recovery.Position{Term: s.lastTerm(), Index: s.lastIndex()}
 }
@@ -38,17 +41,46 @@ func (w *worker) startReplica(s *store) *replica {
 func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
 		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
+		GetPlacement: func() ([]uint32, uint64) { return r.getDesiredNodes(), r.worker.topology.version },
 	}, r.store.getDiskState())
+	r.recovery.RaiseFence(r.store.fence)
+}
+
+// mergeFence must precede the handling of each incoming message.
+func (r *replica) mergeFence(message *wire.RaftMessage) {
+	r.recovery.MergeFence(message)
+	r.saveFence()
+}
+
+// saveFence writes a fence that has risen to the log, since a reboot erases the restart marker.
+func (r *replica) saveFence() {
+	if fence := r.recovery.GetFence(); fence != r.store.fence && !r.store.isEmpty() && !r.isInstallingSnapshot() {
+		r.store.fence = fence
+		r.writeRecord(nil)
+	}
 }
 
 // forceTrust skips a replica that is known to be removed: its disk is current, but its log is not.
-func (r *replica) forceTrust() {
+func (r *replica) forceTrust(minEpoch uint64) {
 	if r.store.isEmpty() || len(r.removalAppliedNodeIDs) > 0 {
 		return
 	}
-	r.recovery.Force()
+	r.recovery.Force(minEpoch)
 	if r.leaderID == 0 {
 		r.campaignSoon()
+	}
+}
+
+// tryForcedElection handles a pre-vote or a probe response that Raft has not needed.
+func (r *replica) tryForcedElection(message *wire.RaftMessage) {
+	campaign, isCandidate := r.getCampaign()
+	if !isCandidate {
+		return
+	}
+	if term := r.recovery.TryForcedElection(message, campaign); term != 0 {
+		r.logger.Warn("starting a forced election", "term", term, "last_index", r.store.lastIndex())
+		// Raft adopts the term of this message, and requests the votes for the next without a pre-vote.
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_TIMEOUT_NOW, From: r.id, To: r.id, Term: term - 1}))
 	}
 }
 
@@ -93,24 +125,29 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 		w.send(response)
 		return
 	}
-	if r.recovery.MergeFence(probe); r.recovery.MayFollow(r.store.term) {
+	if r.mergeFence(probe); r.recovery.MayFollow(r.store.term) {
 		response.Term = r.store.term
 	}
 	r.describeCommit(response)
-	response.IsRecipientRemoved = r.hasRemoved(probe.From)
+	if r.isVoter(r.id) {
+		response.Index, response.LogTerm = r.store.lastIndex(), r.store.lastTerm()
+	}
+	response.IsRecipientRemoved = r.hasRemoved(probe.From) || r.hasSuperseded(probe)
 	r.runWhenDurable(func() { r.send(response) })
 }
 
 func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	if campaign, ok := r.getCampaign(); ok {
 		r.stepVotes(r.recovery.ConfirmVotes(response, campaign))
+		r.tryForcedElection(response)
 	}
 	if r.leadership != nil {
 		for _, p := range r.leadership.peers {
 			r.recovery.ConfirmLeader(response, &p.recovery)
 		}
 	}
-	if response.IsRecipientRemoved {
+	// A forced election may have discarded a removal in an earlier epoch.
+	if response.IsRecipientRemoved && recovery.GetEpoch(response.CommitTerm) >= r.getIncarnation().epoch {
 		r.recordRemovalApplied(keyspace.GetNodeID(response.From))
 	}
 }

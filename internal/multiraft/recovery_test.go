@@ -189,7 +189,8 @@ func TestForcedTrustOutlastsThePendingRemovalOfItsElector(t *testing.T) {
 		c.start(3)
 		// No empty vote passes its log check, so node 3 can elect the leader again only while it is forced.
 		c.filter = func(message *wire.RaftMessage) bool {
-			return message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE || c.getReplica(keyspace.GetNodeID(message.To), 0).leadership != nil
+			return message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE || keyspace.GetNodeID(message.From) == 3 ||
+				c.getReplica(keyspace.GetNodeID(message.To), 0).leadership != nil
 		}
 		c.requireNoLeader()
 		require.True(t, hasUncommittedChange(leader))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // A voter that has not learned that a removal is committed still counts the removed replica in its
@@ -16,6 +17,13 @@ func (r *replica) hasRemoved(id uint64) bool {
 	return !r.store.isEmpty() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
 }
 
+// hasSuperseded reports whether the sender of a probe from checkRemoval is no member since a forced election. That
+// may have discarded its addition, and its ID may exceed every index of the log.
+func (r *replica) hasSuperseded(probe *wire.RaftMessage) bool {
+	appliedEpoch := min(recovery.GetEpoch(r.applied.AppliedTerm), r.recovery.GetFence().Epoch)
+	return probe.LogTerm != 0 && recovery.GetEpoch(probe.LogTerm) < appliedEpoch && !r.isMember(probe.From) && !r.isDesired(probe.From)
+}
+
 // checkRemoval asks whether a replica that hears no leader has been removed. If its node is
 // desired, the first message to its next incarnation destroys it, and the answer only prevents forceTrust.
 func (r *replica) checkRemoval() {
@@ -24,7 +32,7 @@ func (r *replica) checkRemoval() {
 	}
 	for _, nodeID := range r.getDesiredNodes() {
 		if nodeID != keyspace.GetNodeID(r.id) {
-			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: keyspace.MakeReplicaID(0, nodeID)})
+			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: keyspace.MakeReplicaID(0, nodeID), LogTerm: r.store.lastTerm()})
 		}
 	}
 }

@@ -55,6 +55,8 @@ type replica struct {
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
+	isRemoved             bool   // It is closed, and needs a tombstone.
+	addressedEpoch        uint64 // The latest epoch in which a leader or a candidate has used id.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
@@ -110,6 +112,7 @@ func (r *replica) tick() {
 	r.resumeApplying()
 	r.recordTickCommit()
 	r.releasePings()
+	r.recovery.TickInquiry(inquiryElectionTimeouts * r.worker.host.electionTicks)
 	if r.leadership != nil {
 		r.tickLeader()
 	} else if !r.isInstallingSnapshot() {
@@ -119,7 +122,7 @@ func (r *replica) tick() {
 
 // receive handles a well-formed message from another replica.
 func (r *replica) receive(message *wire.RaftMessage) {
-	r.recovery.MergeFence(message)
+	r.mergeFence(message)
 	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
 		return // The log and the hard state must not change.
 	}
@@ -170,7 +173,9 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 // stepHeartbeat accepts the commit index of heartbeat only if the log is a prefix of the leader's.
 // Raft relies on earlier acknowledgements for that, which a stale copy of the disk does not honour.
 func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
-	r.recovery.EndForce()
+	if r.recovery.IsTrusted() {
+		r.recovery.EndForce()
+	}
 	decoded := decodeMessage(heartbeat)
 	if r.store.lastTerm() != heartbeat.Term || heartbeat.Commit > r.store.lastIndex() {
 		decoded.Commit = nil

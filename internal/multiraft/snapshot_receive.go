@@ -152,7 +152,8 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 	}
 	transfer, state := r.incoming, message.Chunk.State.CloneVT()
 	transfer.isInstalling = true
-	state.Group, state.ReplicaId, state.Term, state.Vote, state.LogSpace = r.group, r.id, r.store.term, r.store.vote, 0
+	state.Group, state.ReplicaId, state.LogSpace = r.group, r.id, 0
+	r.store.copyHardState(state)
 	if r.canReplaceCheckpoint(state) {
 		state.LogSpace = r.store.getLogSpace()
 	}
@@ -182,7 +183,7 @@ func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.Replic
 			installed = r.store.withCheckpoint(transfer.space, state)
 		}
 		successor := w.addReplica(installed, r.recovery)
-		successor.allowedBacklogLength = successor.countUnappliedEntries()
+		successor.allowedBacklogLength, successor.addressedEpoch = successor.countUnappliedEntries(), r.addressedEpoch
 		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
 	})
 }

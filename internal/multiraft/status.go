@@ -17,6 +17,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
+		LastTerm: r.store.lastTerm(), IsForced: r.recovery.IsForced(),
 	}
 }
 

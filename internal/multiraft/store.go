@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -31,8 +32,9 @@ type store struct {
 	// checkpoint is immutable. Its AppliedIndex is 0 if the replica is empty.
 	checkpoint *wire.ReplicaState
 
-	// The hard state. recordPosition is the last record, which holds term and vote.
+	// The hard state. recordPosition is the last record, which holds term, vote and fence.
 	term, vote, commit uint64
+	fence              recovery.Fence
 	recordPosition     wal.Position
 
 	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
@@ -52,10 +54,27 @@ type entryLocation struct {
 func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
 	return &store{
 		group: checkpoint.Group, space: space, log: config.Log, checkpoint: checkpoint,
-		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex,
+		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex, fence: decodeFence(checkpoint),
 		baseIndex: checkpoint.AppliedIndex, baseTerm: checkpoint.AppliedTerm,
 		cacheLimit: config.Timing.EntryCacheBytes,
 	}
+}
+
+// storedFence is a wire.ReplicaState or a wire.LogRecord.
+type storedFence interface {
+	GetFenceTerm() uint64
+	GetFenceIndex() uint64
+	GetEpoch() uint64
+}
+
+func decodeFence(stored storedFence) recovery.Fence {
+	return recovery.Fence{Position: recovery.Position{Term: stored.GetFenceTerm(), Index: stored.GetFenceIndex()}, Epoch: stored.GetEpoch()}
+}
+
+// copyHardState sets the fields of state that belong to this replica, and not to the group.
+func (s *store) copyHardState(state *wire.ReplicaState) {
+	state.Term, state.Vote = s.term, s.vote
+	state.FenceTerm, state.FenceIndex, state.Epoch = s.fence.Term, s.fence.Index, s.fence.Epoch
 }
 
 // withCheckpoint returns the successor of s that has its log and hard state, and checkpoint in space.
@@ -94,6 +113,7 @@ func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
 	record := &wire.LogRecord{
 		FormatVersion: formatVersion, Space: s.getLogSpace(),
 		Term: s.term, Vote: s.vote, Commit: s.commit, Entries: encodeEntries(entries),
+		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, Epoch: s.fence.Epoch,
 	}
 	if len(entries) > 0 {
 		record.FirstIndex = entries[0].GetIndex()
@@ -165,7 +185,7 @@ func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
 		return end
 	case index < s.lastIndex():
 		return s.locate(index + 1).position
-	case s.term != s.checkpoint.Term || s.vote != s.checkpoint.Vote:
+	case s.term != s.checkpoint.Term || s.vote != s.checkpoint.Vote || s.fence != decodeFence(s.checkpoint):
 		return s.recordPosition
 	}
 	return end

@@ -20,7 +20,9 @@ func newTopology(clusterMap *wire.ClusterMap) *topology {
 	t := &topology{version: clusterMap.GetVersion(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
 	t.isReplicated = clusterMap.GetReplicationFactor() != 1
 	for _, node := range clusterMap.GetNodes() {
-		t.addresses[node.Id] = node.Address
+		if node.Address != "" { // A recovery has skipped the ID otherwise.
+			t.addresses[node.Id] = node.Address
+		}
 	}
 	return t
 }

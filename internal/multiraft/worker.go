@@ -27,8 +27,8 @@ type worker struct {
 	queue           *loadcontrol.Queue
 	requestBuffer   []*wire.Request // The scratch space of receiveRequests.
 	writer          logWriter
-	removedIDs      map[keyspace.GroupID]uint64 // The highest tombstone of each group.
-	runID           uint64                      // Random. It stands for that of a replica that the node does not have.
+	tombstones      map[keyspace.GroupID]incarnation // The highest tombstone of each group.
+	runID           uint64                           // Random. It stands for that of a replica that the node does not have.
 
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
@@ -41,7 +41,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 		host: host, config: &host.config, index: index, loop: loop, topology: topology,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
-		removedIDs:      loadTombstones(host.config.Engine),
+		tombstones:      loadTombstones(host.config.Engine),
 	}
 	w.queue = loadcontrol.NewQueue(loop, w)
 	return w
@@ -164,18 +164,10 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	switch {
 	case message.Type == wire.RaftMessageType_RAFT_PROBE:
 		w.receiveProbe(r, message)
+	case isVoteRequest(message) || isFromLeader(message):
+		w.routeToIncarnation(r, message)
 	case r != nil && r.id == message.To:
 		r.receive(message)
-	case r != nil && r.id > message.To, message.To <= w.removedIDs[message.Group]:
-		// The sender has not applied the removal of that incarnation. A replica that can win has.
-	case isVoteRequest(message) || isFromLeader(message):
-		// A node is added only after its earlier incarnation was removed.
-		if r != nil {
-			r.logger.Info("replacing replica with a later incarnation", "new_replica", message.To)
-			w.destroyRemovedReplica(r)
-		}
-		state := &wire.ReplicaState{Group: message.Group, ReplicaId: message.To}
-		w.startReplica(newStore(w.config, w.host.allocateSpace(), state)).receive(message)
 	}
 }
 

@@ -142,7 +142,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
-		ProbeNode:    n.announceTo,
+		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap,
 	})}
 }
 
@@ -194,6 +194,12 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 	}
 	if err := placement.CheckMap(clusterMap); err != nil {
 		n.config.Logger.Error("ignoring a malformed cluster map", "error", err)
+		return
+	}
+	if placement.FindNode(clusterMap, record.NodeId).GetAddress() != n.config.Address {
+		// The node could not start again on this map. The metadata leader restores the registration at the next report.
+		n.config.Logger.Warn("ignoring a cluster map that has lost this node's registration; if this lasts, restart the node on an empty data directory",
+			"node_id", record.NodeId, "map_version", clusterMap.Version)
 		return
 	}
 	if placement.FindNode(clusterMap, record.NodeId).GetState() == wire.NodeState_REMOVED {

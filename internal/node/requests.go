@@ -1,12 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
-	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/rpc"
 )
@@ -19,6 +17,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 		return
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
+	clusterMap.Epoch, clusterMap.OracleFloor = current.Epoch, current.OracleFloor
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
 	}
@@ -54,38 +53,6 @@ func (n *Node) handleAdmin(call rpc.Call) {
 	default:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the request has no body that this node knows"))
 	}
-}
-
-func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
-	response := new(wire.RecoverResponse)
-	for _, replica := range report.Replicas {
-		// A replica whose peers have lost their disks is trusted, but finds no leader. ForceTrust skips an empty one.
-		if replica.Status.LastIndex > 0 && (replica.Status.Recovering || replica.Status.LeaderNodeId == 0) {
-			response.Replicas = append(response.Replicas, replica.Status)
-			response.Warnings = append(response.Warnings, describePossibleLoss(replica.Status))
-		}
-	}
-	reply := func() { call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Recover{Recover: response}}) }
-	if call.Request.GetAdmin().GetRecover().GetDryRun() {
-		reply()
-		return
-	}
-	n.config.Logger.Warn("an operator declared this node's disk current", "replica_count", len(response.Replicas))
-	host.ForceTrust(func() {
-		n.loop.Post(func() {
-			reply()
-			n.reportSoon()
-		})
-	})
-}
-
-func describePossibleLoss(status *wire.ReplicaStatus) string {
-	name, loss := fmt.Sprintf("shard %d", status.Group), "acknowledged commits"
-	if status.Group == keyspace.MetadataGroup {
-		name, loss = "the metadata group", "membership changes and reserved timestamps"
-	}
-	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is a stale copy or the other disks are lost, the %s after that index are lost",
-		name, status.LastIndex, status.Term, loss)
 }
 
 func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest) {

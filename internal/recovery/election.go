@@ -31,6 +31,8 @@ type election struct {
 	electors      messageList // The votes that have won.
 	// isFenced means that the vote requests raise the fence to the start of term, so that a recovery quorum counts.
 	isFenced bool
+	// isForced means that term is the first of its epoch, so that a forced majority counts.
+	isForced bool
 }
 
 type round struct {
@@ -93,6 +95,11 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 		return nil
 	case !c.IsPreVote:
 		s.election.electors = votes
+		if s.election.isForced {
+			// An earlier fence would void the markers of the voters, which a forced majority needs.
+			s.election.isFenced = true
+			s.RaiseFence(Fence{Position{Term: c.Term}, GetEpoch(c.Term)})
+		}
 	case !s.hasIntactMajority(votes):
 		s.election.isFenced = true
 		s.raiseFence(Position{Term: c.Term})
@@ -102,8 +109,13 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 
 // isWon requires the candidate's own vote, since only that shows that its term is durable.
 func (s *State) isWon(votes messageList, c Campaign) bool {
-	isQuorum := func(t tally) bool { return t.isWon() || s.isForced && t.trustedCount+t.emptyCount >= t.getMajority() }
-	return s.hasIntactMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, isQuorum)
+	switch {
+	case s.election.isForced:
+		return s.hasForcedMajority(votes)
+	case s.isSuperseded():
+		return false
+	}
+	return s.hasIntactMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
 }
 
 // hasIntactMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
@@ -119,7 +131,7 @@ func (s *State) isConfirmed(vote *wire.RaftMessage, responses messageList, c Cam
 	if mayBeForgotten && !responses.hasRun(vote.RunId) {
 		return false
 	}
-	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.isForced || s.passesLogCheck(vote, responses)
+	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.election.isForced || s.passesLogCheck(vote, responses)
 }
 
 // passesLogCheck reports whether enough of the desired nodes in emptyVote know of no committed entry that the

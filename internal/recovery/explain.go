@@ -18,6 +18,8 @@ func (s *State) ExplainPreVote() string {
 	t := s.countVotes(votes, s.replica.ListVoterSets()[0])
 	action := "run `primakv recover` on the restarted nodes whose disks are current"
 	switch {
+	case s.objection != "":
+		return "`primakv recover` cannot elect this replica, because " + s.objection
 	case t.voterCount == 1 && !s.IsTrusted():
 		return SingleVoterAdvice
 	case len(votes) < t.getMajority():

@@ -15,15 +15,16 @@ type rejoin struct {
 
 // MayFollow reports whether Raft may receive the messages of the leader of term.
 func (s *State) MayFollow(term uint64) bool {
-	return s.trust != wire.ReplicaTrust_TRUST_RECOVERING || term == s.rejoin.acceptedTerm
+	return GetEpoch(term) >= s.epoch && (s.trust != wire.ReplicaTrust_TRUST_RECOVERING || term == s.rejoin.acceptedTerm)
 }
 
 // HandleLeaderMessage asks the sender of message for a rejoin if one is due. If message shows that Raft cannot
 // repair the log, it first starts a new recovery, and returns the reason.
 func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
+	s.inquiry, s.objection = inquiry{}, ""
 	err := s.checkLog(message)
 	if err != nil {
-		s.runID, s.rejoin, s.isForced = s.drawID(), rejoin{}, false
+		s.runID, s.rejoin, s.minForcedEpoch = s.drawID(), rejoin{}, 0
 		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
 	}
 	if !s.IsTrusted() && message.Term != s.rejoin.acceptedTerm {
@@ -37,7 +38,7 @@ func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 	return err
 }
 
-// checkLog detects what Force on a stale copy can cause, on that replica or on another.
+// checkLog detects a loss that exceeds the fault model, on this replica or on the leader.
 func (s *State) checkLog(message *wire.RaftMessage) error {
 	switch commit, lastIndex := s.replica.GetCommitted().Index, s.record.written.Index; {
 	case !s.MayFollow(message.Term):

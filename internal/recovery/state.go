@@ -14,8 +14,11 @@ type State struct {
 	trust   wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
-	// isForced holds from Force to EndForce.
-	isForced bool
+	epoch uint64 // See Fence.
+
+	minForcedEpoch uint64 // Not 0 from Force to EndForce.
+	inquiry        inquiry
+	objection      string // Why the last inquiry prevented a forced election, or "".
 
 	// Invariant: slot holds record unless trust is TRUST_RECOVERING, and otherwise zeros.
 	slot   *MarkerSlot
@@ -50,17 +53,10 @@ func (s *State) drawID() uint64 { return s.random.Uint64() | 1 }
 func (s *State) IsTrusted() bool { return s.trust == wire.ReplicaTrust_TRUST_CONFIRMED }
 
 // Trust ends the recovery of a replica that has won an election, or that can have no peer.
-func (s *State) Trust() { s.setTrust(wire.ReplicaTrust_TRUST_CONFIRMED) }
-
-// Force trusts the replica on an operator's word. Until EndForce, it also counts every empty voter
-// toward a majority, so that one disk can restore a group.
-func (s *State) Force() {
-	s.isForced = true
-	s.Trust()
+func (s *State) Trust() {
+	s.inquiry, s.objection = inquiry{}, ""
+	s.setTrust(wire.ReplicaTrust_TRUST_CONFIRMED)
 }
-
-// EndForce reports that the group has a leader and a trusted follower again.
-func (s *State) EndForce() { s.isForced = false }
 
 func (s *State) setTrust(trust wire.ReplicaTrust) {
 	s.trust = trust
@@ -87,17 +83,20 @@ func (s *State) updateMarker() {
 	}
 }
 
-// Stamp adds the replica's trust, run ID and fence to an outgoing message.
+// Stamp adds the replica's trust, run ID, fence and force to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex = s.record.fence.Term, s.record.fence.Index
+	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
 	if s.record.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}
 }
 
 // MergeFence must precede the handling of each incoming message.
-func (s *State) MergeFence(message *wire.RaftMessage) { s.raiseFence(getFence(message)) }
+func (s *State) MergeFence(message *wire.RaftMessage) {
+	s.RaiseFence(Fence{getFence(message), message.Epoch})
+}
 
 func getFence(message *wire.RaftMessage) Position {
 	return Position{message.FenceTerm, message.FenceIndex}
