@@ -46,6 +46,7 @@ type harness struct {
 	loop             *eventloop.Scheduler
 	leader, follower *Shard
 	output           []string
+	term             uint64
 	labels           []string // Indexed by request ID - 1.
 
 	isPaused            bool // Entries and confirmations are withheld.
@@ -76,7 +77,7 @@ func (h *harness) openShard(space engine.Space) *Shard {
 }
 
 func (h *harness) RequestProposal()           { h.isProposalRequested = true }
-func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
+func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: max(h.term, 1)} }
 
 func (h *harness) RequestUrgentProposal() {
 	h.output = append(h.output, "urgent proposal")
@@ -154,6 +155,7 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "pause", "resume":
 		h.isPaused = data.Cmd == "pause"
 	case "change-leader":
+		h.term = arguments.getNumber("term")
 		h.changeLeader()
 	case "sleep":
 		for range arguments.getNumber("ms") {
@@ -192,6 +194,9 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response {
 	if arguments.data.HasArg("unavailable") {
 		return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}
+	}
+	if arguments.data.HasArg("too-old") {
+		return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_TXN_TOO_OLD}}
 	}
 	status := &wire.TxnStatus{State: arguments.getOutcome(), CommitTs: arguments.getNumber("at")}
 	if arguments.data.HasArg("pending") {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -55,6 +56,7 @@ func (s *Shard) StartLeading() {
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.
 	l.lease.limit = s.leaseEnd
+	l.oracle.mayLackLeases = recovery.GetEpoch(s.config.Replica.GetTerm().Term) != 0
 	l.syncOracle(s.leaseEnd)
 }
 

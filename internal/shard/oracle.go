@@ -24,7 +24,9 @@ const (
 // oracleSync is the state of the leader's requests to the oracle, of which one is in flight at most.
 type oracleSync struct {
 	isInFlight, isScheduled bool
-	latestTS                keyspace.Timestamp // The oracle's last reply.
+	// mayLackLeases holds until the first reply, if a forced election may have discarded the entries of earlier leases.
+	mayLackLeases bool
+	latestTS      keyspace.Timestamp // The oracle's last reply.
 	// Both hold requests with a timestamp above lease.limit, or with a failed condition. Those in checking
 	// arrived before the request in flight was sent, so its reply exceeds every valid timestamp among them.
 	arrived, checking []request
@@ -106,6 +108,9 @@ func (l *leader) requestTimestamp(above keyspace.Timestamp) {
 					l.requestTimestamp(above)
 				}
 			})
+		case l.oracle.mayLackLeases:
+			l.oracle.mayLackLeases = false
+			l.requestTimestamp(ts + leaseSpan) // No lease reaches further.
 		default:
 			l.completeOracleSync(ts)
 		}

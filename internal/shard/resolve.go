@@ -122,8 +122,26 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	case status.GetState() == wire.TxnState_COMMITTED, response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY:
 		// A different commit with the same start timestamp took the primary record, so the one
 		// that left this lock can never commit.
+	case response.Error.GetCode() == wire.ErrorCode_TXN_TOO_OLD:
+		l.abortOrphan(txn, finalize)
+		return
 	default:
 		return
 	}
 	l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}))
+}
+
+// abortOrphan removes a lock whose outcome has been collected. The horizon passes no lock, so either a forced
+// election has discarded the Finalize, or a later leader has applied it. A confirmation excludes the second.
+func (l *leader) abortOrphan(txn *preparedTxn, finalize *wire.FinalizeRequest) {
+	txn.isResolving = true
+	l.config.Replica.ConfirmLeadership(func() {
+		if l.locks.getTxn(finalize.StartTs) != txn {
+			return
+		}
+		l.config.Logger.Warn("removing a lock whose outcome is no longer known; its transaction may be applied on other shards only",
+			"shard", l.config.Group, "start_ts", finalize.StartTs)
+		txn.isResolving = false
+		l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}))
+	})
 }
