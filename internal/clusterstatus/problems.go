@@ -38,7 +38,7 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 		}
 	}
 	groups := ListGroups(status)
-	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseDamage),
+	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
 		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas))
 }
 
@@ -72,18 +72,51 @@ func diagnoseViolations(group *wire.GroupStatus) diagnosis {
 	return diagnosis{"the leader on " + group.LeaderAddress + " refused requests that violate an invariant", "keep that node's log and report a bug"}
 }
 
+func (d diagnoser) diagnoseRivals(group *wire.GroupStatus) diagnosis {
+	rival := findRivalLeader(group)
+	if rival == nil {
+		return diagnosis{}
+	}
+	rivalName := d.nameNodes([]uint32{keyspace.GetNodeID(rival.ReplicaId)})
+	return diagnosis{
+		fmt.Sprintf("both %s and %s report that they lead, with different voters", group.LeaderAddress, rivalName),
+		fmt.Sprintf("if this lasts for more than a few seconds, stop %s, keep its data directory and report a bug", rivalName),
+	}
+}
+
 func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	if group.LeaderNodeId != 0 {
 		return diagnosis{}
 	}
+	found := d.diagnoseElection(group)
+	for _, replica := range group.Replicas {
+		if reason, hasReason := strings.CutPrefix(replica.WaitReason, "no leader: "); replica.IsForced && hasReason && !strings.Contains(found.condition, reason) {
+			found.condition += fmt.Sprintf("; %s was recovered and reports: %s", d.nameNodes([]uint32{keyspace.GetNodeID(replica.ReplicaId)}), reason)
+		}
+	}
+	return found
+}
+
+// listElectors returns the nodes that an election of group may need: the voters of its latest replica, and the desired
+// nodes. It omits the live target of a move that has no data yet, which has lost no disk.
+func (d diagnoser) listElectors(group *wire.GroupStatus) []uint32 {
+	voterIDs := findLatestReplica(group).GetVoterNodeIds()
+	nodeIDs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(voterIDs, group.NodeIds))))
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool {
+		isTarget := len(voterIDs) > 0 && !slices.Contains(voterIDs, nodeID) && d.isLive[nodeID] && findReplica(group, nodeID).GetLastIndex() == 0
+		return isTarget || placement.FindNode(d.clusterMap, nodeID) == nil // The report is newer than the map.
+	})
+}
+
+func (d diagnoser) diagnoseElection(group *wire.GroupStatus) diagnosis {
 	var downIDs, recoveringIDs, emptyIDs, survivorIDs []uint32
-	for _, nodeID := range slices.Sorted(slices.Values(group.NodeIds)) {
+	for _, nodeID := range d.listElectors(group) {
 		if !d.isLive[nodeID] {
 			downIDs = append(downIDs, nodeID)
 			continue
 		}
 		replica := findReplica(group, nodeID)
-		if replica.GetRecovering() {
+		if replica.GetRecovering() && !replica.IsForced {
 			recoveringIDs = append(recoveringIDs, nodeID)
 		}
 		if replica.GetLastIndex() == 0 {

@@ -3,6 +3,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -32,9 +33,10 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	targetCount := countTargets(nodes)
 	for _, group := range groups {
 		leader := GetLeader(group)
-		group.Ready = placement.IsSettled(group.NodeIds, leader) && len(listUnconfirmedNodes(group)) == 0 && !lacksReplicas(group, targetCount)
+		group.Ready = placement.IsSettled(group.NodeIds, leader) && len(listUnconfirmedNodes(group)) == 0 && !lacksReplicas(group, targetCount) &&
+			findRivalLeader(group) == nil
 		status.Ready = status.Ready && group.Ready
-		countReplicas(nodes, group, leader)
+		countReplicas(nodes, group, cmp.Or(leader, findLatestReplica(group)))
 	}
 	status.Metadata, status.Shards = groups[0], groups[1:]
 	status.Nodes = slices.DeleteFunc(nodes, func(node *wire.NodeStatus) bool { return node.State == wire.NodeState_REMOVED })
@@ -65,6 +67,28 @@ func addReplicas(groups []*wire.GroupStatus, node *wire.Node, report *wire.NodeR
 // GetLeader returns the serving leader of group, or nil.
 func GetLeader(group *wire.GroupStatus) *wire.ReplicaStatus {
 	return findReplica(group, group.LeaderNodeId)
+}
+
+// findRivalLeader returns a replica that serves group beside another with different voters, or nil. Leaders with the
+// same voters cannot both have a quorum, so one of their reports is merely out of date.
+func findRivalLeader(group *wire.GroupStatus) *wire.ReplicaStatus {
+	leader := GetLeader(group)
+	for _, replica := range group.Replicas {
+		if leader != nil && replica.Serving && !slices.Equal(replica.VoterNodeIds, leader.VoterNodeIds) {
+			return replica
+		}
+	}
+	return nil
+}
+
+// findLatestReplica returns the replica of group with the most recent log, or nil if none has data.
+func findLatestReplica(group *wire.GroupStatus) (latest *wire.ReplicaStatus) {
+	for _, replica := range group.Replicas {
+		if cmp.Or(cmp.Compare(replica.LastTerm, latest.GetLastTerm()), cmp.Compare(replica.LastIndex, latest.GetLastIndex())) > 0 {
+			latest = replica
+		}
+	}
+	return latest
 }
 
 // ListGroups returns the metadata group and the shards, indexed by group.
@@ -108,8 +132,9 @@ func lacksReplicas(group *wire.GroupStatus, targetCount int) bool {
 	return len(group.NodeIds) < placement.GetReplicaCount(group.Group, targetCount)
 }
 
-func countReplicas(nodes []*wire.NodeStatus, group *wire.GroupStatus, leader *wire.ReplicaStatus) {
-	nodeIDs := slices.Concat(group.NodeIds, leader.GetVoterNodeIds(), leader.GetLearnerNodeIds())
+// countReplicas counts the desired nodes of group, and the members that reference reports. It may be nil.
+func countReplicas(nodes []*wire.NodeStatus, group *wire.GroupStatus, reference *wire.ReplicaStatus) {
+	nodeIDs := slices.Concat(group.NodeIds, reference.GetVoterNodeIds(), reference.GetLearnerNodeIds())
 	slices.Sort(nodeIDs)
 	for _, nodeID := range slices.Compact(nodeIDs) {
 		switch {

@@ -1,0 +1,57 @@
+package clusterstatus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// assembleShard returns the status of one shard that the map assigns to desiredNodeIDs. Of the nodes a to e, those
+// in replicas are live.
+func assembleShard(desiredNodeIDs []uint32, replicas map[uint32]*wire.ReplicaStatus) *wire.ClusterStatus {
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}, {Address: "d:1"}, {Address: "e:1"}}, 1)
+	clusterMap.Groups[0].NodeIds, clusterMap.Groups[1].NodeIds = []uint32{5}, desiredNodeIDs
+	reports := make([]*wire.NodeReport, 5)
+	reports[4] = &wire.NodeReport{NodeId: 5, Replicas: []*wire.ReplicaReport{{Status: &wire.ReplicaStatus{ReplicaId: 5, Term: 1, LeaderNodeId: 5, Serving: true}}}}
+	for nodeID, replica := range replicas {
+		reports[nodeID-1] = &wire.NodeReport{NodeId: nodeID, Replicas: []*wire.ReplicaReport{{Status: replica}}}
+		if replica != nil {
+			replica.Group, replica.ReplicaId = 1, uint64(nodeID)
+		}
+	}
+	return Assemble(clusterMap, reports)
+}
+
+// The shard moves from node 2 to node 4. Node 1 is wiped, and node 2 is down with the latest writes.
+func TestShardWithoutALeaderWaitsForTheSourceOfAMove(t *testing.T) {
+	status := assembleShard([]uint32{1, 3, 4}, map[uint32]*wire.ReplicaStatus{
+		1: {Recovering: true}, 3: {Recovering: true, LastIndex: 9, LastTerm: 2, VoterNodeIds: []uint32{1, 2, 3}}, 4: nil,
+	})
+	require.Contains(t, status.Problems[0].Description, "those on b:1 are down")
+	require.Contains(t, status.Problems[0].Action, "start b:1; if that is impossible")
+	require.EqualValues(t, 1, status.Nodes[1].ReplicaCount)
+}
+
+func TestShardWithoutALeaderStatesWhyARecoveryIsRefused(t *testing.T) {
+	status := assembleShard([]uint32{1, 2, 3}, map[uint32]*wire.ReplicaStatus{
+		1: {Recovering: true, IsForced: true, LastIndex: 9, VoterNodeIds: []uint32{1, 2, 3}, WaitReason: "no leader: node 4 has later entries"},
+		3: {Recovering: true},
+	})
+	require.Contains(t, status.Problems[0].Description, "a:1 was recovered and reports: node 4 has later entries")
+}
+
+func TestShardWithTwoLeadersIsNotReady(t *testing.T) {
+	newReplica := func(term uint64, leaderNodeID uint32, isServing bool, voterNodeIDs ...uint32) *wire.ReplicaStatus {
+		return &wire.ReplicaStatus{Term: term, LeaderNodeId: leaderNodeID, Serving: isServing, VoterNodeIds: voterNodeIDs}
+	}
+	replicas := map[uint32]*wire.ReplicaStatus{1: newReplica(3, 1, true, 1, 2, 3), 2: newReplica(3, 1, false, 1, 2, 3), 3: newReplica(2, 3, true, 1, 2, 3)}
+	require.True(t, assembleShard([]uint32{1, 2, 3}, replicas).Shards[0].Ready, "the report of node 3 precedes an election")
+
+	replicas[4] = newReplica(2, 4, true, 4, 5, 6)
+	status := assembleShard([]uint32{1, 2, 3}, replicas)
+	require.False(t, status.Shards[0].Ready)
+	require.Equal(t, "shard 1: both a:1 and d:1 report that they lead, with different voters", status.Problems[0].Description)
+}
