@@ -35,9 +35,9 @@ func (c *cache) getUsedBytes() int {
 	return c.values.usedBytes + c.tombstones.usedBytes + c.deletions.usedBytes
 }
 
-// estimateDirtyIndexBytes assumes that dirty items have the average size.
-func (c *cache) estimateDirtyIndexBytes() int {
-	return c.dirtyBytes * c.getItemCount() / c.getUsedBytes() * indexBytesPerItem
+// estimateIndexBytes returns the index memory for itemBytes of items of average size.
+func (c *cache) estimateIndexBytes(itemBytes int) int {
+	return itemBytes * c.getItemCount() / c.getUsedBytes() * indexBytesPerItem
 }
 
 // estimateItemBytes returns the bytes of the items of average size that fit in usage with their index entries.

@@ -9,15 +9,25 @@ import (
 // maxUnstoredBytes is the amount of unstored data at which a store requests a checkpoint.
 const maxUnstoredBytes = 80 << 20
 
-// getUnstoredBytes returns the data that the next checkpoint writes, unless it expires first.
+// getExtraBytes returns the limit of itemWriter.extraBytes for a checkpoint of estimatedSize. It is at least that
+// size, so that a checkpoint that defers most items again still makes progress in proportion to its cost.
+func (s *Store) getExtraBytes(estimatedSize int) int {
+	return max(estimatedSize, int(min(s.budget.limit/8, maxUnstoredBytes)), 1)
+}
+
+// getWritableBytes returns the dirty bytes that a checkpoint can release. The others await a higher safe
+// point, which a store that counted them as full would never receive.
+func (s *Store) getWritableBytes() int { return max(s.cache.dirtyBytes-s.unreadableBytes, 0) }
+
+// getUnstoredBytes returns the data that the next checkpoint stores, unless it expires first.
 func (s *Store) getUnstoredBytes() int {
-	return s.cache.dirtyBytes + s.undo.unstoredBytes + s.primaryOutcomes.getPendingBytes() + s.secondaryOutcomes.getPendingBytes()
+	return s.getWritableBytes() + s.undo.unstoredBytes + s.primaryOutcomes.getPendingBytes() + s.secondaryOutcomes.getPendingBytes()
 }
 
 // pinsMoreThan reports that the budget is exceeded and that more than limit bytes of the store's memory
 // can be released only by a checkpoint or a higher safe point.
 func (s *Store) pinsMoreThan(limit int) bool {
-	return s.budget.isExceeded() && s.getUnstoredBytes()+s.cache.estimateDirtyIndexBytes() > limit
+	return s.budget.isExceeded() && s.getUnstoredBytes()+s.cache.estimateIndexBytes(s.getWritableBytes()) > limit
 }
 
 // NeedsCheckpoint reports that a checkpoint should begin, to release memory or disk space or to limit its size.
@@ -41,7 +51,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.checkpointCount++
 	s.budget.checkpointCount.Add(1)
 	s.cleanup.beginCheckpoint(s.safePoint)
-	estimatedSize := s.getUnstoredBytes() + len(state)
+	estimatedSize := s.getUnstoredBytes() + s.unreadableBytes + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
@@ -52,6 +62,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
 		deferral:         s.planDeferral(s.lastDeferral),
 		segments:         s.cache.freeze(),
+		extraBytes:       s.getExtraBytes(estimatedSize),
 	}
 	manifest := s.encodeManifest()
 
@@ -64,7 +75,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		undo.write(batch)
 	}
 	end = func() {
-		s.isCheckpointing, s.lastDeferral = false, items.deferral
+		s.isCheckpointing, s.lastDeferral, s.unreadableBytes = false, items.deferral, items.unreadableBytes
 		s.endedCheckpointCount++
 		s.budget.checkpointCount.Add(-1)
 		s.cleanup.storedTS = items.unpurged.getCleanupTS()
@@ -89,10 +100,12 @@ func (s *Store) encodeManifest() []byte {
 func (s *Store) restoreCheckpoint() (state []byte) {
 	iterator := newDataIterator(s.space, keyRange{})
 	defer iterator.Close()
-	if !iterator.First() {
-		position := s.cache.ordered.seek(nil)
-		position.setGapSince(0)
-	}
+	skipIfDamaged(func() {
+		if !iterator.First() {
+			position := s.cache.ordered.seek(nil)
+			position.setGapSince(0)
+		}
+	})
 
 	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
 	if !found {

@@ -55,9 +55,11 @@ func (b *purgeBacklog) addList(list decoder, expiresAt Timestamp) bool {
 func (b *purgeBacklog) addStoredLists(space engine.Space, startKey []byte) {
 	lists := space.NewIterator(startKey, makeKey(purgePrefix+1))
 	defer lists.Close()
-	for ok := lists.First(); ok && b.addList(lists.Value(), binary.BigEndian.Uint64(lists.Key()[1:])); {
-		ok = lists.Next()
-	}
+	skipIfDamaged(func() {
+		for ok := lists.First(); ok && b.addList(lists.Value(), binary.BigEndian.Uint64(lists.Key()[1:])); {
+			ok = lists.Next()
+		}
+	})
 }
 
 func (b *purgeBacklog) getCleanupTS() Timestamp {

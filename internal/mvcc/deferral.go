@@ -1,8 +1,8 @@
 package mvcc
 
 const (
-	// maxDeferredBytes limits the dirty items that a checkpoint does not write back, all of which
-	// Open has to load.
+	// maxDeferredBytes limits the dirty items that a checkpoint chooses not to write back, all of
+	// which Open has to load.
 	maxDeferredBytes = 24 << 20
 	// While deferring values is ineffective, this fraction of the allowance shows when that ends.
 	deferralSampleDivisor = 16

@@ -37,8 +37,10 @@ func (s *Store) countBlindWrite(key []byte) {
 			fill.truncateWindow(s.cache.getItemAt(&position).key())
 		}
 	}
-	s.cacheEntries(fill.readEngine(s.space, s.safePoint)...)
-	fill.markGapsEmpty(s)
+	skipIfDamaged(func() {
+		s.cacheEntries(fill.readEngine(s.space, s.safePoint)...)
+		fill.markGapsEmpty(s)
+	})
 }
 
 // rangeFill makes a window of keys readable from the cache alone: it caches the stored keys and the

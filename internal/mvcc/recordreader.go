@@ -20,7 +20,20 @@ type recordReader struct {
 
 // readRecord returns the record of dataKey, which is valid until the next call, or nil. next is the
 // state that replaces it.
-func (r *recordReader) readRecord(dataKey []byte, next keyState) []byte {
+func (r *recordReader) readRecord(dataKey []byte, next keyState) (record []byte, damage error) {
+	if damage = engine.CatchDamage(func() { record = r.seekRecord(dataKey, next) }); damage != nil {
+		r.seekCount, r.wasFound = 0, false // The next lookup replaces the iterator.
+	}
+	return record, damage
+}
+
+// mayHaveRecord is true if the record of dataKey exists or is unreadable.
+func (r *recordReader) mayHaveRecord(dataKey []byte, next keyState) bool {
+	record, damage := r.readRecord(dataKey, next)
+	return record != nil || damage != nil
+}
+
+func (r *recordReader) seekRecord(dataKey []byte, next keyState) []byte {
 	if r.seekCount%seeksPerIterator == 0 {
 		r.close()
 		r.iterator = newDataIterator(r.space, keyRange{})

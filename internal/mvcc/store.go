@@ -46,6 +46,7 @@ type Store struct {
 	cleanup              cleanupSchedule
 	isCheckpointing      bool
 	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
+	unreadableBytes      int            // Likewise. See itemWriter.
 
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.

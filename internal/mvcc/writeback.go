@@ -8,13 +8,19 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// minPurgedKeys is how many more stored tombstones a checkpoint may remove than it can add.
-const minPurgedKeys = 1 << 16
+// A checkpoint may remove this many more stored tombstones than it can add, up to these bytes of keys.
+const (
+	minPurgedKeys  = 1 << 16
+	minPurgedBytes = 4 << 20
+)
 
 // itemWriter writes the dirty items of a checkpoint, outside the loop.
 //
 // An item that is likely to change again or to be deleted is deferred: it is packed into a block, which
 // costs far less than an engine key, and stays dirty. The other items are written back to their data keys.
+//
+// Writing back a blind write above the safe point copies the stored value that it replaces, its base. The store
+// has not counted those bytes, so an item is also deferred if its base exceeds extraBytes or is unreadable.
 type itemWriter struct {
 	space            engine.Space
 	blockSize        int
@@ -23,11 +29,16 @@ type itemWriter struct {
 	firstUndo        undoAddress // All earlier records have expired.
 	deferral         deferralPolicy
 	segments         []*segment
+	extraBytes       int // Limits the copied bases, and separately the purged keys.
 
 	// The results.
-	cleanedBytes []int // By index in segments.
-	unpurged     purgeBacklog
+	cleanedBytes    []int // By index in segments.
+	unreadableBytes int   // Of the items that are deferred because their base is unreadable.
+	unpurged        purgeBacklog
 
+	baseBytes               int
+	block                   []byte // The deferred items that are not in the batch yet.
+	blockCount              uint64
 	stored                  recordReader
 	keyBuffer, recordBuffer []byte
 }
@@ -39,25 +50,53 @@ func (w *itemWriter) write(batch engine.Batch) {
 	defer w.stored.close()
 	// The purge comes first, because a later operation on a key overrides an earlier one.
 	w.purgeTombstones(batch, minPurgedKeys+len(writtenBack))
+	postponed := map[*item]bool{}
 	for chunk := range slices.Chunk(writtenBack, prefetchWidth) {
 		prefetchItems(chunk)
 		for _, current := range chunk {
-			w.writeBack(batch, current)
+			if !w.tryWriteBack(batch, current) {
+				postponed[current] = true
+			}
 		}
 	}
+	if len(postponed) > 0 {
+		w.deferPostponedItems(batch, postponed)
+		writtenBack = slices.DeleteFunc(writtenBack, func(current *item) bool { return postponed[current] })
+	}
+	w.flushBlock(batch)
 	w.writePurgeLists(batch, writtenBack)
+}
+
+func (w *itemWriter) deferItem(batch engine.Batch, current *item) {
+	if w.block = appendDeferredItem(w.block, current); len(w.block) >= w.blockSize {
+		w.flushBlock(batch)
+	}
+}
+
+func (w *itemWriter) flushBlock(batch engine.Batch) {
+	if len(w.block) > 0 {
+		batch.Set(makeKey(deferredPrefix, w.checkpointNumber, w.blockCount), w.block)
+		w.block, w.blockCount = w.block[:0], w.blockCount+1
+	}
+}
+
+// deferPostponedItems defers items that packDeferredItems has marked clean.
+func (w *itemWriter) deferPostponedItems(batch engine.Batch, postponed map[*item]bool) {
+	for index, frozen := range w.segments {
+		for current := range frozen.iterateItems() {
+			if postponed[current] {
+				current.status = statusDirty
+				w.cleanedBytes[index] -= int(current.size)
+				w.deferItem(batch, current)
+			}
+		}
+	}
 }
 
 // packDeferredItems replaces the deferred blocks, with preference for tombstones and then for new items.
 // It marks the other dirty items clean and returns those that change the engine.
 func (w *itemWriter) packDeferredItems(batch engine.Batch) (writtenBack []*item) {
 	batch.DeleteRange(makeKey(deferredPrefix, w.checkpointNumber-1), makeKey(deferredPrefix, w.checkpointNumber))
-	var block []byte
-	var blockCount uint64
-	flushBlock := func() {
-		batch.Set(makeKey(deferredPrefix, w.checkpointNumber, blockCount), block)
-		block, blockCount = block[:0], blockCount+1
-	}
 	w.cleanedBytes = make([]int, len(w.segments))
 	for index, frozen := range slices.Backward(w.segments) {
 		frozen.prefetch()
@@ -65,9 +104,7 @@ func (w *itemWriter) packDeferredItems(batch engine.Batch) (writtenBack []*item)
 			switch {
 			case current.status == statusClean:
 			case w.deferral.tryDefer(current):
-				if block = appendDeferredItem(block, current); len(block) >= w.blockSize {
-					flushBlock()
-				}
+				w.deferItem(batch, current)
 			default:
 				current.status = statusClean
 				w.cleanedBytes[index] += int(current.size)
@@ -77,29 +114,44 @@ func (w *itemWriter) packDeferredItems(batch engine.Batch) (writtenBack []*item)
 			}
 		}
 	}
-	if len(block) > 0 {
-		flushBlock()
-	}
 	return writtenBack
 }
 
-func (w *itemWriter) writeBack(batch engine.Batch, current *item) {
+// tryWriteBack returns false, and changes nothing, if current must be deferred.
+func (w *itemWriter) tryWriteBack(batch engine.Batch, current *item) bool {
 	w.keyBuffer = appendDataKey(w.keyBuffer[:0], current.key())
-	current.mayBeStored = !current.isExpired(w.safePoint)
-	if !current.mayBeStored {
+	if current.isExpired(w.safePoint) {
+		current.mayBeStored = false
 		// Most blind writes create their key, and a failed lookup costs less than a deletion.
-		if current.blindWrite == 0 || w.stored.readRecord(w.keyBuffer, current.state()) != nil {
+		if current.blindWrite == 0 || w.stored.mayHaveRecord(w.keyBuffer, current.state()) {
 			batch.Delete(w.keyBuffer)
 		}
-		return
+		return true
 	}
-	if needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo; needsBase {
-		if base := w.stored.readRecord(w.keyBuffer, current.state()); base != nil && decodeKeyState(base).undo < current.blindWrite {
-			batch.Set(makeBaseKey(current.blindWrite), base)
-		}
+	if needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo; needsBase && !w.tryCopyBase(batch, current) {
+		return false
 	}
+	current.mayBeStored = true
 	w.recordBuffer = appendKeyState(w.recordBuffer[:0], current.state().trim(w.safePoint))
 	batch.Set(w.keyBuffer, w.recordBuffer)
+	return true
+}
+
+// tryCopyBase requires the data key of current in keyBuffer.
+func (w *itemWriter) tryCopyBase(batch engine.Batch, current *item) bool {
+	if w.baseBytes >= w.extraBytes {
+		return false
+	}
+	base, err := w.stored.readRecord(w.keyBuffer, current.state())
+	if err != nil {
+		w.unreadableBytes += int(current.size)
+		return false
+	}
+	if base != nil && decodeKeyState(base).undo < current.blindWrite {
+		batch.Set(makeBaseKey(current.blindWrite), base)
+		w.baseBytes += len(base)
+	}
+	return true
 }
 
 // writePurgeLists records which of the written items are stored tombstones. The lists expire with the
@@ -119,22 +171,24 @@ func (w *itemWriter) writePurgeLists(batch engine.Batch, written []*item) {
 	}
 }
 
-// purgeTombstones deletes the expired tombstones among about keyLimit keys of expired purge lists.
+// purgeTombstones deletes the expired tombstones among about keyLimit keys of expired purge lists. A purge only
+// frees disk space, so it omits what is unreadable.
 func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 	firstUnpurged := makeKey(purgePrefix)
-	for keyLimit > 0 {
+	for purgedBytes := 0; keyLimit > 0 && purgedBytes < minPurgedBytes+w.extraBytes; {
 		listKey, list := w.readExpiredList(firstUnpurged)
 		if listKey == nil {
 			break
 		}
 		for ; len(list) > 0; keyLimit-- {
 			w.keyBuffer = appendDataKey(w.keyBuffer[:0], list.readBytes())
-			record := w.stored.readRecord(w.keyBuffer, keyState{})
-			if record == nil {
+			record, err := w.stored.readRecord(w.keyBuffer, keyState{})
+			if err != nil || record == nil {
 				continue
 			}
 			if state := decodeKeyState(record); !state.isLive && state.commitTS <= w.safePoint {
 				batch.Delete(w.keyBuffer)
+				purgedBytes += len(w.keyBuffer)
 			}
 		}
 		batch.Delete(listKey)
@@ -148,8 +202,10 @@ func (w *itemWriter) purgeTombstones(batch engine.Batch, keyLimit int) {
 func (w *itemWriter) readExpiredList(startKey []byte) (key []byte, list decoder) {
 	lists := w.space.NewIterator(startKey, makeKey(purgePrefix, min(w.safePoint, maxReadTS)+1))
 	defer lists.Close()
-	if !lists.First() {
-		return nil, nil
-	}
-	return bytes.Clone(lists.Key()), bytes.Clone(lists.Value())
+	skipIfDamaged(func() {
+		if lists.First() {
+			key, list = bytes.Clone(lists.Key()), bytes.Clone(lists.Value())
+		}
+	})
+	return key, list
 }

@@ -1,0 +1,16 @@
+# Deleting large values made one checkpoint take gigabytes
+
+**Found by** an independent tester (a model) of the versioned store. One transaction deleted 6,000 uncached values of 1 MiB. A node with a limit of 256 MiB grew to 5.8 GiB
+and panicked with `batch too large`.
+
+**Cause.** A write to an uncached key is blind. A checkpoint that writes it back above the safe point copies the replaced value into its one batch, and no limit counted those copies.
+A purge of tombstones was likewise limited by its key count alone, which allowed 512 MiB of long keys.
+
+**Fix.** A checkpoint copies replaced values up to its own estimated size, or an eighth of the budget for versions if that is more. It defers the other items: they stay dirty
+and are stored in the deferred blocks, so the replaced values stay under their data keys. Most then expire, and are never copied. A purge has the same limit plus 4 MiB. The format is unchanged.
+
+Writing the copies in separate batches was rejected. A crash between them leaves values under undo addresses that a replay may assign to other keys.
+
+**Cost.** Under memory pressure and an old snapshot, several checkpoints do the work of one, and each writes the remaining deferred items again.
+
+**Tests.** `TestCheckpointSizeIsIndependentOfReplacedValues` (a batch of 14 MB before the fix, with a budget of 256 KiB), `TestCheckpointSizeIsIndependentOfPurgedKeys`.
