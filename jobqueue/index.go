@@ -38,7 +38,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		if lastKey == nil {
 			return nil, ErrEmpty
 		}
-		if jobs, err := q.readIndexedJobs(ctx, txn, entries, latest); err != nil || len(jobs) > 0 {
+		if jobs, err := q.readBatch(ctx, txn, tenant, entries, latest); err != nil || len(jobs) > 0 {
 			return jobs, err
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.

@@ -24,10 +24,12 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
 	}
-	storedCount, err := q.readPartitionCount(ctx, txn, tenant)
-	if err != nil {
+	defer lockTxn(txn)()
+	q.discoverPartitions(ctx, txn)
+	if _, err := q.readPartitionCount(ctx, txn, tenant); err != nil {
 		return Counts{}, err
 	}
+	storedCount := q.partitions.getCount(tenant)
 	var keys [][]byte
 	var states []State
 	for partition := range max(q.PartitionCount(tenant), storedCount) {

@@ -96,7 +96,7 @@ func (l Lease) isSameAttempt(stored Lease) bool {
 var latestClockReading atomic.Int64
 
 // readIncreasingClock returns the current time, raised above every earlier result in this process,
-// so that the order of jobs survives a coarse clock or one that is set back.
+// so that jobs with equal ReadyAt keep their order. After the clock is set back, it is ahead of the clock.
 func readIncreasingClock() time.Time {
 	for {
 		previous := latestClockReading.Load()

@@ -7,15 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
-
-	"github.com/primakv/primakv"
 )
-
-// MaxBatchSize is the highest limit of ClaimBatch and DeleteOldestBatch.
-const MaxBatchSize = 1000
-
-// maxBatchPayloadSize ends a batch of claims, which rewrite their records, within primakv.MaxTxnSize.
-const maxBatchPayloadSize = 4 << 20
 
 // ClaimedJob is a result of a claim. If the job was past its deadline, it is Dead and Lease is zero.
 type ClaimedJob struct {
@@ -27,6 +19,7 @@ type ClaimedJob struct {
 // Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
 // transaction fails with primakv.ErrConditionFailed.
 func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
+	defer lockTxn(txn)()
 	buffers := acquireBuffers()
 	defer buffers.release()
 	if job.ID == (ID{}) {
@@ -37,7 +30,7 @@ func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	}
 	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
 	if job.ReadyAt.IsZero() {
-		job.ReadyAt = readIncreasingClock()
+		job.ReadyAt = time.Now().Round(0)
 	}
 	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job), nil); err != nil {
 		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
@@ -56,9 +49,11 @@ func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int
 	return claimed[0].Job, claimed[0].Lease, nil
 }
 
-// ClaimBatch is like Claim for 1 to limit jobs, in the same number of round trips. A batch also ends
-// once its payloads exceed 4 MiB.
+// ClaimBatch is like Claim for 1 to limit jobs. A batch also ends once its payloads, or its keys and other
+// fields, exceed 4 MiB. It takes the round trips of Claim, and more for the Queue's first batch of a
+// tenant or after its payloads have become smaller.
 func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+	defer lockTxn(txn)()
 	if err := cmp.Or(q.checkPartition(Ready, tenant, partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
@@ -74,28 +69,18 @@ func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partitio
 	return nil, ErrEmpty
 }
 
-func checkBatchSize(limit int) error {
-	if limit < 1 || limit > MaxBatchSize {
-		return fmt.Errorf("batch limit is %d, expected 1 to %d", limit, MaxBatchSize)
-	}
-	return nil
-}
-
 func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
 	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, now, limit)
 	if err != nil {
 		return nil, err
 	}
-	claimed, payloadSize := make([]ClaimedJob, 0, len(due)), 0
+	claimed := make([]ClaimedJob, 0, len(due))
 	for _, indexed := range due {
 		next, err := q.startAttempt(ctx, txn, indexed, now)
 		if err != nil {
 			return nil, err
 		}
 		claimed = append(claimed, next)
-		if payloadSize += len(next.Job.Payload); payloadSize > maxBatchPayloadSize {
-			break
-		}
 	}
 	return claimed, nil
 }
@@ -120,6 +105,7 @@ func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, n
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
 func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
+	defer lockTxn(txn)()
 	values, err := txn.BatchGet(ctx, [][]byte{q.appendRecordKey(nil, kindLease, lease.JobID[:])})
 	if err != nil {
 		return Lease{}, err
@@ -147,6 +133,7 @@ func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedVal
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
 func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Time) (Job, error) {
+	defer lockTxn(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
@@ -158,6 +145,7 @@ func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Tim
 // Retry makes the leased job Ready after delay, or returns ErrLeaseLost. A job that could not run
 // by then expires.
 func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, delay time.Duration) (Job, error) {
+	defer lockTxn(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
@@ -169,6 +157,7 @@ func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, 
 // RequeueStalled revokes the oldest expired lease in one shared partition, or returns ErrEmpty. The
 // job becomes Ready, or expires if it cannot run again.
 func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
+	defer lockTxn(txn)()
 	if err := q.checkPartition(Running, "", partition); err != nil {
 		return Job{}, Lease{}, err
 	}
@@ -192,6 +181,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partitio
 
 // DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
+	defer lockTxn(txn)()
 	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
@@ -278,11 +268,11 @@ func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from storedEntry, 
 
 // checkWrites returns the first error among the results of an operation that has begun to write. It
 // then rolls txn back, so that a caller that ignores the error cannot commit a part of the operation.
-// It leaves the rollback to Update after the errors for which Update reruns a transaction.
+// Update still reruns a transaction that a failed read has ended.
 func checkWrites(ctx context.Context, txn Txn, results ...error) error {
 	err := cmp.Or(results...)
-	if err == nil || errors.Is(err, primakv.ErrUnavailable) || errors.Is(err, primakv.ErrOverloaded) {
-		return err
+	if err == nil {
+		return nil
 	}
 	return errors.Join(err, txn.Rollback(ctx))
 }

@@ -13,24 +13,46 @@ import (
 // stores a count above 1 before it first uses it, unless a higher one is stored, so that the others
 // find every partition that can hold a job or a counter.
 
-// partitionRefreshInterval is the longest time for which claims miss a partition that another user added.
-const partitionRefreshInterval = 10 * time.Second
+// partitionRefreshInterval leaves a second for the refresh within the documented 10 s, after which claims
+// serve a partition that another user added.
+const partitionRefreshInterval = 9 * time.Second
 
 // partitionCache keeps the stored partition counts off the path of most transactions.
 type partitionCache struct {
-	mutex     sync.RWMutex
-	counts    map[string]int // Invariant: at most the committed count of the tenant.
-	refreshAt time.Time
-	// latestWriterTS is the highest start timestamp of a transaction in which the Queue has raised a
-	// count. A transaction above it cannot read such a write before it is committed.
-	latestWriterTS uint64
+	mutex sync.RWMutex
+	// counts holds the highest count seen per tenant. One that never commits only adds empty partitions.
+	counts map[string]int
+	// committedCounts lets a writer skip its read. Invariant: at most the committed count of the tenant.
+	committedCounts map[string]int
+	refreshAt       time.Time
 	// generation ends, and is replaced, when a count increases.
 	generation    context.Context
 	endGeneration context.CancelFunc
 }
 
+// countWriters holds, per key of a count, the highest start timestamp of a transaction in which any Queue has
+// raised it. A transaction above it cannot read such a write before it is committed.
+var countWriters = struct {
+	sync.Mutex
+	latestTS map[string]uint64
+}{latestTS: map[string]uint64{}}
+
+func recordCountWriter(txn Txn, key []byte) {
+	startTS := txn.ID().StartTS
+	countWriters.Lock()
+	defer countWriters.Unlock()
+	countWriters.latestTS[string(key)] = max(countWriters.latestTS[string(key)], startTS)
+}
+
+func mayHaveWrittenCount(txn Txn, key []byte) bool {
+	startTS := txn.ID().StartTS
+	countWriters.Lock()
+	defer countWriters.Unlock()
+	return startTS <= countWriters.latestTS[string(key)]
+}
+
 func newPartitionCache() *partitionCache {
-	c := &partitionCache{counts: map[string]int{}}
+	c := &partitionCache{counts: map[string]int{}, committedCounts: map[string]int{}}
 	c.generation, c.endGeneration = context.WithCancel(context.Background())
 	return c
 }
@@ -42,29 +64,52 @@ func (c *partitionCache) afterIncrease(callback func()) (unsubscribe func() bool
 	return context.AfterFunc(c.generation, callback)
 }
 
-func (c *partitionCache) getCount(tenant string) (count int, refreshAt time.Time) {
+func (c *partitionCache) getCount(tenant string) int {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.counts[tenant], c.refreshAt
+	return c.counts[tenant]
 }
 
-// storeCount caches a count that txn has read.
-func (c *partitionCache) storeCount(txn Txn, tenant string, count int) {
-	startTS := txn.ID().StartTS
+func (c *partitionCache) raiseCount(tenant string, count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if startTS > c.latestWriterTS && count > c.counts[tenant] {
+	if count > c.counts[tenant] {
 		c.counts[tenant] = count
 		c.endGeneration()
 		c.generation, c.endGeneration = context.WithCancel(context.Background())
 	}
 }
 
-func (c *partitionCache) recordWriter(txn Txn) {
-	startTS := txn.ID().StartTS
+func (c *partitionCache) getCommittedCount(tenant string) int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.committedCounts[tenant]
+}
+
+func (c *partitionCache) raiseCommittedCount(tenant string, count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.latestWriterTS = max(c.latestWriterTS, startTS)
+	c.committedCounts[tenant] = max(c.committedCounts[tenant], count)
+}
+
+func (c *partitionCache) getRefreshTime() time.Time {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.refreshAt
+}
+
+// startRefresh reports whether the caller must load the counts, and whether for the first time. Concurrent
+// claims then use the cached counts. They would otherwise all scan the same shard.
+func (c *partitionCache) startRefresh(now time.Time) (isDue, isFirst bool) {
+	if now.Before(c.getRefreshTime()) {
+		return false, false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isDue, isFirst = !now.Before(c.refreshAt), c.refreshAt.IsZero(); isDue {
+		c.refreshAt = now.Add(partitionRefreshInterval)
+	}
+	return isDue, isFirst
 }
 
 func (c *partitionCache) setRefreshTime(refreshAt time.Time) {
@@ -88,52 +133,67 @@ func (q *Queue) readPartitionCount(ctx context.Context, txn Txn, tenant string) 
 		return 0, err
 	}
 	count := decodePartitionCount(values[0])
-	q.partitions.storeCount(txn, tenant, count)
+	q.partitions.raiseCount(tenant, count)
 	return count, nil
 }
 
 // recordPartitionCount raises the stored count of tenant to the configured one.
 func (q *Queue) recordPartitionCount(ctx context.Context, txn Txn, tenant string) error {
-	count := q.PartitionCount(tenant)
-	if count == 1 {
-		return nil
+	if count := q.PartitionCount(tenant); count > 1 && q.partitions.getCommittedCount(tenant) < count {
+		return q.raiseStoredCount(ctx, txn, tenant, count)
 	}
-	if cachedCount, _ := q.partitions.getCount(tenant); cachedCount >= count {
-		return nil
-	}
-	if storedCount, err := q.readPartitionCount(ctx, txn, tenant); err != nil || storedCount >= count {
+	return nil
+}
+
+func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, count int) error {
+	storedCount, err := q.readPartitionCount(ctx, txn, tenant)
+	if err != nil {
 		return err
 	}
-	q.partitions.recordWriter(txn)
-	return txn.Put(q.encodePartitionCountKey(tenant), binary.LittleEndian.AppendUint64(nil, uint64(count)))
+	key := q.encodePartitionCountKey(tenant)
+	if storedCount < count {
+		recordCountWriter(txn, key)
+		return txn.Put(key, binary.LittleEndian.AppendUint64(nil, uint64(count)))
+	}
+	if !mayHaveWrittenCount(txn, key) {
+		q.partitions.raiseCommittedCount(tenant, storedCount)
+	}
+	return nil
 }
 
 // getCachedPartitionCount is like readPartitionCount, but reads once per partitionRefreshInterval,
 // for all tenants together.
 func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
-	count, refreshAt := q.partitions.getCount(tenant)
-	if time.Until(refreshAt) > 0 {
-		return count, nil
-	}
-	// Concurrent claims use the cached counts. They would otherwise all scan the same shard.
-	q.partitions.setRefreshTime(time.Now().Add(partitionRefreshInterval))
-	err := q.loadPartitionCounts(ctx, txn)
-	if err != nil && refreshAt.IsZero() {
-		q.partitions.setRefreshTime(refreshAt)
-	}
-	count, _ = q.partitions.getCount(tenant)
-	return count, err
+	err := q.refreshPartitionCounts(ctx, txn)
+	return q.partitions.getCount(tenant), err
 }
 
-func (q *Queue) loadPartitionCounts(ctx context.Context, txn Txn) error {
+// refreshPartitionCounts loads the counts if that is due. After a failure, it leaves claims as much time
+// as the failure took, so that they continue while the shard of the counts is unreachable.
+func (q *Queue) refreshPartitionCounts(ctx context.Context, txn Txn) error {
+	startedAt := time.Now()
+	isDue, isFirst := q.partitions.startRefresh(startedAt)
+	if !isDue {
+		return nil
+	}
+	q.discoverPartitions(ctx, txn)
+	err := q.scanPartitionCounts(ctx, txn, q.partitions.raiseCount)
+	if err != nil && isFirst {
+		q.partitions.setRefreshTime(time.Time{})
+	} else if err != nil {
+		q.partitions.setRefreshTime(time.Now().Add(min(time.Since(startedAt), partitionRefreshInterval)))
+	}
+	return err
+}
+
+func (q *Queue) scanPartitionCounts(ctx context.Context, txn Txn, visit func(tenant string, count int)) error {
 	prefix := q.encodePartitionCountKey("")
 	for pair, err := range scanPrefix(ctx, txn, prefix) {
 		if err != nil {
 			return err
 		}
-		q.partitions.storeCount(txn, string(pair.Key[len(prefix):]), decodePartitionCount(pair.Value))
+		visit(string(pair.Key[len(prefix):]), decodePartitionCount(pair.Value))
 	}
-	q.partitions.setRefreshTime(time.Now().Add(partitionRefreshInterval))
 	return nil
 }
 

@@ -10,7 +10,8 @@
 // A worker blocks in [Queue.WaitAndClaim]. Every other operation takes a transaction, so it commits
 // together with the application's own writes.
 // It writes each job key that it reads, so its commit needs no validation round. An operation that
-// fails has changed no job, or has rolled the transaction back.
+// fails has changed no job, or has rolled the transaction back. Concurrent operations on one transaction
+// run one at a time, and its commit waits for the one in progress.
 //
 // Operations take the current time as a parameter. Clock skew changes when a job runs, but never
 // lets two workers complete it.
@@ -21,6 +22,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +66,9 @@ type Queue struct {
 	config     Config
 	partitions *partitionCache
 	refresher  partitionRefresher
+	discovery  partitionDiscovery
 
+	meanPayloadSizes  sync.Map // From a tenant to an int, as of its last batch.
 	claimAttemptCount atomic.Int64
 }
 
@@ -82,7 +86,7 @@ func New(config Config) (*Queue, error) {
 		}
 	}
 	config.Partitions = maps.Clone(config.Partitions)
-	return &Queue{config: config, partitions: newPartitionCache()}, nil
+	return &Queue{config: config, partitions: newPartitionCache(), refresher: partitionRefresher{waiterCounts: map[*primakv.Client]int{}}}, nil
 }
 
 // PartitionCount returns the number of partitions of the Ready index of tenant.

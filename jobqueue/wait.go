@@ -37,12 +37,17 @@ func (q *Queue) ClaimAttemptCount() int64 { return q.claimAttemptCount.Load() }
 // anyPartition makes commitClaim choose at random.
 const anyPartition = -1
 
+// updater is the part of [*primakv.Client] that commitClaim uses.
+type updater interface {
+	Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error
+}
+
 // commitClaim also commits if it finds no job, since an invalid entry wakes workers until it is repaired.
-func (q *Queue) commitClaim(callerCtx context.Context, client *primakv.Client, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
+func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(callerCtx))
 	defer cancel()
 	defer context.AfterFunc(callerCtx, func() { time.AfterFunc(claimGracePeriod, cancel) })()
-	err = client.Update(ctx, func(txn *primakv.Txn) error {
+	claim := func(txn *primakv.Txn) error {
 		q.claimAttemptCount.Add(1)
 		storedCount, err := q.getCachedPartitionCount(ctx, txn, tenant)
 		if err != nil {
@@ -55,7 +60,12 @@ func (q *Queue) commitClaim(callerCtx context.Context, client *primakv.Client, t
 			return nil
 		}
 		return err
-	})
+	}
+	// A pause of this process can outlast the snapshot. Should such a claim have committed, RequeueStalled
+	// finds its job, as it does after any stall.
+	for err = client.Update(ctx, claim); errors.Is(err, primakv.ErrTxnTooOld) && callerCtx.Err() == nil; {
+		err = client.Update(ctx, claim)
+	}
 	if err != nil {
 		return nil, errors.Join(callerCtx.Err(), err)
 	}
@@ -65,12 +75,11 @@ func (q *Queue) commitClaim(callerCtx context.Context, client *primakv.Client, t
 // waitForJob returns a partition of tenant that has a due entry.
 func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant string) (int, error) {
 	q.refresher.addWaiter(q, client)
-	defer q.refresher.removeWaiter()
+	defer q.refresher.removeWaiter(client)
 	for {
 		waitCtx, cancel := context.WithCancel(ctx)
 		unsubscribe := q.partitions.afterIncrease(cancel)
-		storedCount, _ := q.partitions.getCount(tenant)
-		prefixes := make([][]byte, max(q.PartitionCount(tenant), storedCount))
+		prefixes := make([][]byte, max(q.PartitionCount(tenant), q.partitions.getCount(tenant)))
 		for partition := range prefixes {
 			prefixes[partition] = q.appendIndexPrefix(nil, Ready, tenant, partition)
 		}
@@ -83,41 +92,57 @@ func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant s
 	}
 }
 
+// minRefreshDelay limits the rate of refreshes that fail at once.
+const minRefreshDelay = 100 * time.Millisecond
+
 // partitionRefresher keeps a partitionCache current while workers wait, and so run no claim that would.
 type partitionRefresher struct {
-	mutex       sync.Mutex
-	client      *primakv.Client // That of the latest waiter.
-	waiterCount int
-	isScheduled bool
+	mutex        sync.Mutex
+	waiterCounts map[*primakv.Client]int // A client without waiters may be closed.
+	isScheduled  bool
 }
 
 func (r *partitionRefresher) addWaiter(q *Queue, client *primakv.Client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.client, r.waiterCount = client, r.waiterCount+1
+	r.waiterCounts[client]++
 	if !r.isScheduled {
 		r.isScheduled = true
-		time.AfterFunc(partitionRefreshInterval, func() { r.refreshCounts(q) })
+		r.scheduleRefresh(q)
 	}
 }
 
-func (r *partitionRefresher) removeWaiter() {
+func (r *partitionRefresher) removeWaiter(client *primakv.Client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.waiterCount--
+	if r.waiterCounts[client]--; r.waiterCounts[client] == 0 {
+		delete(r.waiterCounts, client)
+	}
+}
+
+func (r *partitionRefresher) scheduleRefresh(q *Queue) {
+	time.AfterFunc(max(time.Until(q.partitions.getRefreshTime()), minRefreshDelay), func() { r.refreshCounts(q) })
+}
+
+// chooseClient returns the client of a waiter, or nil, which ends the refreshes until the next waiter.
+func (r *partitionRefresher) chooseClient() *primakv.Client {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for client := range r.waiterCounts {
+		return client
+	}
+	r.isScheduled = false
+	return nil
 }
 
 func (r *partitionRefresher) refreshCounts(q *Queue) {
-	r.mutex.Lock()
-	client, hasWaiters := r.client, r.waiterCount > 0
-	r.isScheduled = hasWaiters
-	r.mutex.Unlock()
-	if !hasWaiters {
+	client := r.chooseClient()
+	if client == nil {
 		return
 	}
-	time.AfterFunc(partitionRefreshInterval, func() { r.refreshCounts(q) })
+	defer r.scheduleRefresh(q)
 	ctx, cancel := context.WithTimeout(context.Background(), partitionRefreshInterval)
 	defer cancel()
 	// The next refresh follows a failed one too.
-	_ = client.View(ctx, func(txn *primakv.Txn) error { return q.loadPartitionCounts(ctx, txn) })
+	_ = client.View(ctx, func(txn *primakv.Txn) error { return q.refreshPartitionCounts(ctx, txn) })
 }

@@ -13,6 +13,8 @@ import (
 // Txn is safe for concurrent use: its methods run one at a time.
 type Txn struct {
 	client *Client
+	// operationMutex precedes mutex. See LockOperation.
+	operationMutex sync.Mutex
 	// runContext is the context of Run, which bounds ID and confirmReads. It is nil for other transactions.
 	runContext context.Context
 	mutex      sync.Mutex
@@ -220,7 +222,10 @@ func (t *Txn) Add(key []byte, delta int64) error {
 }
 
 // Commit implements primakv.Txn.Commit.
-func (t *Txn) Commit(ctx context.Context) error { return t.finish(ctx, t.startCommit) }
+func (t *Txn) Commit(ctx context.Context) error {
+	defer t.LockOperation()()
+	return t.finish(ctx, t.startCommit)
+}
 
 // startCommit requires t.mutex.
 func (t *Txn) startCommit(txn *coordinator.Txn, done func(error)) coordinator.Task {
@@ -240,7 +245,10 @@ func (t *Txn) Rollback(ctx context.Context) error {
 }
 
 // Prepare implements primakv.Txn.Prepare. Prepared returns the result.
-func (t *Txn) Prepare(ctx context.Context) error { return t.finish(ctx, (*coordinator.Txn).Prepare) }
+func (t *Txn) Prepare(ctx context.Context) error {
+	defer t.LockOperation()()
+	return t.finish(ctx, (*coordinator.Txn).Prepare)
+}
 
 // AbandonNextCommit makes the next Commit stop at phase. See coordinator.Txn.Abandon.
 func (t *Txn) AbandonNextCommit(phase coordinator.Phase) {

@@ -1,0 +1,105 @@
+package jobqueue
+
+import (
+	"bytes"
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
+)
+
+// The first version stored no partition count, but left a counter in every partition that it used. Each
+// Queue scans the counters of the partitions above 0 once, and stores the counts that are missing.
+
+const (
+	// discoveryWaitTimeout bounds the delay of a Queue's first claims. The scan needs every shard.
+	discoveryWaitTimeout = time.Second
+	discoveryTimeout     = time.Minute
+)
+
+type partitionDiscovery struct {
+	mutex     sync.Mutex
+	isStarted bool            // False again after a failure.
+	firstWait context.Context // Ends with the first attempt, or after discoveryWaitTimeout.
+}
+
+// discoverPartitions starts the scan unless it runs or has succeeded. The scan has transactions of its
+// own, since a read of counters would make txn conflict. Only a *primakv.Txn has a client for them.
+func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
+	if own, ok := txn.(*primakv.Txn); ok {
+		select {
+		case <-q.startDiscovery((*primakv.Client)((*client.Txn)(own).GetClient())).Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (q *Queue) startDiscovery(cluster *primakv.Client) (firstWait context.Context) {
+	d := &q.discovery
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isStarted {
+		return d.firstWait
+	}
+	wait, endWait := context.WithTimeout(context.Background(), discoveryWaitTimeout)
+	if d.isStarted = true; d.firstWait == nil {
+		d.firstWait = wait
+	}
+	go func() {
+		defer endWait()
+		err := q.storeMissingCounts(cluster)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.isStarted = err == nil
+	}()
+	return d.firstWait
+}
+
+func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
+	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
+	defer cancel()
+	missingCounts := map[string]int{}
+	err := cluster.View(ctx, func(txn *primakv.Txn) error {
+		clear(missingCounts)
+		tag := q.config.Prefix + "{" + string(kindCounter)
+		for pair, err := range txn.Scan(ctx, []byte(tag+"1"), primakv.PrefixEnd([]byte(tag+"9")), primakv.ScanOptions{KeysOnly: true}) {
+			if err != nil {
+				return err
+			}
+			if tenant, partition, ok := decodeCounterKey(pair.Key[len(tag):]); ok {
+				missingCounts[tenant] = max(missingCounts[tenant], partition+1)
+			}
+		}
+		if len(missingCounts) == 0 {
+			return nil
+		}
+		return q.scanPartitionCounts(ctx, txn, func(tenant string, storedCount int) {
+			if storedCount >= missingCounts[tenant] {
+				delete(missingCounts, tenant)
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	for tenant, count := range missingCounts {
+		q.partitions.raiseCount(tenant, count)
+	}
+	for tenant, count := range missingCounts {
+		if err := cluster.Update(ctx, func(txn *primakv.Txn) error { return q.raiseStoredCount(ctx, txn, tenant, count) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeCounterKey decodes PARTITION ":" TENANT "}" STATE. It returns false for another queue's key.
+func decodeCounterKey(suffix []byte) (tenant string, partition int, ok bool) {
+	digits, rest, _ := bytes.Cut(suffix, []byte(":"))
+	name, kind, _ := bytes.Cut(rest, []byte("}"))
+	partition, err := strconv.Atoi(string(digits))
+	return string(name), partition, err == nil && partition < MaxPartitionCount && len(name) > 0 && len(kind) == 1
+}
