@@ -40,8 +40,9 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	}
 	examined, remainder := splitRange(scan.Range, pause.Resume, scan.Reverse)
 	if scan.SkipLocked {
-		if remainder == nil {
-			entries, remainder = l.mergeReleasedPuts(scan, entries)
+		var boundary []byte
+		if entries, boundary = l.mergeReleasedPuts(scan, examined, entries); boundary != nil {
+			_, remainder = splitRange(scan.Range, boundary, scan.Reverse)
 		}
 		l.reserveEntries(entries, scan.owner)
 		if len(entries) == 0 && remainder == nil {
@@ -120,12 +121,13 @@ func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange)
 	return nil
 }
 
-// mergeReleasedPuts completes the last page of a skip-locked scan with the puts whose Finalize is not
+// mergeReleasedPuts completes a page of a skip-locked scan with the puts in examined whose Finalize is not
 // applied yet, so that a worker finds the job whose enqueue was just acknowledged. Waiting for them
-// instead would make every waiting scan start again after each one. See journal/watches.md.
-func (l *leader) mergeReleasedPuts(scan scanQuery, stored []*wire.KeyValue) (entries []*wire.KeyValue, remainder *wire.KeyRange) {
+// instead would make every waiting scan start again after each one. See journal/watches.md. boundary is
+// the new end of the page, or nil if that stays.
+func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stored []*wire.KeyValue) (entries []*wire.KeyValue, boundary []byte) {
 	entries = stored
-	for held := range l.locks.iterateReleasedPuts(scan.Range.GetStart(), scan.Range.GetEnd()) {
+	for held := range l.locks.iterateReleasedPuts(examined.GetStart(), examined.GetEnd()) {
 		if l.isFreeReleasedPut(held, scan.ts, scan.owner) {
 			entry := &wire.KeyValue{Key: held.mutation.Key}
 			if entries = append(entries, entry); !scan.KeysOnly {
@@ -143,8 +145,7 @@ func (l *leader) mergeReleasedPuts(scan scanQuery, stored []*wire.KeyValue) (ent
 	size := 0
 	for index, entry := range entries {
 		if size += len(entry.Key) + len(entry.Value); isPageFull(scan, index+1, size) {
-			_, remainder = splitRange(scan.Range, getBoundaryAfter(scan, entry.Key), scan.Reverse)
-			return entries[:index+1], remainder
+			return entries[:index+1], getBoundaryAfter(scan, entry.Key)
 		}
 	}
 	return entries, nil

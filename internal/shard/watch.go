@@ -32,10 +32,19 @@ type watchTable struct {
 	ranges    *interval.SearchTree[*watchedRange, string] // Invariant: each has a waiting watch.
 	offers    btree.Map[string, *watch]                   // The entries that have just fired a watch.
 	byteCount int                                         // Of the watches in all sessions.
+	// addedCount is the number of watches so far.
+	addedCount uint64
+	// dueChecks holds the ranges with a nextDueCheckAt, earliest first. A timer cannot be cancelled, so it
+	// refers to no range, which it would keep in memory.
+	dueChecks  *btree.BTreeG[*watchedRange]
+	dueTimerAt time.Duration // The time of the earliest pending timer, or 0.
 }
 
 func newWatchTable() watchTable {
-	return watchTable{sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare)}
+	return watchTable{
+		sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare),
+		dueChecks: btree.NewBTreeG(isDueCheckEarlier),
+	}
 }
 
 // watchedRange holds the waiting watches of the range [start, end).
@@ -44,12 +53,13 @@ type watchedRange struct {
 	waiting         [wire.WatchKind_WATCH_DUE_ENTRY + 1]list.List // Of *watch, per kind and oldest first.
 	waitingCount    int
 	isOfferDeferred bool
-	nextDueCheckAt  time.Duration // The time of the earliest pending timer, or 0.
+	nextDueCheckAt  time.Duration // 0 unless the range is in watchTable.dueChecks.
 }
 
 // watch stays in its session while it waits, and then while its offer lasts.
 type watch struct {
 	id          uint64
+	order       uint64 // Lower for an older watch of the same leader.
 	kind        wire.WatchKind
 	afterTS     keyspace.Timestamp
 	clockOrigin time.Duration
@@ -80,7 +90,8 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 		return
 	}
 	watched := l.watches.findOrAddRange(string(added.Range.GetStart()), cmp.Or(string(added.Range.GetEnd()), unboundedEnd))
-	w := &watch{id: added.Id, kind: added.Kind, afterTS: added.AfterTs, clockOrigin: time.Duration(added.ClockOrigin), session: session, watched: watched}
+	l.watches.addedCount++
+	w := &watch{id: added.Id, order: l.watches.addedCount, kind: added.Kind, afterTS: added.AfterTs, clockOrigin: time.Duration(added.ClockOrigin), session: session, watched: watched}
 	w.element, session.watches[w.id] = watched.waiting[w.kind].PushBack(w), w
 	watched.waitingCount++
 	l.watches.byteCount += w.getSize()
@@ -135,6 +146,7 @@ func (t *watchTable) stopWaiting(w *watch) {
 	w.element = nil
 	if w.watched.waitingCount--; w.watched.waitingCount == 0 {
 		_ = t.ranges.Delete(w.watched.start, w.watched.end) // Fails only as Insert does.
+		t.cancelDueCheck(w.watched)
 	}
 }
 
@@ -172,16 +184,24 @@ func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) {
 	if l.watches.byteCount == 0 {
 		return
 	}
-	ranges, _ := l.watches.ranges.AllIntersections(key, key)
-	for _, watched := range ranges {
-		if key == watched.end { // The tree's intervals are closed.
-			continue
-		}
+	for watched := range l.watches.iterateRanges(key) {
 		l.deferOffers(watched)
 		for w := range watched.iterateWaiting(wire.WatchKind_WATCH_CHANGE) {
 			if commitTS > w.afterTS {
 				l.fireWatch(w)
 				l.removeWatch(w)
+			}
+		}
+	}
+}
+
+// iterateRanges yields the ranges that contain key. The consumer may remove any watch.
+func (t *watchTable) iterateRanges(key string) iter.Seq[*watchedRange] {
+	return func(yield func(*watchedRange) bool) {
+		ranges, _ := t.ranges.AllIntersections(key, key)
+		for _, watched := range ranges {
+			if key != watched.end && !yield(watched) { // The tree's intervals are closed.
+				return
 			}
 		}
 	}

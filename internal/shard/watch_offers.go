@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -61,6 +62,11 @@ func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
 	if w == nil {
 		return false
 	}
+	for overlapping := range l.watches.iterateRanges(aliasKey(key)) {
+		if overlapping != watched {
+			w = selectOlder(w, l.findAcceptingWatch(overlapping, key))
+		}
+	}
 	l.fireWatch(w)
 	w.offeredKey = string(key)
 	l.watches.offers.Set(w.offeredKey, w)
@@ -102,9 +108,22 @@ func (l *leader) isFree(key []byte) bool {
 // returns nil and schedules the next check.
 func (l *leader) findAcceptingWatch(watched *watchedRange, key []byte) *watch {
 	for w := range watched.iterateWaiting(wire.WatchKind_WATCH_ENTRY) {
-		return w
+		return selectOlder(w, l.findDueWatch(watched, key))
 	}
-	if !watched.awaitsEntry() {
+	return l.findDueWatch(watched, key)
+}
+
+// selectOlder returns w if other is nil.
+func selectOlder(w, other *watch) *watch {
+	if other != nil && other.order < w.order {
+		return other
+	}
+	return w
+}
+
+// findDueWatch is findAcceptingWatch for the watches of due entries.
+func (l *leader) findDueWatch(watched *watchedRange, key []byte) *watch {
+	if watched.waiting[wire.WatchKind_WATCH_DUE_ENTRY].Len() == 0 {
 		return nil
 	}
 	var encodedTime [8]byte
@@ -120,16 +139,49 @@ func (l *leader) findAcceptingWatch(watched *watchedRange, key []byte) *watch {
 	return nil
 }
 
+func isDueCheckEarlier(a, b *watchedRange) bool {
+	return cmp.Or(cmp.Compare(a.nextDueCheckAt, b.nextDueCheckAt), cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) < 0
+}
+
 func (l *leader) scheduleDueCheck(watched *watchedRange, delay time.Duration) {
 	checkAt := l.config.Loop.Now() + delay
 	if watched.nextDueCheckAt != 0 && watched.nextDueCheckAt <= checkAt {
 		return
 	}
+	l.watches.cancelDueCheck(watched)
 	watched.nextDueCheckAt = checkAt
-	l.config.Loop.After(delay, func() {
-		if watched.nextDueCheckAt == checkAt {
-			watched.nextDueCheckAt = 0
-			l.deferOffers(watched)
+	l.watches.dueChecks.Set(watched)
+	l.startDueTimer(checkAt)
+}
+
+func (t *watchTable) cancelDueCheck(watched *watchedRange) {
+	if watched.nextDueCheckAt != 0 {
+		t.dueChecks.Delete(watched)
+		watched.nextDueCheckAt = 0
+	}
+}
+
+// startDueTimer makes runDueChecks run at checkAt or earlier.
+func (l *leader) startDueTimer(checkAt time.Duration) {
+	if l.watches.dueTimerAt != 0 && l.watches.dueTimerAt <= checkAt {
+		return
+	}
+	l.watches.dueTimerAt = checkAt
+	l.config.Loop.After(checkAt-l.config.Loop.Now(), func() {
+		if l.isCurrent() && l.watches.dueTimerAt == checkAt {
+			l.watches.dueTimerAt = 0
+			l.runDueChecks()
 		}
 	})
+}
+
+func (l *leader) runDueChecks() {
+	for watched, exists := l.watches.dueChecks.Min(); exists; watched, exists = l.watches.dueChecks.Min() {
+		if watched.nextDueCheckAt > l.config.Loop.Now() {
+			l.startDueTimer(watched.nextDueCheckAt)
+			return
+		}
+		l.watches.cancelDueCheck(watched)
+		l.deferOffers(watched)
+	}
 }
