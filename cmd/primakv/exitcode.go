@@ -44,7 +44,7 @@ func newUsageError(format string, arguments ...any) error {
 }
 
 // getExitCode classifies a non-nil err. The order of the cases matters: an unknown outcome can wrap
-// the timeout that caused it, and a timeout can wrap the conflict of the last attempt.
+// the timeout that caused it, and a timeout can wrap the abort that it caused or the last attempt's conflict.
 func getExitCode(err error) int {
 	switch {
 	case errors.Is(err, primakv.ErrOutcomeUnknown):
@@ -56,11 +56,13 @@ func getExitCode(err error) int {
 		return exitUsage
 	case errors.Is(err, primakv.ErrNotFound):
 		return exitNotFound
+	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, primakv.ErrConflict):
+		return exitUnavailable
 	case errors.Is(err, primakv.ErrConflict), errors.Is(err, primakv.ErrTxnAborted), errors.Is(err, primakv.ErrTxnCommitted),
 		errors.Is(err, primakv.ErrConditionFailed):
 		return exitConflict
 	case errors.Is(err, primakv.ErrUnavailable), errors.Is(err, primakv.ErrOverloaded),
-		errors.Is(err, primakv.ErrCleanupPending), errors.Is(err, context.DeadlineExceeded),
+		errors.Is(err, primakv.ErrCleanupPending),
 		errors.Is(err, admin.ErrUnavailable), errors.Is(err, admin.ErrNotInitialized):
 		return exitUnavailable
 	default:
