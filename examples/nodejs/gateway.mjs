@@ -37,9 +37,14 @@ export class Gateway {
   }
 
   /** Sends request, and repeats it on the next node until one answers. */
-  async callMethod(method, request) {
-    const body = JSON.stringify(request);
+  callMethod(method, request) {
+    return this.repeatCall(method, () => request);
+  }
+
+  /** Like callMethod, with a new result of buildRequest() for each attempt. */
+  async repeatCall(method, buildRequest) {
     for (;;) {
+      const body = JSON.stringify(buildRequest());
       // A missing response is equivalent to the code "unavailable".
       const { response, content } = await postJSON(new URL(method, this.#urls[this.#urlIndex]), body).catch(() => ({}));
       if (response) {

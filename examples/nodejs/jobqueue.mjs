@@ -86,7 +86,7 @@ export class Queue {
   /** Stores a ready job with a random ID, and returns it. */
   async enqueueJob(payload, { readyAt = 0n, deadline = 0n, maxAttempts = 0 } = {}) {
     await this.#refreshPartitionCount();
-    readyAt ||= this.#advanceSequence();
+    readyAt ||= readClock();
     const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
     const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
     const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
@@ -142,11 +142,16 @@ export class Queue {
   async #waitForJob() {
     for (;;) {
       await this.#refreshPartitionCount();
-      const nowNs = String(readClock());
-      const watches = Array.from({ length: this.#partitionCount }, (_, partition) => ({ prefix: this.#formatReadyPrefix(partition), nowNs }));
-      const { fired, index } = await this.#gateway.callMethod("Wait", { watches, timeoutMs: partitionRefreshMs });
+      const { fired, index } = await this.#gateway.repeatCall("Wait", () => this.#buildWait());
       if (fired) return index;
     }
+  }
+
+  /** Returns a Wait request with the current time, which ends when the partition count expires. */
+  #buildWait() {
+    const nowNs = String(readClock());
+    const watches = Array.from({ length: this.#partitionCount }, (_, partition) => ({ prefix: this.#formatReadyPrefix(partition), nowNs }));
+    return { watches, timeoutMs: 1 + Math.max(0, Math.floor(this.#partitionRefreshTime - performance.now())) };
   }
 
   /** Returns undefined if no entry is due, or if the first one was invalid or its job has expired. */

@@ -35,8 +35,12 @@ class Gateway:
 
     def call_method(self, method, request):
         """Sends request, and repeats it on the next node until one answers."""
-        body = json.dumps(request).encode()
+        return self.repeat_call(method, lambda: request)
+
+    def repeat_call(self, method, build_request):
+        """Like call_method, with a new result of build_request() for each attempt."""
         while True:
+            body = json.dumps(build_request()).encode()
             connection = self._connections[0]
             try:
                 connection.request("POST", f"/primakv.gateway.v1.Gateway/{method}", body, {"Content-Type": "application/json"})

@@ -104,7 +104,7 @@ class Queue:
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
         """Stores a ready job with a random ID, and returns it."""
         self._refresh_partition_count()
-        job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or self._advance_sequence(), deadline, 0, self._tenant, payload)
+        job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or time.time_ns(), deadline, 0, self._tenant, payload)
         record = build_put(self._encode_job_key(job.id), encode_job(job), expectAbsent=True)
         self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id)])
         return job
@@ -156,13 +156,17 @@ class Queue:
         """Returns a partition that has a due entry."""
         while True:
             self._refresh_partition_count()
-            watches = [
-                {"prefixBytes": encode_base64(self._encode_ready_prefix(partition)), "nowNs": str(time.time_ns())}
-                for partition in range(self._partition_count)
-            ]
-            reply = self._gateway.call_method("Wait", {"watches": watches, "timeoutMs": PARTITION_REFRESH_SECONDS * 1000})
+            reply = self._gateway.repeat_call("Wait", self._build_wait)
             if reply["fired"]:
                 return reply["index"]
+
+    def _build_wait(self):
+        """Returns a Wait request with the current time, which ends when the partition count expires."""
+        watches = [
+            {"prefixBytes": encode_base64(self._encode_ready_prefix(partition)), "nowNs": str(time.time_ns())}
+            for partition in range(self._partition_count)
+        ]
+        return {"watches": watches, "timeoutMs": 1 + max(0, int((self._partition_refresh_time - time.monotonic()) * 1000))}
 
     def _claim_job(self, txn, partition):
         """Returns None if no entry is due, or if the first one was invalid or its job has expired."""

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+func TestExampleWorkersServeTheHighestPartitionCount(t *testing.T) {
+	runForEachExample(t, func(t *testing.T, queue sharedQueue, startWorker func() exampleWorker) {
+		var err error
+		queue.Queue, err = jobqueue.New(jobqueue.Config{
+			Prefix: queuePrefix, LeaseDuration: time.Minute, Partitions: map[string]int{queueTenant: jobqueue.MaxPartitionCount},
+		})
+		require.NoError(t, err)
+		queue.enqueueJob(jobqueue.Job{Payload: []byte(`["found"]`)})
+		startWorker().waitForOutput("found")
+	})
+}
+
+func TestExampleWorkersRepeatWaitWithTheCurrentTime(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 300 * time.Millisecond
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			skipUnlessInstalled(t, interpreter)
+			waits := make(chan *gateway.WaitRequest, 2)
+			node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set("Content-Type", "application/json")
+				body, _ := io.ReadAll(request.Body)
+				if wait := new(gateway.WaitRequest); path.Base(request.URL.Path) == "Wait" && protojson.Unmarshal(body, wait) == nil {
+					select {
+					case waits <- wait:
+					default:
+					}
+					time.Sleep(outageDuration)
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+				_, _ = io.WriteString(writer, map[string]string{
+					"Read": `{"entries": [{}]}`, "Scan": `{"entries": []}`, "Wait": `{"code": "unavailable"}`,
+				}[path.Base(request.URL.Path)])
+			}))
+			t.Cleanup(node.Close)
+			startExampleWorker(newCLI(t), interpreter, "run", []string{node.Listener.Addr().String()})
+			waitUntil(t, "the worker has repeated its Wait", func() bool { return len(waits) == 2 })
+			first, second := <-waits, <-waits
+			require.Greater(t, second.Watches[0].NowNs-first.Watches[0].NowNs, int64(outageDuration/2))
+			require.Less(t, second.TimeoutMs, first.TimeoutMs, "a Wait ends when the partition count expires")
+		})
+	}
+}
+
+// Each script enqueues one job while its clock is an hour ahead, and one after the correction.
+var clockStepScripts = map[string][]string{
+	"python3": {"-B", "-c", `
+import sys, time
+sys.path.insert(0, "../../examples/python")
+import gateway, jobqueue
+queue, read_clock = jobqueue.Queue(gateway.Gateway(sys.argv[3:]), *sys.argv[1:3]), time.time_ns
+time.time_ns = lambda: read_clock() + 3600 * 10**9
+queue.enqueue_job(b"early")
+time.time_ns = read_clock
+queue.enqueue_job(b"corrected")`},
+	"node": {"--input-type=module", "-e", `
+import { Gateway } from "../../examples/nodejs/gateway.mjs";
+import { Queue } from "../../examples/nodejs/jobqueue.mjs";
+const [queue, readClock] = [new Queue(new Gateway(process.argv.slice(3)), ...process.argv.slice(1, 3)), Date.now];
+Date.now = () => readClock() + 3_600_000;
+await queue.enqueueJob(Buffer.from("early"));
+Date.now = readClock;
+await queue.enqueueJob(Buffer.from("corrected"));`},
+}
+
+func TestExampleProducersFollowABackwardClockStep(t *testing.T) {
+	t.Parallel()
+	for interpreter, script := range clockStepScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			skipUnlessInstalled(t, interpreter)
+			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1})
+			produced := cli.startProgram(interpreter, append(script, queuePrefix, queueTenant, cluster.Endpoints()[0])...).wait()
+			require.Zero(t, produced.exitCode, produced)
+			queue, isDue := openSharedQueue(t, cluster.Endpoints()), map[string]bool{}
+			queue.requireCommit(func(txn *primakv.Txn) error {
+				for _, job := range collectValues(t, queue.ListJobs(t.Context(), txn, nil)) {
+					isDue[string(job.Payload)] = !job.ReadyAt.After(time.Now())
+				}
+				return nil
+			})
+			require.Equal(t, map[string]bool{"early": false, "corrected": true}, isDue)
+		})
+	}
+}
