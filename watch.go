@@ -33,19 +33,11 @@ func (w *Watch) Wait(ctx context.Context) error { return w.txn.unwrap().WaitForC
 // Each entry wakes one waiter among all clients, the oldest first, and another every 500 ms until a
 // transaction takes it. Another worker may get there first. It fails as [Watch.Wait] does.
 func (c *Client) WaitForEntry(ctx context.Context, prefixes ...[]byte) (int, error) {
-	return c.waitForEntry(ctx, prefixes, 0)
+	return c.unwrap().WaitForEntry(ctx, prefixes, 0)
 }
 
 // WaitForDueEntry is like WaitForEntry for keys in which a time follows the prefix, as Unix nanoseconds
 // in 8 big-endian bytes. An entry counts once this process's clock has reached its time.
 func (c *Client) WaitForDueEntry(ctx context.Context, prefixes ...[]byte) (int, error) {
-	return c.waitForEntry(ctx, prefixes, time.Now().UnixNano())
-}
-
-func (c *Client) waitForEntry(ctx context.Context, prefixes [][]byte, now int64) (int, error) {
-	conditions := make([]coordinator.WatchCondition, len(prefixes))
-	for index, prefix := range prefixes {
-		conditions[index] = coordinator.NewPrefixCondition(prefix, now)
-	}
-	return c.unwrap().Wait(ctx, conditions)
+	return c.unwrap().WaitForDueEntry(ctx, prefixes, func() int64 { return time.Now().UnixNano() })
 }

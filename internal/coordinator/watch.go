@@ -36,11 +36,22 @@ func (w WatchCondition) check() error {
 	return w.Range.check()
 }
 
+// NoCondition is the result of a wait that has expired.
+const NoCondition = -1
+
+// WaitTask is a call of Wait.
+type WaitTask interface {
+	Task
+	// Expire ends the wait with NoCondition, once every leader has confirmed that its watches have not fired.
+	Expire()
+}
+
 // watchTask is one call of Wait.
 type watchTask struct {
 	*Coordinator
-	watches []*shardWatch
-	done    func(index int, err error) // Nil once called.
+	watches          []*shardWatch
+	done             func(index int, err error) // Nil once called.
+	unconfirmedCount int                        // Of watches, after Expire.
 }
 
 // shardWatch is one shard's part of a condition.
@@ -53,7 +64,7 @@ type shardWatch struct {
 
 // Wait calls done with the index of one of conditions that holds or did hold, or spuriously. It lasts
 // through leader changes and outages, and copies conditions.
-func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err error)) Task {
+func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err error)) WaitTask {
 	var err error
 	if len(conditions) == 0 {
 		err = fmt.Errorf("%w: there is no range to wait for", ErrInvalidArgument)
@@ -65,7 +76,7 @@ func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err
 	}
 	if err != nil {
 		done(0, err)
-		return finishedTask{}
+		return &watchTask{Coordinator: c}
 	}
 	task := &watchTask{Coordinator: c, done: done}
 	c.loop.Post(func() {
@@ -100,6 +111,24 @@ func (t *watchTask) addCondition(index int, condition WatchCondition) {
 
 // Cancel implements Task.
 func (t *watchTask) Cancel(cause error) { t.loop.Post(func() { t.finish(0, cause) }) }
+
+// Expire implements WaitTask.
+func (t *watchTask) Expire() {
+	t.loop.Post(func() {
+		if t.done != nil {
+			t.unconfirmedCount = len(t.watches)
+			for _, w := range t.watches {
+				w.session.requestConfirmation(w)
+			}
+		}
+	})
+}
+
+func (t *watchTask) confirmWatch() {
+	if t.unconfirmedCount--; t.unconfirmedCount == 0 {
+		t.finish(NoCondition, nil)
+	}
+}
 
 func (t *watchTask) finish(index int, err error) {
 	if done := t.done; done != nil {

@@ -25,6 +25,8 @@ type watchSession struct {
 	shard   keyspace.GroupID
 	watches btree.Map[uint64, *shardWatch] // Those that have neither fired nor been removed, by ID.
 	lastID  uint64
+	// unconfirmed holds those of watches whose task has expired, until a response shows that the leader has them.
+	unconfirmed btree.Map[uint64, *shardWatch]
 
 	remote         remoteSession
 	failureCount   int // Since the last response.
@@ -71,7 +73,21 @@ func (s *watchSession) addWatch(added *shardWatch) {
 	s.deferSend()
 }
 
+func (s *watchSession) requestConfirmation(w *shardWatch) {
+	s.unconfirmed.Set(w.watch.Id, w)
+	s.deferSend()
+}
+
+// confirmWatches confirms the watches up to lastID.
+func (s *watchSession) confirmWatches(lastID uint64) {
+	for id, w, exists := s.unconfirmed.Min(); exists && id <= lastID; id, w, exists = s.unconfirmed.Min() {
+		s.unconfirmed.Delete(id)
+		w.task.confirmWatch()
+	}
+}
+
 func (s *watchSession) removeWatch(id uint64) {
+	s.unconfirmed.Delete(id)
 	if _, exists := s.watches.Delete(id); exists && id <= s.remote.sentID {
 		s.remote.removedIDs = append(s.remote.removedIDs, id)
 		s.deferSend()
@@ -88,26 +104,29 @@ func (s *watchSession) deferSend() {
 	}
 }
 
-// send passes all changes to the leader, and keeps a poll pending while there is a watch.
+// send passes all changes to the leader, and keeps a poll pending while there is a watch. For a confirmation,
+// it sends a second poll, at which the leader answers the first.
 func (s *watchSession) send() {
 	for remote := &s.remote; !remote.isOpening; {
-		body := &wire.WatchRequest{RemovedIds: remote.removedIDs}
+		body, earlierID := &wire.WatchRequest{RemovedIds: remote.removedIDs}, remote.sentID
 		s.watches.Ascend(remote.sentID+1, func(id uint64, w *shardWatch) bool {
 			body.Added, remote.sentID = append(body.Added, &w.watch), id
 			return len(body.Added) < maxRequestKeyCount
 		})
 		switch hasChanges := len(body.Added)+len(body.RemovedIds) > 0; {
-		case !hasChanges && remote.pendingCount > 0:
+		case !hasChanges && remote.pendingCount > min(s.unconfirmed.Len(), 1):
 			return
 		case !hasChanges && s.watches.Len() == 0:
 			*remote = remoteSession{} // The leader drops a session that does not poll.
 			return
 		}
-		s.poll(body)
+		s.poll(body, earlierID)
 	}
 }
 
-func (s *watchSession) poll(body *wire.WatchRequest) {
+// poll sends body. Its response confirms the watches up to earlierID, which earlier requests have added. The
+// leader may answer the request that adds a watch before it has examined the range.
+func (s *watchSession) poll(body *wire.WatchRequest, earlierID uint64) {
 	remote := &s.remote
 	if remote.id == 0 {
 		remote.id = s.loop.Rand().Uint64() | 1
@@ -123,6 +142,7 @@ func (s *watchSession) poll(body *wire.WatchRequest) {
 			if refusedIDs := response.GetWatch().GetRefusedIds(); len(refusedIDs) > 0 {
 				s.finishWatches(refusedIDs, fmt.Errorf("%w: shard %d has too many watches", ErrOverloaded, s.shard))
 			}
+			s.confirmWatches(earlierID)
 			s.deferSend()
 		case response.Error.Code == wire.ErrorCode_NOT_LEADER || response.Error.Code == wire.ErrorCode_UNAVAILABLE:
 			s.reopen()

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 )
 
 const (
-	maxWatchCount      = 1024
+	maxWatchCount      = 10_000 // One for each partition of a job queue's tenant.
 	defaultWaitTimeout = 30 * time.Second
 	// maxWaitTimeout leaves time for the response within transferTimeout.
 	maxWaitTimeout = 50 * time.Second
@@ -51,10 +50,8 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	// Idle workers would otherwise exhaust the budget of the commits that wake them.
 	ctx.Value(reservationKey{}).(*bufferbudget.Reservation).Release()
 
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	index, err := cluster.Wait(ctx, conditions)
-	if errors.Is(err, context.DeadlineExceeded) {
+	index, err := cluster.WaitWithTimeout(ctx, conditions, timeout)
+	if index == coordinator.NoCondition {
 		return &api.WaitResponse{}, nil
 	}
 	return &api.WaitResponse{Fired: true, Index: uint32(index)}, err
