@@ -58,6 +58,47 @@ func TestConditionSeesValueAboveSnapshotUnlessKeyWasRead(t *testing.T) {
 	f.expectValues(keys, []byte("d"))
 }
 
+// TestValueErrorNeedsCurrentReads commits source and mirror between a read of source and a write that mirror then refuses.
+func TestValueErrorNeedsCurrentReads(t *testing.T) {
+	reads := map[string]func(f fixture, txn *primakv.Txn, source []byte) error{
+		"Get": func(f fixture, txn *primakv.Txn, source []byte) error {
+			_, err := txn.BatchGet(f.ctx, [][]byte{source})
+			return err
+		},
+		"Get and Put": func(f fixture, txn *primakv.Txn, source []byte) error {
+			_, err := txn.BatchGet(f.ctx, [][]byte{source})
+			return errors.Join(err, txn.Put(source, nil))
+		},
+		"Scan": func(f fixture, txn *primakv.Txn, source []byte) error {
+			f.scanKeys(txn, source, primakv.ScanOptions{})
+			return nil
+		},
+	}
+	writes := map[error]func(txn *primakv.Txn, mirror []byte) error{
+		primakv.ErrConditionFailed: func(txn *primakv.Txn, mirror []byte) error { return txn.PutIf(mirror, nil, nil) },
+		primakv.ErrNotInteger:      func(txn *primakv.Txn, mirror []byte) error { return txn.Add(mirror, 1) },
+	}
+	for name, read := range reads {
+		for valueErr, write := range writes {
+			t.Run(name+" and "+valueErr.Error(), func(t *testing.T) {
+				for _, mirrorTag := range []string{"{a}", "{b}", "{c}"} { // The shard of source, and others.
+					f := newFixture(t)
+					source, mirror := f.makeKey("{a}source"), f.makeKey(mirrorTag+"mirror")
+					outdated := f.begin(longTTL)
+					require.NoError(t, errors.Join(read(f, outdated, source), write(outdated, mirror)))
+					f.write([][]byte{source, mirror}, "text")
+					require.ErrorIs(t, outdated.Commit(f.ctx), primakv.ErrConflict)
+
+					require.ErrorIs(t, client.Update(f.ctx, func(txn *primakv.Txn) error {
+						return errors.Join(read(f, txn, source), write(txn, mirror))
+					}), valueErr)
+					f.expectValues([][]byte{source, mirror}, []byte("text"))
+				}
+			})
+		}
+	}
+}
+
 func TestConditionsCombineWithOwnWrites(t *testing.T) {
 	f := newFixture(t)
 	key, counter, txn := f.makeKey("key"), f.makeKey("counter"), f.begin()

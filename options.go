@@ -10,7 +10,8 @@ import (
 type Isolation int
 
 const (
-	// Serializable commits only if everything that was read is still current. It is the default.
+	// Serializable commits writes only if everything that was read is still current: no change of it was
+	// acknowledged before the call of Commit or Prepare. It is the default.
 	Serializable Isolation = iota
 	// Snapshot checks only the keys that are put or deleted, and so permits write skew.
 	Snapshot

@@ -11,7 +11,7 @@ import (
 )
 
 // commit is the commit path of one transaction, on the loop. Its steps follow in this file in the
-// order in which they run. abort.go handles their failures.
+// order in which they run. validation.go checks the reads, and abort.go handles failures.
 type commit struct {
 	*Coordinator
 	txn          *Txn
@@ -25,13 +25,14 @@ type commit struct {
 	// isShared means that somebody else may send Commit, so only the primary can report an abort.
 	isShared bool
 	// ownsRecord means that the primary record is known to have this commit's digest.
-	ownsRecord    bool
-	isStopped     bool // No further step may start. Late responses are ignored.
-	isCommitSent  bool
-	hasOldStartTS bool               // StartTS was issued before the transaction began. See chooseStartTS.
-	sentCount     int                // The participants with isSent.
-	pendingCount  int                // The unanswered requests of the current step.
-	minCommitTS   keyspace.Timestamp // The highest bound in the prewrite responses.
+	ownsRecord      bool
+	isStopped       bool // No further step may start. Late responses are ignored.
+	isCommitSent    bool
+	hasValueFailure bool               // See confirmValueFailure. pendingCount then never reaches 0.
+	hasOldStartTS   bool               // StartTS was issued before the transaction began. See chooseStartTS.
+	sentCount       int                // The participants with isSent.
+	pendingCount    int                // The unanswered requests of the current step.
+	minCommitTS     keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	node            listNode[commit]
 	ttl             time.Duration
@@ -94,11 +95,14 @@ func (m *commit) callInStep(request *wire.Request, nextStep func()) {
 
 // countResponse reports whether response completes the current step. An error fails the commit.
 func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) bool {
-	if response.Error != nil {
-		m.fail(convertError(shard, response.Error))
-		return false
+	switch failure := response.Error; {
+	case failure == nil:
+		m.pendingCount--
+	case isValueFailure(failure):
+		m.confirmValueFailure(shard, failure)
+	default:
+		m.fail(convertError(shard, failure))
 	}
-	m.pendingCount--
 	return m.pendingCount == 0
 }
 
@@ -115,7 +119,7 @@ func (m *commit) prewrite() {
 	case m.lastPhase == AfterPartialPrewrite:
 		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
 	}
-	if m.hasOldStartTS && m.sentCount == 0 {
+	if (m.hasOldStartTS || len(m.validations) > 0) && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
 	for index := range count {
@@ -186,10 +190,8 @@ func (m *commit) completePrewrites() {
 //
 // minCommitTS qualifies, and lies between an issued timestamp and the next, so every transaction
 // that begins later starts above it. Once that gap is used up, the oracle issues the timestamp.
-// It also does for a commit that only validates, which must detect every write acknowledged before it.
 func (m *commit) chooseCommitTS() {
-	onlyValidates := m.txn.keys.writeCount == 0 && len(m.validations) > 0
-	if m.minCommitTS%keyspace.TimestampStep != 0 && !onlyValidates {
+	if m.minCommitTS%keyspace.TimestampStep != 0 {
 		m.validate(m.minCommitTS)
 		return
 	}
@@ -209,11 +211,12 @@ func (m *commit) validate(commitTS keyspace.Timestamp) {
 		m.commitPrimary(commitTS)
 		return
 	}
-	nextStep := func() { m.commitPrimary(commitTS) }
-	for _, v := range m.validations {
-		v.body.CommitTs = commitTS
-		m.callInStep(&wire.Request{Group: v.shard, Body: &wire.Request_Validate{Validate: v.body}}, nextStep)
-	}
+	m.pendingCount++
+	step := &checkStep{commit: m, commitTS: commitTS, unsent: m.validations, nextStep: func() {
+		m.pendingCount--
+		m.commitPrimary(commitTS)
+	}}
+	step.sendValidations()
 }
 
 func (m *commit) commitPrimary(commitTS keyspace.Timestamp) {

@@ -28,11 +28,14 @@ func TestCommitPath(t *testing.T) {
 	require.Equal(t, [][]byte{lowKey, key2}, [][]byte{second.Mutations[0].Key, second.Mutations[1].Key})
 
 	h.answer(preparedResponse, "prewrite@1")
-	require.Equal(t, txn.startTS.Load(), h.oracleTS, "CommitTS was requested before the last prewrite response")
-	h.answer(preparedResponse, "prewrite@2")
+	require.Equal(t, txn.startTS.Load()+keyspace.TimestampStep, h.oracleTS, "only a lower bound of CommitTS precedes the last prewrite response")
+	h.oracleTS += keyspace.TimestampStep
+	gapUsedUp := newStatus(wire.TxnState_PREPARED, 0)
+	gapUsedUp.GetStatus().MinCommitTs = h.oracleTS
+	h.answer(gapUsedUp, "prewrite@2")
 	validate := h.expectSent("validate@3")[0].GetValidate()
 	require.Equal(t, [][]byte{key3}, validate.Keys)
-	require.Equal(t, h.oracleTS, validate.CommitTs)
+	require.Equal(t, gapUsedUp.GetStatus().MinCommitTs+keyspace.TimestampStep, validate.CommitTs)
 
 	h.answer(emptyResponse, "validate@3")
 	require.Equal(t, validate.CommitTs, h.expectSent("commit@2")[0].GetCommit().CommitTs)
@@ -93,7 +96,6 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		wire.ErrorCode_OVERLOADED:  ErrOverloaded,
 		wire.ErrorCode_UNAVAILABLE: ErrUnavailable,
 		wire.ErrorCode_TXN_ABORTED: ErrTxnAborted,
-		wire.ErrorCode_NOT_INTEGER: ErrNotInteger,
 		wire.ErrorCode_TXN_TOO_OLD: ErrTxnTooOld,
 	} {
 		h := newHarness(t)
@@ -103,7 +105,7 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		h.answer(newFailure(code), "prewrite@2")
 		committed.expect(expected)
 		h.expectSent("abort@1", "finalize(ABORTED)@2", "finalize(ABORTED)@3")
-		require.Equal(t, code != wire.ErrorCode_NOT_INTEGER && code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
+		require.Equal(t, code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
 	}
 }
 

@@ -102,7 +102,7 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		t.primary = placeholderPrimary
 	}
 	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS, done: done}
-	m.prepared.ID, m.validations = t.getID(), t.planValidations(t.planEarlyRead())
+	m.prepared.ID, m.validations = t.getID(), t.planValidations(lastPhase, t.planEarlyRead())
 	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)
 	t.state, t.failure = stateInDoubt, ErrOutcomeUnknown

@@ -17,7 +17,7 @@ const (
 	preparedTTL    = 10 * time.Second
 	// latencyFactor is the TTL under load, in round trips of a Commit request.
 	latencyFactor = 8
-	// A large prewrite delays the heartbeats that follow it.
+	// A large prewrite or validation delays the heartbeats that follow it.
 	ttlPerKey  = 10 * time.Microsecond
 	ttlPerByte = 100 * time.Nanosecond
 
@@ -39,7 +39,7 @@ func (m *commit) chooseTTL() time.Duration {
 		return preparedTTL
 	default:
 		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.options.Retry.Attempt+1)
-		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize)*ttlPerByte
+		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize+m.countValidationBytes())*ttlPerByte
 		return min(ttl, MaxAdaptiveTTL).Truncate(time.Millisecond)
 	}
 }

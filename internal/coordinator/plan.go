@@ -111,10 +111,10 @@ func extendDigest(digest uint64, use keyUse) uint64 {
 
 // planValidations returns the requests that check the read set, without their CommitTs. A key under
 // the transaction's own exclusive lock was checked by the prewrite. An Add lock checks nothing. A
-// transaction without writes is serializable at its StartTS, but the caller of a resumed one has
-// submitted its read set for this check. readTS is that of an unconfirmed read, or 0.
-func (t *Txn) planValidations(readTS keyspace.Timestamp) []validation {
-	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed && readTS == 0) {
+// transaction without writes is serializable at its StartTS, but the caller of Prepare, or of a resumed one,
+// has asked for this check. readTS is that of an unconfirmed read, or 0.
+func (t *Txn) planValidations(lastPhase Phase, readTS keyspace.Timestamp) []validation {
+	if t.options.SnapshotIsolation || (t.keys.writeCount == 0 && !t.isResumed && lastPhase != afterValidation && readTS == 0) {
 		return nil
 	}
 	plan := validationPlan{startTS: t.startTS.Load(), readTS: readTS}

@@ -123,10 +123,14 @@ func (m *commit) chooseStartTS(done func(error)) {
 }
 
 // requestCommitBound obtains a fresh timestamp in parallel with the prewrites. Committing above it
-// orders the transaction after all that had completed when it began.
+// orders the transaction after all that had completed when the commit began, so its validations detect their writes.
 func (m *commit) requestCommitBound() {
+	getTimestamp := m.getTimestamp
+	if m.hasOldStartTS {
+		getTimestamp = m.getUnusedTimestamp // It replaces the one that this transaction has taken.
+	}
 	m.pendingCount++
-	m.getUnusedTimestamp(func(ts keyspace.Timestamp, err error) {
+	getTimestamp(func(ts keyspace.Timestamp, err error) {
 		switch {
 		case m.isStopped:
 		case err != nil:

@@ -1,6 +1,11 @@
 package blackbox
 
-import "slices"
+import (
+	"slices"
+	"testing"
+
+	"github.com/primakv/primakv"
+)
 
 // checkConditions requires each condition of a committed transaction to hold just below its commit timestamp.
 func (c *checker) checkConditions(r *txnRecord) {
@@ -11,7 +16,8 @@ func (c *checker) checkConditions(r *txnRecord) {
 	}
 }
 
-// checkMismatches requires the key of each failed condition to have had another value during the call.
+// checkMismatches requires the key of each failed condition to have had another value during the call,
+// at a timestamp at which the reads of a serializable transaction also hold.
 func (c *checker) checkMismatches(r *txnRecord) {
 	for _, m := range r.Mismatches {
 		index := slices.IndexFunc(r.Operations, func(o operation) bool { return o.IsConditional && o.Key == m.Key })
@@ -21,9 +27,54 @@ func (c *checker) checkMismatches(r *txnRecord) {
 		}
 		expected := r.Operations[index].Expected
 		firstTS, lastTS := c.timeline.getLowerBound(m.Invoked), c.timeline.getUpperBound(m.Returned)
-		isMismatch := func(v version) bool { return v.commitTS <= lastTS && !isSameValue(v.value, expected) }
-		if isSameValue(c.getValue(m.Key, firstTS), expected) && !slices.ContainsFunc(c.versions[m.Key][c.countVersions(m.Key, firstTS):], isMismatch) {
-			c.addViolation(badCondition, r, "the condition on key %q failed, but held from timestamp %d to %d", m.Key, firstTS, lastTS)
+		isExplained := func(ts uint64) bool {
+			return !isSameValue(c.getValue(m.Key, ts), expected) && (r.Isolation == primakv.Snapshot || c.explainsReads(r, ts))
+		}
+		keys := []string{m.Key}
+		for _, o := range r.listStoreReads() {
+			keys = append(keys, c.listCoveredKeys(o)...)
+		}
+		if !slices.ContainsFunc(c.listStateTimestamps(keys, firstTS, lastTS), isExplained) {
+			c.addViolation(badCondition, r, "the condition on key %q failed, but held whenever the reads did from timestamp %d to %d", m.Key, firstTS, lastTS)
+		}
+	}
+}
+
+// listStateTimestamps returns firstTS and each later timestamp through lastTS at which one of keys was written.
+func (m *model) listStateTimestamps(keys []string, firstTS, lastTS uint64) []uint64 {
+	timestamps := []uint64{firstTS}
+	for _, key := range keys {
+		for _, v := range m.versions[key][m.countVersions(key, firstTS):m.countVersions(key, max(firstTS, lastTS))] {
+			timestamps = append(timestamps, v.commitTS)
+		}
+	}
+	return timestamps
+}
+
+// TestCheckerComparesFailedConditionWithReads varies a failure that requires x to be absent, beside a commit of x and y.
+func TestCheckerComparesFailedConditionWithReads(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name      string
+		isValid   bool
+		read      operation
+		isolation primakv.Isolation
+	}{
+		{"outdated read", false, makeGet("y"), primakv.Serializable},
+		{"outdated scan", false, operation{Kind: scanKind, Key: "y"}, primakv.Serializable},
+		{"current read", true, makeGet("z"), primakv.Serializable},
+		{"snapshot isolation", true, makeGet("y"), primakv.Snapshot},
+	} {
+		writer := &txnRecord{
+			ID: primakv.TxnID{StartTS: 10}, Returned: 1, Operations: []operation{makePut("x", "new"), makePut("y", "new")},
+			Reports: []report{{State: primakv.Committed, CommitTS: 30, Returned: 4}},
+		}
+		failed := &txnRecord{
+			ID: primakv.TxnID{StartTS: 20}, Isolation: testCase.isolation, Invoked: 2, Returned: 3,
+			Operations: []operation{testCase.read, {Kind: deleteKind, Key: "x", IsConditional: true}}, Mismatches: []mismatch{{"x", 3, 5}},
+		}
+		if counts := countViolations([]*txnRecord{writer, failed}); (len(counts) == 0) != testCase.isValid {
+			t.Errorf("%s: the violations are %v, expected isValid = %t", testCase.name, counts, testCase.isValid)
 		}
 	}
 }

@@ -1,10 +1,36 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
-// checkMismatches requires that each Mismatch holds in some state that real time allows: one after
-// the events of the transactions that had completed when it was invoked, and before the events of
-// those that were invoked after it completed. states[index] precedes events[index].
+// NewMismatchTxn returns what the failure of the condition of failed on key asserts: that at one point until
+// completed, key had another value and, if failed is serializable, its reads of the store still held.
+func NewMismatchTxn(failed Txn, key string, completed time.Duration) Txn {
+	txn := Txn{StartTS: failed.StartTS, Invoked: failed.Invoked, Completed: completed, HasNoSnapshot: true}
+	var mismatch Operation
+	for index, operation := range failed.Operations {
+		reader := Txn{Operations: []Operation{operation}}
+		switch {
+		case operation.Kind == Expect && operation.Key == key:
+			mismatch = operation
+			mismatch.Kind = Mismatch
+		case !failed.IsSnapshot && slices.Contains(snapshotKinds, operation.Kind) && !slices.ContainsFunc(failed.Operations[:index], reader.readsWrite):
+			txn.Operations = append(txn.Operations, operation)
+		}
+	}
+	if mismatch.Kind != Mismatch {
+		panic(fmt.Sprintf("txn %d has no condition on key %q", failed.StartTS, key))
+	}
+	txn.Operations = append(txn.Operations, mismatch)
+	return txn
+}
+
+// checkMismatches requires that each Mismatch holds, with the reads before it, in some state
+// that real time allows: one after the events of the transactions that had completed when it was invoked,
+// and before the events of those that were invoked after it completed. states[index] precedes events[index].
 func checkMismatches(txns []Txn, events []replayEvent, states []model, outcomes outcomeTable) error {
 	for index := range txns {
 		txn := &txns[index]
@@ -21,7 +47,7 @@ func checkMismatches(txns []Txn, events []replayEvent, states []model, outcomes 
 			}
 		}
 		if !holdsInAny(txn, states[min(first, last):last+1]) {
-			return fmt.Errorf("the condition of txn %d on %q failed, but held throughout the transaction", txn.StartTS, txn.Operations[0].Key)
+			return fmt.Errorf("the condition of txn %d on %q failed, but held whenever its reads did", txn.StartTS, txn.Operations[len(txn.Operations)-1].Key)
 		}
 	}
 	return nil

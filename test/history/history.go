@@ -27,7 +27,7 @@ const (
 	Delete                        // Key is removed.
 	Add                           // Delta is added to Key.
 	Expect                        // The condition of the following write: like a Read at the commit, if there is one.
-	Mismatch                      // The opposite of a Read. It is a Txn by itself, with HasNoSnapshot.
+	Mismatch                      // The opposite of a Read. It ends a Txn of NewMismatchTxn.
 )
 
 // Operation is one step of a transaction, with its result.
@@ -88,7 +88,9 @@ func (t *Txn) hasWrites() bool {
 	return false
 }
 
-func (t *Txn) isMismatch() bool { return len(t.Operations) == 1 && t.Operations[0].Kind == Mismatch }
+func (t *Txn) isMismatch() bool {
+	return len(t.Operations) > 0 && t.Operations[len(t.Operations)-1].Kind == Mismatch
+}
 
 // mayOverwriteUnseen reports whether the transaction may replace a version of key above its StartTS.
 func (t *Txn) mayOverwriteUnseen(key string) bool {

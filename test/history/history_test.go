@@ -150,6 +150,26 @@ func TestUnconfirmedReadMayNotMissACommitThatWasAlreadyRead(t *testing.T) {
 	}
 }
 
+func TestMismatchMustHoldTogetherWithTheReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		failed  Txn
+		isValid bool
+	}{
+		"outdated read":      {Txn{Operations: []Operation{readKey("y", "")}}, false},
+		"outdated scan":      {Txn{Operations: []Operation{emptyScan}}, false},
+		"current read":       {Txn{Operations: []Operation{readKey("y", "1,")}}, true},
+		"read of own write":  {Txn{Operations: []Operation{{Kind: Delete, Key: "y"}, readKey("y", "")}}, true},
+		"snapshot isolation": {Txn{Operations: []Operation{readKey("y", "")}, IsSnapshot: true}, true},
+	} {
+		test.failed.Operations = append(test.failed.Operations, Operation{Kind: Expect, Key: "x"})
+		mismatch := newMismatch(2, 5, "")
+		mismatch.operations = NewMismatchTxn(test.failed, "x", 0).Operations
+		h := buildHistory(newWriter(1, 3, Committed, appendToBoth...), mismatch)
+		require.Equal(t, test.isValid, h.CheckReplay() == nil, name)
+		require.Equal(t, test.isValid, h.CheckLinearizable(time.Minute) == nil, name)
+	}
+}
+
 func TestValidHistoriesPass(t *testing.T) {
 	snapshotSkew := []attempt{writeSkew[0], writeSkew[1]}
 	snapshotSkew[0].isSnapshot, snapshotSkew[1].isSnapshot = true, true

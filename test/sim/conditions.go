@@ -40,15 +40,7 @@ func (s *simulation) rememberValues(operations ...history.Operation) {
 
 // recordMismatch adds what err asserts to the history, if it reports a failed condition of failed.
 func (s *simulation) recordMismatch(failed history.Txn, err error) {
-	mismatch, isMismatch := errors.AsType[*coordinator.ConditionFailedError](err)
-	if !isMismatch {
-		return
+	if mismatch, ok := errors.AsType[*coordinator.ConditionFailedError](err); ok {
+		s.history.RecordTxn(history.NewMismatchTxn(failed, string(mismatch.Key), s.scheduler.Now()))
 	}
-	condition := failed.Operations[slices.IndexFunc(failed.Operations, func(operation history.Operation) bool {
-		return operation.Kind == history.Expect && operation.Key == string(mismatch.Key)
-	})]
-	condition.Kind = history.Mismatch
-	s.history.RecordTxn(history.Txn{
-		StartTS: failed.StartTS, Invoked: failed.Invoked, Completed: s.scheduler.Now(), HasNoSnapshot: true, Operations: []history.Operation{condition},
-	})
 }

@@ -69,7 +69,7 @@ func (c *client) commitResumed(resumed *resumedTxn, chosen *variant, done func()
 			s.coverage["resumed commit: aborted"]++
 			s.checkTooOld("snapshot", resumed.id.StartTS, s.deadlines[resumed.id.StartTS].snapshot, err)
 			s.recordReport(resumed.id, invoked, history.Aborted, 0)
-			s.recordMismatch(history.Txn{StartTS: resumed.id.StartTS, Invoked: invoked, Operations: chosen.operations}, err)
+			s.recordMismatch(history.Txn{StartTS: resumed.id.StartTS, Invoked: invoked, IsSnapshot: resumed.options.SnapshotIsolation, Operations: chosen.operations}, err)
 		}
 		if chosen.isRejected && (chosen.isCommitted || len(resumed.variants) == 1) {
 			panic(fmt.Errorf("txn %v: a commit was refused as mismatching, but no other mutations were accepted", resumed.id))
