@@ -25,7 +25,8 @@ type Client client.Client
 func (c *Client) unwrap() *client.Client { return (*client.Client)(c) }
 
 // Open connects to a cluster. It fails with ErrUnavailable if no endpoint answers within a few
-// seconds or before ctx ends, and the error names the latest cause. The Client outlives ctx.
+// seconds or before ctx ends, and the error names the latest cause. It fails with ErrInvalidArgument
+// if the endpoints belong to different clusters. The Client outlives ctx.
 func Open(ctx context.Context, config Config) (*Client, error) {
 	opened, err := client.Open(ctx, config.Endpoints, transport.PoolConfig{TLS: config.TLS})
 	return (*Client)(opened), err

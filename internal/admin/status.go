@@ -11,6 +11,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/router"
 )
 
 // leaderlessRetryCount is the number of poll intervals for which a group without a leader is taken to be
@@ -119,8 +120,8 @@ func describeProblems(problems []*wire.Problem) string {
 	return strings.Join(descriptions, "; ")
 }
 
-// fetchClusterMap returns the map of the first initialized endpoint that answers, and passes it to
-// the router. The end of ctx does not replace the error of an endpoint that failed earlier.
+// fetchClusterMap returns the map of the first initialized endpoint that answers, and binds the client to
+// its cluster. The end of ctx does not replace the error of an endpoint that failed earlier.
 func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) {
 	type result struct {
 		clusterMap *wire.ClusterMap
@@ -137,8 +138,7 @@ func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) 
 	for range c.endpoints {
 		switch next := <-results; {
 		case next.err == nil:
-			c.caller.Loop.Post(func() { c.caller.Router.SetClusterMap(next.clusterMap) })
-			return next.clusterMap, nil
+			return next.clusterMap, c.caller.BindCluster(ctx, next.clusterMap)
 		case err == nil, ctx.Err() == nil && !errors.Is(err, ErrNotInitialized):
 			err = next.err
 		}
@@ -154,8 +154,7 @@ func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.Cluste
 	if node.Phase != wire.InitPhase_PHASE_INITIALIZED {
 		return nil, fmt.Errorf("node %s: %w; run `primakv init`", address, ErrNotInitialized)
 	}
-	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
-	response, err := c.callNode(ctx, address, request, queryTimeout)
+	response, err := c.callNode(ctx, address, router.NewMapRequest(), queryTimeout)
 	return response.GetClusterMap(), err
 }
 

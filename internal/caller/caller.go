@@ -3,15 +3,19 @@
 package caller
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -22,6 +26,7 @@ type Caller struct {
 	Router *router.Router // Used on Loop only.
 
 	pool      *transport.Pool
+	clusterID atomic.Pointer[string] // Nil until BindCluster has succeeded.
 	closed    chan struct{}
 	closeOnce sync.Once
 }
@@ -29,7 +34,7 @@ type Caller struct {
 // Dial returns a Caller that connects on demand. tlsConfig may be nil.
 func Dial(endpoints []string, tlsConfig *tls.Config) *Caller {
 	c := &Caller{Loop: eventloop.StartRunner(), closed: make(chan struct{})}
-	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, HasPriority: true})
+	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, ClusterID: c.getClusterID, HasPriority: true})
 	c.Router = router.New(router.Config{Loop: c.Loop, Sender: c.pool, Seeds: endpoints})
 	return c
 }
@@ -43,27 +48,52 @@ func (c *Caller) Close() {
 	})
 }
 
+// BindCluster passes clusterMap, which is from one of the endpoints, to the router. From its first success on, the
+// Caller talks only to nodes of that cluster. It fails if the endpoints belong to different clusters.
+func (c *Caller) BindCluster(ctx context.Context, clusterMap *wire.ClusterMap) error {
+	if c.clusterID.Load() == nil {
+		checkErr, err := awaitResult(ctx, c, func(done func(error)) { c.Router.CheckSeeds(clusterMap, done) })
+		if err := cmp.Or(err, checkErr); err != nil {
+			return err
+		}
+		c.clusterID.CompareAndSwap(nil, &clusterMap.ClusterId)
+	}
+	if clusterID := c.getClusterID(); clusterID != clusterMap.ClusterId {
+		return fmt.Errorf("%w: the endpoints belong to clusters %s and %s", rpc.ErrClusterMismatch, clusterID, clusterMap.ClusterId)
+	}
+	c.Loop.Post(func() { c.Router.SetClusterMap(clusterMap) })
+	return nil
+}
+
+func (c *Caller) getClusterID() string {
+	if id := c.clusterID.Load(); id != nil {
+		return *id
+	}
+	return ""
+}
+
 // CallLeader is the blocking form of router.Router.Call.
 func (c *Caller) CallLeader(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
-	return c.awaitResponse(ctx, func(done func(*wire.Response)) { c.Router.Call(request, timeout, done) })
+	return awaitResult(ctx, c, func(done func(*wire.Response)) { c.Router.Call(request, timeout, done) })
 }
 
 // CallNode is the blocking form of router.Router.CallNode. timeout does not include the lookup of address.
 func (c *Caller) CallNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
 	c.pool.WaitForLookup(ctx, address)
-	return c.awaitResponse(ctx, func(done func(*wire.Response)) { c.Router.CallNode(address, request, timeout, done) })
+	return awaitResult(ctx, c, func(done func(*wire.Response)) { c.Router.CallNode(address, request, timeout, done) })
 }
 
-func (c *Caller) awaitResponse(ctx context.Context, send func(done func(*wire.Response))) (*wire.Response, error) {
-	responses := make(chan *wire.Response, 1)
-	c.Loop.Post(func() { send(func(response *wire.Response) { responses <- response }) })
+// awaitResult runs start on the loop of c, and returns what it passes to done.
+func awaitResult[T any](ctx context.Context, c *Caller, start func(done func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	c.Loop.Post(func() { start(func(value T) { results <- value }) })
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return result, ctx.Err()
 	case <-c.closed:
-		return nil, errors.New("the client is closed")
-	case response := <-responses:
-		return response, nil
+		return result, errors.New("the client is closed")
+	case result = <-results:
+		return result, nil
 	}
 }
 

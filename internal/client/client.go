@@ -41,8 +41,8 @@ type Client struct {
 	endLifetime context.CancelFunc
 }
 
-// Open returns once one of endpoints has sent the cluster map. It sets the Receiver and the
-// ClusterID of poolConfig.
+// Open returns once one of endpoints has sent the cluster map, and no other is from another cluster. It sets the
+// Receiver and the ClusterID of poolConfig.
 func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConfig) (*Client, error) {
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
@@ -79,8 +79,12 @@ func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire
 				w.done(fmt.Errorf("%w: %s", coordinator.ErrUnavailable, failure.Message))
 				return
 			}
-			result = clusterMap
-			w.done(nil)
+			first.router.CheckSeeds(clusterMap, func(err error) {
+				if result = clusterMap; err != nil {
+					err = fmt.Errorf("%w: %w", coordinator.ErrInvalidArgument, err)
+				}
+				w.done(err)
+			})
 		})
 	})
 	isDone, err := c.wait(ctx, w)

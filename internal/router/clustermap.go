@@ -109,6 +109,11 @@ func (rt *route) setPlacement(placement *wire.Placement, addressByID map[uint32]
 	}
 }
 
+// NewMapRequest returns a request for a node's cluster map.
+func NewMapRequest() *wire.Request {
+	return &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
+}
+
 // refreshMap requests the map, unless a request started or ended recently.
 func (r *Router) refreshMap() {
 	if r.loop.Now() < r.maps.nextRequestAt {
@@ -121,8 +126,7 @@ func (r *Router) refreshMap() {
 	r.maps.nextRequestAt, r.maps.unlistedLeader = r.loop.Now()+nextMapSourceDelay, ""
 	r.maps.requestCount++
 	requestNumber := r.maps.requestCount
-	request := &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: &wire.GetClusterMapRequest{}}}
-	r.CallNode(address, request, mapRequestTimeout, func(response *wire.Response) {
+	r.CallNode(address, NewMapRequest(), mapRequestTimeout, func(response *wire.Response) {
 		r.SetClusterMap(response.GetClusterMap())
 		delay := mapRefreshDelay
 		if r.maps.current == nil {
