@@ -38,6 +38,9 @@ var (
 	ErrPermissionDenied = errors.New("permission denied")
 	// ErrAlreadyInitialized reports that Init found a node that belongs to a cluster.
 	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+
+	// errConflict reports that a node refuses a step of Init because of another one.
+	errConflict = errors.New("conflict")
 )
 
 // Client sends administrative requests.
@@ -78,6 +81,8 @@ func checkResponse(response *wire.Response, err error) (*wire.Response, error) {
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
 	case failure.Code == wire.ErrorCode_PERMISSION_DENIED:
 		return nil, fmt.Errorf("%w: %s", ErrPermissionDenied, failure.Message)
+	case failure.Code == wire.ErrorCode_CONFLICT:
+		return nil, fmt.Errorf("%w: %s", errConflict, failure.Message)
 	default:
 		return nil, errors.New(failure.Message)
 	}

@@ -4,21 +4,31 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
 )
 
+// After a conflict, Init waits for a random time of up to conflictBackoff, which each further conflict doubles.
+const (
+	conflictBackoff     = 200 * time.Millisecond
+	maxBackoffDoublings = 4
+)
+
 // Init creates a cluster of shardCount shards on nodeCount uninitialized nodes. It finds them
-// through the endpoints, and waits until there are enough. Further nodes join afterward, unless
-// nodeCount is 1.
+// through the endpoints, and waits until there are enough, and until all endpoints and all nodes in
+// their join lists have answered. Further nodes join afterward, unless nodeCount is 1.
 //
 // All nodes are prepared before any is activated, so that none mistakes itself for a member with
-// a wiped disk. The cluster exists once one node is activated: the others then activate themselves,
-// and a repeated Init that finds one of them still prepared only completes the activation.
+// a wiped disk. The cluster exists once its first node is activated: the others then activate themselves,
+// and a repeated Init that finds one of them still prepared only completes the activation. Concurrent
+// calls cancel each other's preparations, and retry until one has created the cluster.
 func (c *Client) Init(ctx context.Context, nodeCount, shardCount int) error {
 	if nodeCount < 1 || nodeCount > placement.MaxNodeCount {
 		return fmt.Errorf("node count %d is not between 1 and %d", nodeCount, placement.MaxNodeCount)
@@ -26,13 +36,30 @@ func (c *Client) Init(ctx context.Context, nodeCount, shardCount int) error {
 	if shardCount < 1 || shardCount > placement.MaxShardCount {
 		return fmt.Errorf("shard count %d is not between 1 and %d", shardCount, placement.MaxShardCount)
 	}
-	found, err := c.discoverNodes(ctx, nodeCount)
-	if err != nil {
-		return err
+	for conflictCount := 0; ; conflictCount++ {
+		found, err := c.discoverNodes(ctx, nodeCount)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(found, isMember); index >= 0 {
+			if addresses := listPreparedNodes(found, found[index].ClusterId, nodeCount, shardCount); len(addresses) > 0 && conflictCount == 0 {
+				return c.activateNodes(ctx, addresses, found[index].ClusterId)
+			}
+			return fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, found[index].Address, found[index].ClusterId)
+		}
+		if err = c.createCluster(ctx, found, nodeCount, shardCount); !errors.Is(err, errConflict) {
+			return err
+		}
+		select {
+		case <-time.After(mathrand.N(conflictBackoff << min(conflictCount, maxBackoffDoublings))):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
 	}
-	if index := slices.IndexFunc(found, isMember); index >= 0 {
-		return c.resumeActivation(ctx, found[index], found)
-	}
+}
+
+// createCluster makes one attempt on the first nodeCount of found.
+func (c *Client) createCluster(ctx context.Context, found []*wire.ProbeResponse, nodeCount, shardCount int) error {
 	if nodeCount == 1 && len(found) > 1 {
 		return fmt.Errorf("node count is 1, but %d nodes wait to join, and a cluster of one node cannot grow; raise the count or stop the others", len(found))
 	}
@@ -41,32 +68,34 @@ func (c *Client) Init(ctx context.Context, nodeCount, shardCount int) error {
 		nodes[index] = &wire.Node{Address: found[index].Address, Zone: found[index].Zone}
 	}
 	clusterMap := placement.CreateMap(strings.ToLower(rand.Text()), nodes, shardCount)
-	addresses := listAddresses(clusterMap)
+	var addresses []string
+	for _, node := range found {
+		addresses = append(addresses, node.Address)
+	}
 	prepare := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}
-	if err := c.updateNodes(ctx, addresses, &wire.AdminRequest{Body: prepare}); err != nil {
-		return fmt.Errorf("prepare the nodes: %w", err)
+	for _, part := range [][]string{addresses[:1], addresses[1:]} {
+		if err := c.updateNodes(ctx, part, &wire.AdminRequest{Body: prepare}); err != nil {
+			return fmt.Errorf("prepare the nodes: %w", err)
+		}
 	}
 	// The first node alone decides between concurrent calls.
 	if err := c.activateNodes(ctx, addresses[:1], clusterMap.ClusterId); err != nil {
 		return err
 	}
-	return c.activateNodes(ctx, addresses[1:], clusterMap.ClusterId)
+	return c.activateNodes(ctx, addresses[1:nodeCount], clusterMap.ClusterId)
 }
 
 func isMember(node *wire.ProbeResponse) bool { return node.Phase >= wire.InitPhase_PHASE_BOOTSTRAPPING }
 
-// resumeActivation activates the nodes among found that were prepared for the cluster of member.
-func (c *Client) resumeActivation(ctx context.Context, member *wire.ProbeResponse, found []*wire.ProbeResponse) error {
-	var addresses []string
+// listPreparedNodes returns the addresses of the nodes among found that await their activation in the cluster
+// clusterID, if it has nodeCount nodes and shardCount shards.
+func listPreparedNodes(found []*wire.ProbeResponse, clusterID string, nodeCount, shardCount int) (addresses []string) {
 	for _, node := range found {
-		if node.ClusterId == member.ClusterId && node.Phase != wire.InitPhase_PHASE_INITIALIZED {
+		if node.Phase == wire.InitPhase_PHASE_PREPARED && node.ClusterId == clusterID && int(node.NodeCount) == nodeCount && int(node.ShardCount) == shardCount {
 			addresses = append(addresses, node.Address)
 		}
 	}
-	if len(addresses) == 0 {
-		return fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, member.Address, member.ClusterId)
-	}
-	return c.activateNodes(ctx, addresses, member.ClusterId)
+	return addresses
 }
 
 func (c *Client) activateNodes(ctx context.Context, addresses []string, clusterID string) error {
@@ -94,16 +123,18 @@ func (c *Client) probeNode(ctx context.Context, address string) (*wire.ProbeResp
 	return response.GetAdmin().GetProbe(), err
 }
 
-// discoverNodes returns the reachable nodes in the order of their discovery, once there are at
-// least nodeCount or one is a member of a cluster.
+// discoverNodes returns the reachable nodes in the order of their discovery, once one is a member of a cluster, or
+// there are at least nodeCount and no required node is unreachable.
 func (c *Client) discoverNodes(ctx context.Context, nodeCount int) ([]*wire.ProbeResponse, error) {
 	var found []*wire.ProbeResponse
 	err := pollUntil(ctx, func() (bool, error) {
 		var probeError error
-		if found, probeError = c.traversePeers(ctx); len(found) >= nodeCount || slices.ContainsFunc(found, isMember) {
+		switch found, probeError = c.traversePeers(ctx); {
+		case slices.ContainsFunc(found, isMember), len(found) >= nodeCount && probeError == nil:
 			return true, nil
-		}
-		if probeError != nil {
+		case len(found) >= nodeCount:
+			return false, fmt.Errorf("a node that does not answer may belong to a cluster; start it, or remove it from --endpoints and --join: %w", probeError)
+		case probeError != nil:
 			return false, fmt.Errorf("found %d of %d nodes: %w", len(found), nodeCount, probeError)
 		}
 		return false, fmt.Errorf("found %d of %d nodes; start the others with --join %s", len(found), nodeCount, strings.Join(c.endpoints, ","))
@@ -111,10 +142,10 @@ func (c *Client) discoverNodes(ctx context.Context, nodeCount int) ([]*wire.Prob
 	return found, err
 }
 
-// traversePeers probes the endpoints and, transitively, their peers. It returns each node that
-// answered once, however many addresses reach it, and the first error.
+// traversePeers probes the endpoints and, transitively, their peers. It returns each node that answered once, however
+// many addresses reach it, and the first error of a required address: an endpoint, or one in a node's join list.
 func (c *Client) traversePeers(ctx context.Context) (found []*wire.ProbeResponse, firstError error) {
-	isQueued, isFound := make(map[string]bool), make(map[string]bool)
+	isQueued, isFound, errorsByAddress := make(map[string]bool), make(map[string]bool), make(map[string]error)
 	var queue []string
 	enqueue := func(addresses []string) {
 		for _, address := range addresses {
@@ -130,13 +161,19 @@ func (c *Client) traversePeers(ctx context.Context) (found []*wire.ProbeResponse
 			nodes[index], err = c.probeNode(ctx, addresses[index])
 			return err
 		})
-		firstError = cmp.Or(firstError, cmp.Or(errs...))
-		for _, node := range nodes {
-			if node != nil && !isFound[node.Address] {
+		for index, node := range nodes {
+			if errorsByAddress[addresses[index]] = errs[index]; node != nil && !isFound[node.Address] {
 				isFound[node.Address], found = true, append(found, node)
-				enqueue(node.PeerAddresses)
+				enqueue(slices.Concat(node.JoinAddresses, node.PeerAddresses))
 			}
 		}
+	}
+	required := slices.Clone(c.endpoints)
+	for _, node := range found {
+		required = append(required, node.JoinAddresses...)
+	}
+	for _, address := range required {
+		firstError = cmp.Or(firstError, errorsByAddress[address])
 	}
 	return found, firstError
 }

@@ -100,15 +100,15 @@ func (n *Node) ReceiveResponses(address string, responses []*wire.Response) {
 
 // ReceiveDisconnect implements rpc.Receiver.
 func (n *Node) ReceiveDisconnect(address string, cause error) {
+	if errors.Is(cause, rpc.ErrClusterMismatch) {
+		n.loop.Post(func() { n.handleForeignPeer(address, cause) }) // Before the failure of the calls to address.
+	}
 	for _, w := range n.workers {
 		w.loop.Post(func() { w.router.HandleDisconnect(address, cause) })
 	}
 	// The peer of a stalled connection is alive, so its followers need no election.
 	if host := n.host.Load(); host != nil && !errors.Is(cause, rpc.ErrConnectionStalled) {
 		host.HandleDisconnect(address)
-	}
-	if errors.Is(cause, rpc.ErrClusterMismatch) {
-		n.loop.Post(func() { n.handleForeignPeer(address, cause) })
 	}
 }
 

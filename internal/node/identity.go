@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
@@ -21,6 +22,12 @@ type identity struct {
 	record    *wire.NodeIdentity // Immutable. May not be durable yet.
 	isWriting bool
 	waiters   []func() // For a write that has not started.
+
+	processID uint64 // See getProcessID.
+	// joinedClusterID is nil until the process begins to join a cluster. It then talks to no other.
+	joinedClusterID atomic.Pointer[string]
+	// isIDUnconfirmed means that the node ID is from a peer's map, and that no metadata leader has answered since.
+	isIDUnconfirmed bool
 }
 
 // loadIdentity returns the stored record, or one in PHASE_EMPTY if there is none.
@@ -36,6 +43,9 @@ func loadIdentity(storage engine.Engine, address string) (*wire.NodeIdentity, er
 	if record.FormatVersion != identityFormatVersion {
 		return nil, fmt.Errorf("the node's identity has format version %d, but this build supports %d", record.FormatVersion, identityFormatVersion)
 	}
+	if record.Phase == wire.InitPhase_PHASE_EMPTY {
+		return record, nil
+	}
 	if owner := placement.FindNode(record.ClusterMap, record.NodeId); owner.GetAddress() != address {
 		return nil, fmt.Errorf("%w: it belongs to node %d of cluster %s at %s, but this node advertises %s",
 			ErrWrongDirectory, record.NodeId, record.ClusterMap.GetClusterId(), owner.GetAddress(), address)
@@ -43,23 +53,15 @@ func loadIdentity(storage engine.Engine, address string) (*wire.NodeIdentity, er
 	return record, nil
 }
 
-// checkJoinPeers connects to the first of peers, which refuses if it belongs to another cluster.
-func (n *Node) checkJoinPeers(peers []string) {
-	if n.uncheckedPeers = peers; len(peers) > 0 {
-		n.config.Sender.SendRequest(peers[0], &wire.Request{Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}})
+// dropRetiredID is called once the node is removed. If the node has only assumed its ID and holds no
+// replica, it erases its identity and stops, so that its next start registers it. It reports whether it does.
+func (n *Node) dropRetiredID() bool {
+	if !n.identity.isIDUnconfirmed || len(n.status.Load().Report.Replicas) > 0 {
+		return false
 	}
-}
-
-// handleForeignPeer fails the node if all of Join belongs to another cluster. One such peer among
-// others proves nothing, since it may be the one with the wrong data directory.
-func (n *Node) handleForeignPeer(address string, cause error) {
-	if len(n.uncheckedPeers) == 0 || n.uncheckedPeers[0] != address {
-		return
-	}
-	if n.checkJoinPeers(n.uncheckedPeers[1:]); len(n.uncheckedPeers) == 0 {
-		n.config.OnFailure(fmt.Errorf("%w: it belongs to cluster %s, but the nodes to join belong to another cluster: %s: %w",
-			ErrWrongDirectory, n.ClusterID(), address, cause))
-	}
+	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; start the node again to get a new ID", n.identity.record.NodeId)
+	n.saveIdentity(wire.InitPhase_PHASE_EMPTY, 0, nil, func() { n.config.OnFailure(failure) })
+	return true
 }
 
 // saveIdentity replaces the record, and calls done, unless it is nil, once this record or a later
@@ -82,7 +84,7 @@ func (n *Node) writeIdentity() {
 		if err != nil {
 			panic(fmt.Errorf("encode the node's identity: %w", err))
 		}
-		if record.ClusterMap.GetReplicationFactor() == 1 && n.config.MarkOnlyCopy != nil {
+		if record.NodeId != 0 && record.ClusterMap.GetReplicationFactor() == 1 && n.config.MarkOnlyCopy != nil {
 			n.config.MarkOnlyCopy()
 		}
 		batch := n.config.Engine.Space(engine.NodeSpace).NewBatch()

@@ -10,21 +10,75 @@ import (
 // maxInitCalls bounds the requests of init that wait for the disk.
 const maxInitCalls = 64
 
-// handlePrepare durably enters the node into the first map of a cluster that does not exist yet.
+// handlePrepare durably enters the node into the first map of a cluster that does not exist yet. A node that
+// clusterMap omits records it too, so that no concurrent init creates a second cluster on the remaining nodes.
 func (n *Node) handlePrepare(call rpc.Call, clusterMap *wire.ClusterMap) {
 	if err := placement.CheckMap(clusterMap); err != nil {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "%v", err))
 		return
 	}
-	switch record, self := n.identity.record, placement.FindAddress(clusterMap, n.config.Address); {
-	case record.Phase > wire.InitPhase_PHASE_PREPARED:
-		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the node already belongs to cluster %s", record.ClusterMap.ClusterId))
-	case self == nil:
-		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the cluster map has no node with address %s", n.config.Address))
-	case len(n.identity.waiters) >= maxInitCalls:
+	n.releasePreparation(clusterMap.ClusterId, func(failure *wire.Error) {
+		switch self := placement.FindAddress(clusterMap, n.config.Address); {
+		case failure != nil:
+			call.Fail(failure)
+		case n.getCommittedClusterID() != "":
+			call.Fail(describeMembership(n.getCommittedClusterID()))
+		case self == nil:
+			n.replyAfterSave(call, wire.InitPhase_PHASE_EMPTY, 0, clusterMap)
+		default:
+			n.replyAfterSave(call, wire.InitPhase_PHASE_PREPARED, self.Id, clusterMap)
+		}
+	})
+}
+
+func describeMembership(clusterID string) *wire.Error {
+	return rpc.Errorf(wire.ErrorCode_CONFLICT, "the node already belongs to cluster %s", clusterID)
+}
+
+// replyAfterSave replaces the identity, and answers call once it is durable.
+func (n *Node) replyAfterSave(call rpc.Call, phase wire.InitPhase, nodeID uint32, clusterMap *wire.ClusterMap) {
+	if len(n.identity.waiters) >= maxInitCalls {
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d preparations are pending", maxInitCalls))
+		return
+	}
+	n.saveIdentity(phase, nodeID, clusterMap, func() { call.Reply(new(wire.Response)) })
+}
+
+// releasePreparation passes nil to done if the node may now replace its identity with one of clusterID: it belongs to
+// no cluster, and any other cluster that it is prepared for can never be activated. The first node of that
+// cluster decides, because init activates it first.
+func (n *Node) releasePreparation(clusterID string, done func(*wire.Error)) {
+	prepared := n.identity.record.ClusterMap
+	switch {
+	case !n.canJoin():
+		done(describeMembership(n.getCommittedClusterID()))
+	case prepared == nil || prepared.ClusterId == clusterID || prepared.Nodes[0].Address == n.config.Address:
+		done(nil)
 	default:
-		n.saveIdentity(wire.InitPhase_PHASE_PREPARED, self.Id, clusterMap, func() { call.Reply(new(wire.Response)) })
+		cancel := &wire.AdminRequest_CancelPreparation{CancelPreparation: &wire.CancelPreparationRequest{ClusterId: prepared.ClusterId}}
+		n.router.CallNode(prepared.Nodes[0].Address, newAdminRequest(&wire.AdminRequest{Body: cancel}), joinTimeout, func(response *wire.Response) {
+			switch {
+			case response.Error != nil:
+				done(rpc.Errorf(wire.ErrorCode_CONFLICT, "the node is prepared for cluster %s, which node %s may have activated: %s; start that node, or empty this one's data directory",
+					prepared.ClusterId, prepared.Nodes[0].Address, response.Error.Message))
+			case n.canJoin() && n.identity.record.ClusterMap.GetClusterId() == prepared.ClusterId:
+				done(nil)
+			default:
+				n.releasePreparation(clusterID, done)
+			}
+		})
+	}
+}
+
+// handleCancelPreparation answers once the node can never be activated in clusterID.
+func (n *Node) handleCancelPreparation(call rpc.Call, clusterID string) {
+	switch record := n.identity.record; {
+	case n.getCommittedClusterID() == clusterID:
+		call.Fail(describeMembership(clusterID))
+	case n.isPreparedFor(clusterID):
+		n.replyAfterSave(call, wire.InitPhase_PHASE_EMPTY, 0, nil)
+	default:
+		n.replyAfterSave(call, record.Phase, record.NodeId, record.ClusterMap) // It may have just replaced the preparation.
 	}
 }
 
@@ -32,7 +86,7 @@ func (n *Node) handlePrepare(call rpc.Call, clusterMap *wire.ClusterMap) {
 func (n *Node) handleActivate(call rpc.Call, clusterID string) {
 	switch record := n.identity.record; {
 	case record.Phase == wire.InitPhase_PHASE_EMPTY || record.ClusterMap.ClusterId != clusterID:
-		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the node is not prepared for cluster %s; is another init running?", clusterID))
+		call.Fail(rpc.Errorf(wire.ErrorCode_CONFLICT, "the node is not prepared for cluster %s; is another init running?", clusterID))
 	case n.host.Load() != nil:
 		call.Reply(new(wire.Response))
 	case len(n.joiner.activations) >= maxInitCalls:

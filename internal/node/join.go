@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -15,44 +16,28 @@ const (
 	pollDelayStep = 20 * time.Millisecond
 	maxPollDelay  = 500 * time.Millisecond
 	joinTimeout   = 5 * time.Second
+	// leaderWaitTimeout is how long a wiped node waits for the metadata leader, whose election may need its vote.
+	leaderWaitTimeout = time.Second
 )
 
 // joiner is the state of a node that is not initialized.
 type joiner struct {
 	contacts    []string // The nodes that probed this one, the most recent last.
+	ownAliases  []string // The addresses in Join that lead to this process.
 	pollCount   int
-	isJoining   bool       // A request for the map or for a node ID is pending.
+	isJoining   bool       // An attempt to join is in progress.
+	lastWarning string     // Why the latest attempt failed.
 	activations []rpc.Call // Wait for the initialization.
 }
 
-func (n *Node) canJoin() bool { return n.identity.record.Phase <= wire.InitPhase_PHASE_PREPARED }
-
-// handleProbe describes the node, and remembers the sender as a peer.
-func (n *Node) handleProbe(call rpc.Call, senderAddress string) {
-	record := n.identity.record
-	response := &wire.ProbeResponse{Address: n.config.Address, Zone: n.config.Zone, Phase: record.Phase, ClusterId: record.ClusterMap.GetClusterId()}
-	if n.host.Load() == nil {
-		response.Phase = min(record.Phase, wire.InitPhase_PHASE_BOOTSTRAPPING)
-		if senderAddress == "" {
-			response.PeerAddresses = slices.Concat(n.config.Join, n.joiner.contacts)
-		} else {
-			n.joiner.addContact(senderAddress)
-		}
-	}
-	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Probe{Probe: response}})
-	// Only a member announces itself.
-	switch {
-	case call.Request.Id != 0 || senderAddress == "":
-	case n.canJoin():
-		n.probePeer(senderAddress)
-	case n.host.Load() != nil && placement.FindAddress(n.ClusterMap(), senderAddress) == nil:
-		// A node on a stale copy may know no current member.
-		n.router.CallNode(senderAddress, newMapRequest(), joinTimeout, func(response *wire.Response) { n.updateClusterMap(response.GetClusterMap()) })
-	}
+func (n *Node) canJoin() bool {
+	return n.identity.record.Phase <= wire.InitPhase_PHASE_PREPARED && n.host.Load() == nil
 }
 
-func newMapRequest() *wire.Request {
-	return &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
+// isPreparedFor reports whether the node is in the first map of clusterID, and has not been activated.
+func (n *Node) isPreparedFor(clusterID string) bool {
+	record := n.identity.record
+	return record.Phase == wire.InitPhase_PHASE_PREPARED && record.ClusterMap.ClusterId == clusterID
 }
 
 func (j *joiner) addContact(address string) {
@@ -60,14 +45,6 @@ func (j *joiner) addContact(address string) {
 		j.contacts = append(j.contacts[max(0, len(j.contacts)-placement.MaxNodeCount):], address)
 	}
 }
-
-func (n *Node) newProbe() *wire.Request {
-	return newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Probe{Probe: &wire.ProbeRequest{SenderAddress: n.config.Address}}})
-}
-
-// announceTo makes the node at address probe this one if it has lost its disk. It may have no other
-// peer, since the first node of a cluster needs no Join. It may be called from any goroutine.
-func (n *Node) announceTo(address string) { n.config.Sender.SendRequest(address, n.newProbe()) }
 
 // pollPeers probes two peers at a time until the node belongs to a cluster, which keeps the probes
 // linear in the node count even if every node joins all others.
@@ -94,49 +71,115 @@ func (n *Node) listOtherPeers(addresses []string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == n.config.Address })
 }
 
+// listJoinPeers returns the addresses in Join of other nodes.
+func (n *Node) listJoinPeers() []string {
+	return slices.DeleteFunc(n.listOtherPeers(n.config.Join), func(address string) bool { return slices.Contains(n.joiner.ownAliases, address) })
+}
+
 func (n *Node) probePeer(address string) {
 	n.router.CallNode(address, n.newProbe(), joinTimeout, func(response *wire.Response) {
-		switch peer, record := response.GetAdmin().GetProbe(), n.identity.record; {
-		case !n.canJoin() || peer.GetPhase() <= wire.InitPhase_PHASE_PREPARED:
-		case peer.ClusterId == record.ClusterMap.GetClusterId():
+		switch peer := response.GetAdmin().GetProbe(); {
+		case !n.canJoin():
+		case peer.GetProcessId() == n.getProcessID() && slices.Contains(n.listJoinPeers(), address):
+			n.joiner.ownAliases = append(n.joiner.ownAliases, address)
+		case peer.GetPhase() <= wire.InitPhase_PHASE_PREPARED:
+		case n.isPreparedFor(peer.ClusterId):
 			n.activate()
 		case peer.Phase == wire.InitPhase_PHASE_INITIALIZED && !n.joiner.isJoining:
-			n.joinThrough(address)
+			n.beginJoin(address)
 		}
 	})
 }
 
-// joinThrough joins the cluster of the initialized node at address. If that node's map has this
-// node's address, the disk was wiped: the node takes its ID again, which needs no quorum, and its
-// replicas are rebuilt by their leaders. Otherwise it registers as a new node.
-func (n *Node) joinThrough(address string) {
+// beginJoin makes one attempt to join, after the node at memberAddress has turned out to be initialized.
+func (n *Node) beginJoin(memberAddress string) {
 	n.joiner.isJoining = true
-	n.router.CallNode(address, newMapRequest(), joinTimeout, func(response *wire.Response) {
-		clusterMap := response.GetClusterMap()
-		if placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) != nil {
-			n.finishJoin(address, clusterMap, response.Error)
-			return
+	addresses := n.listJoinPeers()
+	if !slices.Contains(addresses, memberAddress) {
+		addresses = append(addresses, memberAddress)
+	}
+	n.router.SurveyClusters(addresses, func(results []router.SurveyResult) {
+		results = slices.DeleteFunc(results, func(result router.SurveyResult) bool { return placement.CheckMap(result.ClusterMap) != nil })
+		named := listNamedMembers(results, n.listJoinPeers(), n.config.Address)
+		switch members := chooseCluster(named, n.config.Address); {
+		case !n.canJoin() || len(results) == 0:
+			n.joiner.isJoining = false
+		case len(named) == 0:
+			n.postponeJoin(fmt.Sprintf("%s, which --join does not name; if this node belongs to it, add a running node to --join", router.DescribeSurvey(results)))
+		case len(members) == 0:
+			n.config.OnFailure(fmt.Errorf("--join names more than one cluster: %s", router.DescribeSurvey(named)))
+		default:
+			n.verifyOwnAddress(members)
 		}
-		n.router.SetClusterMap(clusterMap)
-		register := &wire.AdminRequest_RegisterNode{RegisterNode: &wire.RegisterNodeRequest{Address: n.config.Address, Zone: n.config.Zone}}
-		n.router.Call(newAdminRequest(&wire.AdminRequest{Body: register}), joinTimeout, func(response *wire.Response) {
-			n.finishJoin(address, response.GetAdmin().GetClusterMap(), response.Error)
-		})
 	})
 }
 
-// finishJoin initializes the node if clusterMap has its address. Otherwise a later poll retries.
-func (n *Node) finishJoin(address string, clusterMap *wire.ClusterMap, failure *wire.Error) {
-	n.joiner.isJoining = false
-	switch {
-	case !n.canJoin():
-	case failure.GetCode() == wire.ErrorCode_INVALID_REQUEST:
-		n.config.OnFailure(fmt.Errorf("join the cluster of %s: %s", address, failure.Message))
-	case placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) == nil:
-		n.config.Logger.Warn("cannot join the cluster yet", "peer", address, "error", failure.GetMessage())
-	case clusterMap.ClusterId == n.identity.record.ClusterMap.GetClusterId():
-		n.activate()
-	default:
-		n.initialize(placement.FindAddress(clusterMap, n.config.Address).Id, clusterMap)
+// postponeJoin ends an attempt to join. A later poll starts the next.
+func (n *Node) postponeJoin(reason string) {
+	if n.joiner.isJoining = false; n.canJoin() && reason != n.joiner.lastWarning {
+		n.joiner.lastWarning = reason
+		n.config.Logger.Warn("cannot join the cluster yet", "reason", reason)
 	}
+}
+
+// verifyOwnAddress continues the join only if one of members reaches this process at its advertised address.
+// Otherwise the node could take the ID of another that runs there.
+func (n *Node) verifyOwnAddress(members []router.SurveyResult) {
+	member := members[n.joiner.pollCount%len(members)]
+	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Probe{Probe: &wire.ProbeRequest{TargetAddress: n.config.Address}}})
+	n.router.CallNode(member.Address, request, joinTimeout, func(response *wire.Response) {
+		switch clusterID := member.ClusterMap.ClusterId; {
+		case response.Error != nil:
+			n.postponeJoin(fmt.Sprintf("cluster %s cannot reach the advertised address %s: %s", clusterID, n.config.Address, response.Error.Message))
+		case response.GetAdmin().GetProbe().GetProcessId() != n.getProcessID():
+			n.postponeJoin(fmt.Sprintf("the advertised address %s leads to another process; stop that one, or correct --advertise", n.config.Address))
+		case n.isPreparedFor(clusterID):
+			n.activate()
+		default:
+			n.releasePreparation(clusterID, func(failure *wire.Error) {
+				if failure != nil {
+					n.postponeJoin(failure.Message)
+				} else {
+					n.registerWith(members)
+				}
+			})
+		}
+	})
+}
+
+// registerWith commits the process to the cluster of members, and asks its metadata leader for the node's ID.
+// If the cluster has the node's address, the disk was wiped: the node takes its ID again, without a leader if need
+// be, and its replicas are rebuilt.
+func (n *Node) registerWith(members []router.SurveyResult) {
+	clusterID := members[0].ClusterMap.ClusterId
+	if joined := n.ClusterID(); joined != "" && joined != clusterID {
+		n.postponeJoin(fmt.Sprintf("the node has begun to join cluster %s, but %s", joined, router.DescribeSurvey(members)))
+		return
+	}
+	n.identity.joinedClusterID.Store(&clusterID)
+	if n.identity.record.ClusterMap != nil {
+		n.saveIdentity(wire.InitPhase_PHASE_EMPTY, 0, nil, nil)
+	}
+	for _, member := range members {
+		n.router.SetClusterMap(member.ClusterMap)
+	}
+	timeout := joinTimeout
+	if placement.FindAddress(n.router.ClusterMap(), n.config.Address) != nil {
+		timeout = leaderWaitTimeout
+	}
+	register := &wire.AdminRequest_RegisterNode{RegisterNode: &wire.RegisterNodeRequest{Address: n.config.Address, Zone: n.config.Zone}}
+	n.router.Call(newAdminRequest(&wire.AdminRequest{Body: register}), timeout, func(response *wire.Response) {
+		clusterMap, failure := response.GetAdmin().GetClusterMap(), response.Error
+		if n.identity.isIDUnconfirmed = failure.GetCode() == wire.ErrorCode_UNAVAILABLE; n.identity.isIDUnconfirmed {
+			clusterMap = n.router.ClusterMap() // The search for the leader has refreshed it.
+		}
+		switch {
+		case failure.GetCode() == wire.ErrorCode_INVALID_REQUEST:
+			n.config.OnFailure(fmt.Errorf("join the cluster of %s: %s", members[0].Address, failure.Message))
+		case placement.CheckMap(clusterMap) != nil || placement.FindAddress(clusterMap, n.config.Address) == nil:
+			n.postponeJoin(failure.GetMessage())
+		default:
+			n.initialize(placement.FindAddress(clusterMap, n.config.Address).Id, clusterMap)
+		}
+	})
 }

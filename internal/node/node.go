@@ -46,8 +46,10 @@ type Node struct {
 	identity identity
 	joiner   joiner
 	reporter reporter
-	// uncheckedPeers is the rest of Join after the peers that belong to another cluster.
-	uncheckedPeers []string
+
+	duplicates duplicateDetector
+	// foreignAddresses have led to nodes of another cluster.
+	foreignAddresses []string
 }
 
 // Status is an immutable snapshot of a node, at most one report interval old.
@@ -109,7 +111,7 @@ func (n *Node) resume() {
 	switch n.identity.record.Phase {
 	case wire.InitPhase_PHASE_INITIALIZED:
 		n.reportSoon()
-		n.checkJoinPeers(n.listOtherPeers(n.config.Join))
+		n.checkDirectory()
 	case wire.InitPhase_PHASE_BOOTSTRAPPING:
 		n.bootstrap()
 	default:
@@ -157,8 +159,13 @@ func (m hostedMetadata) StartLeading() {
 	m.node.loop.Post(m.node.reportSoon)
 }
 
-// ClusterID returns the ID of the node's cluster, or "" while it has none.
-func (n *Node) ClusterID() string { return n.ClusterMap().GetClusterId() }
+// ClusterID returns the ID of the node's cluster or of the one that it is joining, or "" while it has none.
+func (n *Node) ClusterID() string {
+	if joined := n.identity.joinedClusterID.Load(); joined != nil {
+		return *joined
+	}
+	return n.ClusterMap().GetClusterId()
+}
 
 // ClusterMap returns the node's copy of the map, which is immutable, or nil while it has none.
 func (n *Node) ClusterMap() *wire.ClusterMap { return n.clusterMap.Load() }
@@ -189,7 +196,7 @@ func (n *Node) Shutdown(done func()) {
 // updateClusterMap installs and stores clusterMap if it is newer than the node's.
 func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 	host, record := n.host.Load(), n.identity.record
-	if host == nil || clusterMap.GetClusterId() != n.ClusterID() || clusterMap.Version <= record.ClusterMap.Version {
+	if host == nil || record.Phase != wire.InitPhase_PHASE_INITIALIZED || clusterMap.GetClusterId() != n.ClusterID() || clusterMap.Version <= record.ClusterMap.Version {
 		return
 	}
 	if err := placement.CheckMap(clusterMap); err != nil {
@@ -203,6 +210,9 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 		return
 	}
 	if placement.FindNode(clusterMap, record.NodeId).GetState() == wire.NodeState_REMOVED {
+		if n.dropRetiredID() {
+			return
+		}
 		n.config.Logger.Warn("this node has been removed from the cluster; stop it, or restart it on an empty data directory", "node_id", record.NodeId)
 	}
 	n.saveIdentity(record.Phase, record.NodeId, clusterMap, nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -66,7 +67,7 @@ func (n *Node) collectClusterMaps(done func()) {
 			}
 			isAsked[node.Address] = true
 			pendingCount++
-			n.router.CallNode(node.Address, newMapRequest(), mapCollectionTimeout, func(response *wire.Response) {
+			n.router.CallNode(node.Address, router.NewMapRequest(), mapCollectionTimeout, func(response *wire.Response) {
 				pendingCount--
 				n.updateClusterMap(response.GetClusterMap())
 				askNodes()

@@ -60,7 +60,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			return
 		}
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
-		report.Health = host.GetHealth()
+		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)
@@ -110,8 +110,7 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 	n.router.Call(request, reportTimeout, func(response *wire.Response) {
 		n.reporter.isSending = false
 		if result := response.GetAdmin().GetReport(); result != nil {
-			n.updateClusterMap(result.ClusterMap)
-			n.setWatermarks(result.Watermarks)
+			n.handleReportResponse(result)
 		} else {
 			n.handleMissingLeader()
 		}
@@ -119,6 +118,14 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 			n.sendReport(latest)
 		}
 	})
+}
+
+func (n *Node) handleReportResponse(response *wire.ReportResponse) {
+	if n.stopIfDuplicate(response.IsDuplicate); !response.IsDuplicate {
+		n.updateClusterMap(response.ClusterMap)
+		n.identity.isIDUnconfirmed = false
+		n.setWatermarks(response.Watermarks)
+	}
 }
 
 func (n *Node) setWatermarks(watermarks *wire.Watermarks) {

@@ -37,9 +37,11 @@ func (n *Node) handleAdmin(call rpc.Call) {
 	}
 	switch body := call.Request.GetAdmin().GetBody().(type) {
 	case *wire.AdminRequest_Probe:
-		n.handleProbe(call, body.Probe.GetSenderAddress())
+		n.handleProbe(call, body.Probe)
 	case *wire.AdminRequest_PrepareCluster:
 		n.handlePrepare(call, body.PrepareCluster.GetClusterMap())
+	case *wire.AdminRequest_CancelPreparation:
+		n.handleCancelPreparation(call, body.CancelPreparation.GetClusterId())
 	case *wire.AdminRequest_ActivateCluster:
 		n.handleActivate(call, body.ActivateCluster.GetClusterId())
 	case *wire.AdminRequest_GetNodeReport:

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+// newPreparation returns the request that prepares a cluster on the nodes of numbers.
+func newPreparation(clusterID string, numbers ...int) *wire.Request {
+	var nodes []*wire.Node
+	for _, number := range numbers {
+		nodes = append(nodes, &wire.Node{Address: getAddress(number)})
+	}
+	body := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: placement.CreateMap(clusterID, nodes, 1)}}
+	return newAdminRequest(&wire.AdminRequest{Body: body})
+}
+
+// Each bit of schedule selects the init that takes the next step. An init ends at its first failure.
+func TestEveryInterleavingOfTwoInitsCreatesAtMostOneWorkingCluster(t *testing.T) {
+	for _, orders := range [][2][]int{{{1, 2, 3, 4}, {1, 3, 2, 4}}, {{1, 2, 3, 4}, {2, 1, 3, 4}}, {{1, 2, 3, 4}, {3, 4, 1, 2}}} {
+		for schedule := range 1 << 9 {
+			c := startNodes(t, 4, Config{})
+			var stepCounts [2]int
+			var createdIDs []string
+			const founderCount, endStep = 2, 5
+			for ; stepCounts != [2]int{endStep, endStep}; schedule >>= 1 {
+				index := schedule & 1
+				if stepCounts[index] == endStep {
+					index = 1 - index
+				}
+				clusterID, order, step := []string{"first", "second"}[index], orders[index], stepCounts[index]
+				stepCounts[index]++
+				if step < len(order) && c.callNode(order[step], newPreparation(clusterID, order[:founderCount]...)).Error != nil {
+					stepCounts[index] = endStep
+				} else if step == len(order) && c.activateNode(order[0], clusterID) == nil {
+					createdIDs = append(createdIDs, clusterID)
+				}
+			}
+			if len(createdIDs) == 0 {
+				c.prepareNodes("repeated", 1, 4, 1)
+				require.Nil(t, c.activateNode(1, "repeated"))
+				createdIDs = []string{"repeated"}
+			}
+			require.Len(t, createdIDs, 1)
+			for number := 1; number <= 4; number++ {
+				c.waitUntilMember(number, createdIDs[0])
+			}
+			c.getTimestamp()
+		}
+	}
+}
+
+func TestPreparationStaysWhileItsFirstNodeIsDown(t *testing.T) {
+	c := startNodes(t, 4, Config{})
+	c.prepareNodes("first", 1, 3, 1)
+	c.stopNode(1)
+	require.Contains(t, c.callNode(2, newPreparation("second", 2, 3, 4)).Error.GetMessage(), "which node host0001:7400 may have activated")
+	c.restartNode(1)
+	require.Nil(t, c.callNode(2, newPreparation("second", 2, 3, 4)).Error)
+	c.restartNode(1)
+	require.Contains(t, c.activateNode(1, "first").GetMessage(), "not prepared")
+}
