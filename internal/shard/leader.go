@@ -19,6 +19,7 @@ type request struct {
 	isCharged   bool // The throttle has counted the request.
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
+	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.
 }
 
 // leader is the unreplicated state of one term of leadership.

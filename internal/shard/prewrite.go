@@ -52,7 +52,9 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 				return
 			}
 			if held.txn.release == nil {
-				l.waitOrConflict(r, prewrite.StartTs, held)
+				if !l.startHolderQuery(r, mutation, held.txn) {
+					l.waitOrConflict(r, prewrite.StartTs, held)
+				}
 				return
 			}
 		}

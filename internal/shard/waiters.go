@@ -58,10 +58,15 @@ func (l *leader) waitForLock(r request, held *lock) {
 	}
 }
 
-// waitOrConflict applies the wait rule of a transaction that may hold locks itself: it waits only
+// mayWaitFor is the wait rule of a transaction that may hold locks itself: it waits only
 // for an older transaction, so waits cannot form a cycle, or for one that is about to be resolved.
+func (l *leader) mayWaitFor(startTS keyspace.Timestamp, holder *preparedTxn) bool {
+	return holder.prewrite.StartTs < startTS || holder.release != nil || l.isExpired(holder)
+}
+
+// waitOrConflict applies mayWaitFor.
 func (l *leader) waitOrConflict(r request, startTS keyspace.Timestamp, held *lock) {
-	if txn := held.txn; txn.prewrite.StartTs < startTS || txn.release != nil || l.isExpired(txn) {
+	if l.mayWaitFor(startTS, held.txn) {
 		l.waitForLock(r, held)
 		return
 	}
