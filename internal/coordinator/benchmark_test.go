@@ -38,6 +38,8 @@ func (*instantCluster) Send(*wire.Request)                                      
 func (*instantCluster) Cancel(*wire.Request)                                    {}
 func (*instantCluster) Poll(*wire.Request, time.Duration, func(*wire.Response)) {}
 
+func (*instantCluster) CheckReplacement() *wire.Error { return nil }
+
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
 var openWindow = loadcontrol.NewWindow(nil)

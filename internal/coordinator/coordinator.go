@@ -34,6 +34,8 @@ type Router interface {
 	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
+	// CheckReplacement returns a failure if another cluster has taken the place of the router's.
+	CheckReplacement() *wire.Error
 	// GetWindow returns the window that counts the calls to group.
 	GetWindow(group keyspace.GroupID) *loadcontrol.Window
 }

@@ -85,6 +85,8 @@ func (h *harness) Poll(request *wire.Request, timeout time.Duration, done func(*
 	h.Call(request, timeout, done)
 }
 
+func (*harness) CheckReplacement() *wire.Error { return nil }
+
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 
 func (h *harness) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {

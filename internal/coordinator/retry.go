@@ -46,7 +46,7 @@ type turn struct {
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
 func (t *Txn) IsRetryable() bool {
 	_, isRefused := errors.AsType[refusalError](t.failure)
-	return t.state == stateAborted && !isRefused && IsRetryable(t.failure)
+	return t.state == stateAborted && !isRefused && !errors.Is(t.failure, errClusterReplaced) && IsRetryable(t.failure)
 }
 
 // Retry starts the next attempt, as Begin does. It panics unless IsRetryable, since the body
@@ -57,7 +57,14 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	}
 	next := &Txn{coordinator: t.coordinator, options: t.options, primary: t.options.Primary, isLazy: t.isLazy, previousSize: t.keys.writeSize}
 	next.options.Retry = t.GetNextRetryState()
-	t.coordinator.loop.Post(func() { next.startWhenDue(done) })
+	t.coordinator.loop.Post(func() {
+		if err := next.coordinator.checkReplacement(); err != nil {
+			next.state, next.failure = stateAborted, err
+			done(err)
+			return
+		}
+		next.startWhenDue(done)
+	})
 	return next
 }
 

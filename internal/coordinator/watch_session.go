@@ -168,6 +168,9 @@ func (s *watchSession) reopen() {
 	s.failureCount++
 	s.runAfterRandomDelay(bound, func() {
 		s.call(&wire.Request{Group: s.shard, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}, func(*wire.Response) {
+			if err := s.checkReplacement(); err != nil {
+				s.failWatches(err)
+			}
 			s.remote.isOpening = false
 			s.send()
 		})

@@ -37,6 +37,7 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 			require.ErrorContains(t, err, "another cluster")
 		}
 		node := target.nodes[0]
+		requireRefusal(node.Wait(ctx, &api.WaitRequest{Watches: []*api.Watch{{Prefix: "counter", ChangedAfterTxn: read.Txn}}, TimeoutMs: 1}))
 		requireRefusal(node.Read(ctx, &api.ReadRequest{Txn: read.Txn, Keys: keys}))
 		requireRefusal(node.Scan(ctx, &api.ScanRequest{Txn: read.Txn}))
 		requireRefusal(node.GetOutcome(ctx, &api.GetOutcomeRequest{Txn: read.Txn}))
@@ -49,4 +50,13 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 		requireRefusal(target.commit(&api.CommitRequest{Txn: current.String(), ReadTokens: request.ReadTokens, Mutations: mutations}))
 		target.requireCounters(keys, 0)
 	})
+}
+
+func TestWaitRefusesATimestampAheadOfTheOracle(t *testing.T) {
+	h := startHarness(t)
+	future := parseTxnID(t, h.begin())
+	future.StartTS = 1 << 60
+	_, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "counter", ChangedAfterTxn: future.String()}}, TimeoutMs: 1})
+	requireCode(t, connect.CodeInvalidArgument, err)
+	require.ErrorContains(t, err, "ahead of the oracle")
 }

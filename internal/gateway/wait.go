@@ -10,6 +10,7 @@ import (
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -38,7 +39,7 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	}
 	conditions, size := make([]coordinator.WatchCondition, len(request.Watches)), proto.Size(request)+requestOverhead
 	for index, watch := range request.Watches {
-		if conditions[index], err = convertWatch(watch); err != nil {
+		if conditions[index], err = convertWatch(ctx, cluster, watch); err != nil {
 			return nil, fmt.Errorf("watches[%d]: %w", index, err)
 		}
 		size += watchOverhead * countShards(conditions[index].Range, cluster.ShardCount())
@@ -64,7 +65,7 @@ func countShards(keyRange coordinator.KeyRange, shardCount int) int {
 	return shardCount
 }
 
-func convertWatch(watch *api.Watch) (coordinator.WatchCondition, error) {
+func convertWatch(ctx context.Context, cluster *client.Client, watch *api.Watch) (coordinator.WatchCondition, error) {
 	keyRange, err := selectRange(watch)
 	condition := coordinator.WatchCondition{Range: keyRange, Now: watch.NowNs}
 	if err != nil || watch.ChangedAfterTxn == "" {
@@ -74,6 +75,10 @@ func convertWatch(watch *api.Watch) (coordinator.WatchCondition, error) {
 	if err == nil && handle.id.LacksChecksum {
 		err = newArgumentError("changed_after_txn has no checksum")
 	}
+	if err := cmp.Or(err, handle.checkSnapshot()); err != nil {
+		return condition, err
+	}
+	// After a timestamp of another cluster, or ahead of the oracle, the watch would miss commits.
 	condition.AfterTS = handle.id.StartTS
-	return condition, cmp.Or(err, handle.checkSnapshot())
+	return condition, cluster.CheckID(ctx, handle.id)
 }

@@ -25,6 +25,7 @@ type fakeNode struct {
 	leader         string // The node leads if this is its own address.
 	term           uint64
 	isDown         bool // Connections are refused.
+	isForeign      bool // The node belongs to another cluster.
 	isUnresponsive bool // Messages are dropped.
 }
 
@@ -101,6 +102,8 @@ func (c *fakeCluster) SendRequest(address string, original *wire.Request) {
 func (c *fakeCluster) serve(address string, call rpc.Call) {
 	switch node := c.nodes[address]; {
 	case node.isUnresponsive:
+	case node.isForeign:
+		c.router.HandleDisconnect(address, rpc.ErrClusterMismatch)
 	case node.isDown:
 		c.router.HandleDisconnect(address, errors.New("connection refused"))
 	case call.Request.GetGetClusterMap() != nil:

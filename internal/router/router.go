@@ -49,6 +49,7 @@ type Router struct {
 	routes         []*route // Indexed by group; grown on demand.
 	maps           mapCache
 	timestamps     timestampBatcher
+	foreign        foreignAddresses
 	averageLatency time.Duration // Of the recent calls.
 	baseLatency    time.Duration // The latency that all recent responses had. 0 unless isClient.
 	callRate       callRate
@@ -125,6 +126,7 @@ func (r *Router) Cancel(request *wire.Request) {
 
 // HandleResponses handles responses from address. It ignores those that belong to no pending call.
 func (r *Router) HandleResponses(address string, responses []*wire.Response) {
+	r.foreign.addresses = r.foreign.addresses[:0]
 	for chunk := range slices.Chunk(responses, prefetchWidth) {
 		r.calls.prefetch(chunk)
 		for _, response := range chunk {
@@ -143,6 +145,7 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 
 // HandleDisconnect handles the loss of the connection to address, with all messages in transit.
 func (r *Router) HandleDisconnect(address string, cause error) {
+	r.foreign.recordDisconnect(address, cause, r.loop.Now())
 	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "%v", cause)
 	for _, route := range r.routes {
 		if route.leader == address {

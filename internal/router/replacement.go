@@ -1,0 +1,51 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// replacedAfter is the time in which searches and map requests reach any node of the cluster that still responds.
+const replacedAfter = 3 * time.Second
+
+// foreignAddresses holds the addresses at which a node of another cluster has refused the latest
+// connection. Every response empties it, because the router's own cluster then still exists.
+type foreignAddresses struct {
+	addresses []string
+	since     time.Duration // When the first was added.
+	cause     error         // Of the latest refusal.
+}
+
+func (f *foreignAddresses) recordDisconnect(address string, cause error, now time.Duration) {
+	if len(f.addresses) == 0 {
+		f.since = now
+	}
+	f.addresses = slices.DeleteFunc(f.addresses, func(other string) bool { return other == address })
+	if errors.Is(cause, rpc.ErrClusterMismatch) {
+		f.addresses, f.cause = append(f.addresses, address), cause
+	}
+}
+
+func (f *foreignAddresses) includesMajority(addresses []string) bool {
+	count := 0
+	for _, address := range addresses {
+		if slices.Contains(f.addresses, address) {
+			count++
+		}
+	}
+	return 2*count > len(addresses)
+}
+
+// CheckReplacement returns UNAVAILABLE if no node responds, and another cluster has most of the nodes' or
+// the seeds' addresses. A single reused address does not make an outage of several nodes a replacement.
+func (r *Router) CheckReplacement() *wire.Error {
+	foreign := &r.foreign
+	if r.loop.Now()-foreign.since < replacedAfter || !foreign.includesMajority(r.maps.nodeAddresses) && !foreign.includesMajority(r.seeds) {
+		return nil
+	}
+	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: %v", foreign.addresses[len(foreign.addresses)-1], foreign.cause)
+}
