@@ -33,7 +33,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Close aborts the transactions that have not reached their commit point, waits briefly for the
-// others to release their locks, and closes the connections. Later calls on c fail.
+// others to release their locks, and closes the connections. Later calls on c fail. A transaction
+// whose Prepare has returned stays prepared, for any other client to decide.
 func (c *Client) Close() error {
 	c.unwrap().Close()
 	return nil
