@@ -30,9 +30,15 @@ type Options struct {
 	OnProgress func(keyCount int)
 }
 
+func configureClient(cluster *client.Client, options Options) {
+	cluster.IgnoreRestore()
+	// On a slow link, one request may need longer than the default. A request that fails before options.Timeout names the cause.
+	cluster.SetRequestTimeout(max(coordinator.RequestTimeout, options.Timeout/2))
+}
+
 // Create writes the cluster's current snapshot to a new file at path.
 func Create(ctx context.Context, cluster *client.Client, path string, options Options) (summary Summary, err error) {
-	cluster.IgnoreRestore() // pinSnapshot refuses an unfinished restore at once, instead of after options.Timeout.
+	configureClient(cluster, options)
 	err = publishFile(path, func(output io.Writer) (err error) {
 		summary, err = writeSnapshot(ctx, cluster, output, options)
 		return err
@@ -56,8 +62,9 @@ func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency)
+	window := newTransferWindow()
 	for index := range cluster.ShardCount() {
-		source := &shardSource{cluster: cluster, id: id, shard: keyspace.GroupID(index + 1)}
+		source := &shardSource{cluster: cluster, window: window, id: id, shard: keyspace.GroupID(index + 1)}
 		group.Go(func() error { return source.copyTo(ctx, file, options) })
 	}
 	if err := group.Wait(); err != nil {
@@ -114,6 +121,7 @@ func retryTransient(ctx context.Context, timeout time.Duration, operation func(c
 // client.Txn serves one caller at a time.
 type shardSource struct {
 	cluster *client.Client
+	window  *transferWindow
 	id      coordinator.TxnID
 	shard   keyspace.GroupID
 
@@ -125,7 +133,10 @@ type shardSource struct {
 
 func (s *shardSource) copyTo(ctx context.Context, file *writer, options Options) error {
 	for !s.isDone {
-		if err := retryTransient(ctx, options.Timeout, s.fillBlock); err != nil {
+		if err := s.window.runTransfer(fullBlockSize, func() (int, error) {
+			err := retryTransient(ctx, options.Timeout, s.fillBlock)
+			return len(s.pending.data), err
+		}); err != nil {
 			return fmt.Errorf("read shard %d: %w", s.shard, err)
 		}
 		if err := file.writeBlock(s.pending); err != nil {

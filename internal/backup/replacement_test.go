@@ -14,24 +14,29 @@ import (
 	"github.com/primakv/primakv/internal/server"
 )
 
-func startSingleNode(t *testing.T, address string) *server.Server {
-	node, err := server.Start(server.Config{DataDirectory: t.TempDir(), Listen: address, Logger: slog.New(slog.DiscardHandler)})
+func reserveAddress(t *testing.T) string {
+	var ports localcluster.PortReservations
+	t.Cleanup(ports.Release)
+	addresses, err := ports.Reserve(1)
+	require.NoError(t, err)
+	return addresses[0]
+}
+
+func startSingleNode(t *testing.T, listen, advertise string) *server.Server {
+	node, err := server.Start(server.Config{DataDirectory: t.TempDir(), Listen: listen, Advertise: advertise, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
-	operator := admin.Dial([]string{address}, nil)
+	operator := admin.Dial([]string{advertise}, nil)
 	defer operator.Close()
-	require.NoError(t, operator.Init(t.Context(), 1, 2))
+	require.NoError(t, operator.Init(t.Context(), 1, 16))
 	require.NoError(t, operator.WaitUntilReady(t.Context()))
 	return node
 }
 
 func TestWaitersFailWhenTheirClusterIsReplaced(t *testing.T) {
 	t.Parallel()
-	var ports localcluster.PortReservations
-	t.Cleanup(ports.Release)
-	endpoints, err := ports.Reserve(1)
-	require.NoError(t, err)
-	source, application := startSingleNode(t, endpoints[0]), openClient(t, endpoints)
+	address := reserveAddress(t)
+	source, application := startSingleNode(t, address, address), openClient(t, []string{address})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	results := make(chan error, 2)
@@ -42,7 +47,7 @@ func TestWaitersFailWhenTheirClusterIsReplaced(t *testing.T) {
 	require.NoError(t, source.Close())
 	go func() { results <- writeEntries(ctx, application, newEntries("application")) }()
 
-	startSingleNode(t, endpoints[0])
+	startSingleNode(t, address, address)
 	for range cap(results) {
 		err := <-results
 		require.NoError(t, ctx.Err(), "the call returns before its context ends")

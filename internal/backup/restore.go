@@ -33,6 +33,7 @@ type restoreRun struct {
 	options  Options
 	checksum uint64 // Of the backup.
 	id       string
+	window   *transferWindow
 	state    *wire.RestoreState // The latest that the metadata group has reported.
 }
 
@@ -40,8 +41,8 @@ type restoreRun struct {
 // same backup. After ErrIncomplete or ErrStateUnknown, it should be called again, and may then return
 // ErrAlreadyRestored. Until it succeeds, other clients get coordinator.ErrUnavailable.
 func (f *File) Restore(ctx context.Context, cluster *client.Client, options Options) error {
-	cluster.IgnoreRestore()
-	run := &restoreRun{cluster: cluster, options: options, checksum: f.Checksum, id: rand.Text()}
+	configureClient(cluster, options)
+	run := &restoreRun{cluster: cluster, options: options, checksum: f.Checksum, id: rand.Text(), window: newTransferWindow()}
 	err := run.acquire(ctx)
 	if err == nil {
 		err = run.loadFile(ctx, f)
@@ -131,7 +132,9 @@ func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func
 }
 
 func (r *restoreRun) writeBatch(ctx context.Context, batch block) error {
-	err := r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
+	err := r.window.runTransfer(len(batch.data), func() (int, error) {
+		return len(batch.data), r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
+	})
 	if err == nil {
 		r.options.OnProgress(batch.entryCount)
 	}

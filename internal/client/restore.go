@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 )
@@ -11,6 +12,13 @@ func (c *Client) IgnoreRestore() {
 	for _, w := range c.workers {
 		w.coordinator.DisableForwarding()
 		w.loop.Post(w.router.IgnoreRestore)
+	}
+}
+
+// SetRequestTimeout replaces coordinator.RequestTimeout for later requests. It requires IgnoreRestore.
+func (c *Client) SetRequestTimeout(timeout time.Duration) {
+	for _, w := range c.workers {
+		w.coordinator.SetRequestTimeout(timeout)
 	}
 }
 

@@ -72,8 +72,9 @@ type Coordinator struct {
 
 	// The other fields belong to the loop.
 
-	latestTS      keyspace.Timestamp // The highest timestamp obtained from the oracle.
-	commitLatency time.Duration      // Moving average of the Commit request's round trip.
+	requestTimeout time.Duration
+	latestTS       keyspace.Timestamp // The highest timestamp obtained from the oracle.
+	commitLatency  time.Duration      // Moving average of the Commit request's round trip.
 
 	unusedTimestamps []unusedTimestamp // In order of arrival.
 
@@ -99,7 +100,7 @@ func New(config Config) *Coordinator {
 	}
 	return &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
-		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()),
+		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
 	}
 }
 
@@ -138,7 +139,7 @@ func (c *Coordinator) locateKey(key []byte) keyspace.GroupID {
 }
 
 func (c *Coordinator) call(request *wire.Request, done func(*wire.Response)) {
-	c.router.Call(request, RequestTimeout, done)
+	c.router.Call(request, c.requestTimeout, done)
 }
 
 // runAfterRandomDelay calls callback after a delay in [0, bound).
@@ -149,7 +150,7 @@ func (c *Coordinator) runAfterRandomDelay(bound time.Duration, callback func()) 
 func (c *Coordinator) getTimestamp(done func(keyspace.Timestamp, error)) {
 	c.clientWindow.BeginOracleRequest()
 	startedAt := c.loop.Now()
-	c.router.GetTimestamp(0, RequestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
+	c.router.GetTimestamp(0, c.requestTimeout, func(ts keyspace.Timestamp, failure *wire.Error) {
 		if c.clientWindow.EndOracleRequest(startedAt, failure); failure != nil {
 			done(0, convertError(keyspace.MetadataGroup, failure))
 			return

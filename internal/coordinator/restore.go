@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -10,6 +11,11 @@ import (
 // DisableForwarding makes all coordinators with the same Config.LoadShare, which must be set, use no
 // Delegate. A delegate acts for applications, and so obtains no timestamp during a restore.
 func (c *Coordinator) DisableForwarding() { c.loadShare.disable() }
+
+// SetRequestTimeout replaces RequestTimeout for later requests. It requires DisableForwarding.
+func (c *Coordinator) SetRequestTimeout(timeout time.Duration) {
+	c.loop.Post(func() { c.requestTimeout = timeout })
+}
 
 // SetRestoreState stores state if its version follows the current one, and passes the resulting state
 // to done. See wire.RestoreState.
