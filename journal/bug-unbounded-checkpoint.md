@@ -9,8 +9,11 @@ A purge of tombstones was likewise limited by its key count alone, which allowed
 **Fix.** A checkpoint copies replaced values up to its own estimated size, or an eighth of the budget for versions if that is more. It defers the other items: they stay dirty
 and are stored in the deferred blocks, so the replaced values stay under their data keys. Most then expire, and are never copied. A purge has the same limit plus 4 MiB. The format is unchanged.
 
+In the first version of the fix, the deferred items still counted toward `IsFull`. The reproduction stayed within its memory bound, but the next write timed out after 3 s
+while the checkpoints copied values. Such items now count only once they exceed an eighth of the node's budget.
+
 Writing the copies in separate batches was rejected. A crash between them leaves values under undo addresses that a replay may assign to other keys.
 
 **Cost.** Under memory pressure and an old snapshot, several checkpoints do the work of one, and each writes the remaining deferred items again.
 
-**Tests.** `TestCheckpointSizeIsIndependentOfReplacedValues` (a batch of 14 MB before the fix, with a budget of 256 KiB), `TestCheckpointSizeIsIndependentOfPurgedKeys`.
+**Tests.** `TestCheckpointSizeIsIndependentOfReplacedValues` (a batch of 14 MB before the fix, with a budget of 256 KiB), `TestCheckpointSizeIsIndependentOfPurgedKeys`, `TestFewPostponedItemsStopNoWrites`.

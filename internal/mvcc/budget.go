@@ -26,6 +26,7 @@ type Budget struct {
 	usage           atomic.Int64
 	storeCount      atomic.Int64
 	checkpointCount atomic.Int64 // In progress.
+	postponedBytes  atomic.Int64 // The sum of Store.postponedBytes.
 }
 
 // NewBudget returns a budget of limit bytes. Usage exceeds the limit temporarily when writes

@@ -15,9 +15,16 @@ func (s *Store) getExtraBytes(estimatedSize int) int {
 	return max(estimatedSize, int(min(s.budget.limit/8, maxUnstoredBytes)), 1)
 }
 
-// getWritableBytes returns the dirty bytes that a checkpoint can release. The others await a higher safe
-// point, which a store that counted them as full would never receive.
-func (s *Store) getWritableBytes() int { return max(s.cache.dirtyBytes-s.unreadableBytes, 0) }
+// getWritableBytes returns the dirty bytes that a checkpoint should release. The others await a higher safe
+// point, which a full store does not receive: the items with an unreadable base, and, while they are a small
+// part of the budget, those with a base that is far more costly to copy than they are to keep.
+func (s *Store) getWritableBytes() int {
+	size := s.cache.dirtyBytes - s.unreadableBytes
+	if s.budget.postponedBytes.Load() <= s.budget.limit/8 {
+		size -= s.postponedBytes
+	}
+	return max(size, 0)
+}
 
 // getUnstoredBytes returns the data that the next checkpoint stores, unless it expires first.
 func (s *Store) getUnstoredBytes() int {
@@ -51,7 +58,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.checkpointCount++
 	s.budget.checkpointCount.Add(1)
 	s.cleanup.beginCheckpoint(s.safePoint)
-	estimatedSize := s.getUnstoredBytes() + s.unreadableBytes + len(state)
+	estimatedSize := s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
@@ -76,6 +83,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	}
 	end = func() {
 		s.isCheckpointing, s.lastDeferral, s.unreadableBytes = false, items.deferral, items.unreadableBytes
+		s.setPostponedBytes(items.postponedBytes)
 		s.endedCheckpointCount++
 		s.budget.checkpointCount.Add(-1)
 		s.cleanup.storedTS = items.unpurged.getCleanupTS()
@@ -87,6 +95,11 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		s.reclaimMemory()
 	}
 	return write, end
+}
+
+func (s *Store) setPostponedBytes(size int) {
+	s.budget.postponedBytes.Add(int64(size - s.postponedBytes))
+	s.postponedBytes = size
 }
 
 func (s *Store) encodeManifest() []byte {

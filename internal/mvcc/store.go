@@ -47,6 +47,7 @@ type Store struct {
 	isCheckpointing      bool
 	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
 	unreadableBytes      int            // Likewise. See itemWriter.
+	postponedBytes       int            // Likewise.
 
 	reportedBytes int64 // This store's part of budget.Usage.
 	reclaimCredit int   // The number of cache bytes that reclaimMemory may examine.
@@ -80,6 +81,7 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 func (s *Store) Close() {
 	s.budget.usage.Add(-s.reportedBytes)
 	s.budget.storeCount.Add(-1)
+	s.setPostponedBytes(0)
 	if s.isCheckpointing {
 		s.budget.checkpointCount.Add(-1)
 	}

@@ -34,6 +34,7 @@ type itemWriter struct {
 	// The results.
 	cleanedBytes    []int // By index in segments.
 	unreadableBytes int   // Of the items that are deferred because their base is unreadable.
+	postponedBytes  int   // Of those that are deferred because the bases have reached extraBytes.
 	unpurged        purgeBacklog
 
 	baseBytes               int
@@ -140,6 +141,7 @@ func (w *itemWriter) tryWriteBack(batch engine.Batch, current *item) bool {
 // tryCopyBase requires the data key of current in keyBuffer.
 func (w *itemWriter) tryCopyBase(batch engine.Batch, current *item) bool {
 	if w.baseBytes >= w.extraBytes {
+		w.postponedBytes += int(current.size)
 		return false
 	}
 	base, err := w.stored.readRecord(w.keyBuffer, current.state())

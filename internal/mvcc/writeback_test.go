@@ -180,3 +180,24 @@ func TestUnreadableTombstonesAndPurgeListsStopNoCheckpoint(t *testing.T) {
 		require.True(t, store.Get([]byte("other"), 3).Found)
 	}
 }
+
+// Copying a value of 16 KiB to release a tombstone of 80 bytes would stall the store's writes for little gain.
+func TestFewPostponedItemsStopNoWrites(t *testing.T) {
+	const keyCount, limit = 300, 256 << 10
+	store, _ := openStore(limit)
+	for index := range keyCount {
+		store.Put(formatKey(index), make([]byte, 16<<10), 1)
+	}
+	store.SetSafePoint(1)
+	store = reopenStore(store)
+	store.budget.usage.Add(limit) // Other stores keep the budget exceeded.
+	store.budget.storeCount.Add(31)
+	for index := range keyCount {
+		store.Delete(formatKey(index), 2)
+	}
+	require.True(t, store.IsFull())
+	runCheckpoint(store)
+	require.False(t, store.IsFull())
+	store.Close()
+	require.Zero(t, store.budget.postponedBytes.Load())
+}
