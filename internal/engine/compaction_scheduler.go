@@ -18,6 +18,7 @@ const compactionBackoff = 250 * time.Millisecond
 type compactionScheduler struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64
+	isEnabled    atomic.Bool
 	hasFailed    atomic.Bool
 	wakeup       chan struct{}
 	stop         chan struct{}
@@ -54,7 +55,16 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 	return true, s
 }
 
+// enable must follow pebble.Open, which closes its file cache under a running compaction if it fails.
+func (s *compactionScheduler) enable() {
+	s.isEnabled.Store(true)
+	signal(s.wakeup)
+}
+
 func (s *compactionScheduler) tryAcquire() bool {
+	if !s.isEnabled.Load() {
+		return false
+	}
 	limit := int64(s.db.GetAllowedWithoutPermission())
 	for count := s.runningCount.Load(); count < limit; count = s.runningCount.Load() {
 		if s.runningCount.CompareAndSwap(count, count+1) {
@@ -65,7 +75,7 @@ func (s *compactionScheduler) tryAcquire() bool {
 }
 
 func (s *compactionScheduler) grantWaitingCompactions() {
-	for {
+	for s.isEnabled.Load() {
 		if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.tryAcquire() {
 			return
 		}
@@ -76,12 +86,7 @@ func (s *compactionScheduler) grantWaitingCompactions() {
 	}
 }
 
-func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { signal(s.wakeup) }
 
 // Done releases the slot of a compaction, after compactionBackoff if one has just failed.
 func (s *compactionScheduler) Done() {

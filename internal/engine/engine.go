@@ -28,7 +28,7 @@ type Engine interface {
 	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.
 	DropSpace(id SpaceID)
 	// GetDamage returns the first *DamageError that a read, a compaction or the scrub has found in the
-	// space id since the engine was opened, or nil.
+	// space id since the engine was opened, or nil. An I/O error counts only until the same read succeeds.
 	GetDamage(id SpaceID) error
 	// Flush blocks until all committed batches are durable.
 	Flush()

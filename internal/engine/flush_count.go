@@ -55,7 +55,7 @@ func (p *Pebble) writeFlushCountFile() error {
 
 // verifyManifest opens the database read-only, so that a damaged one keeps all of its files.
 func (p *Pebble) verifyManifest() error {
-	options := p.buildOptions()
+	options := p.buildOptions(newCompactionScheduler())
 	options.ReadOnly = true
 	options.DisableTableStats = true
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // Get returns it.

@@ -15,6 +15,14 @@ func (m *Memory) Corrupt(id SpaceID, start []byte) {
 	m.corruptions[id] = corruption{engine: m, id: id, start: start}
 }
 
+// EndCorruption makes the space id readable again, as after a transient I/O error.
+func (m *Memory) EndCorruption(id SpaceID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.corruptions, id)
+	m.removeDamage(id)
+}
+
 // Scrub finds all damage.
 func (m *Memory) Scrub() {
 	m.mutex.Lock()

@@ -71,8 +71,10 @@ type Pebble struct {
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
 
-	mirrorMutex     sync.RWMutex // Excludes the writers of mirrored keys while a copy is rewritten.
+	mirrorMutex     sync.RWMutex // Excludes the writers of mirrored keys and their readers while a copy is rewritten.
 	rewriteRequests chan region
+
+	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
 
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
@@ -90,6 +92,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openReaders: map[io.Closer]struct{}{}}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.rewriteRequests = make(chan region, 1)
+	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}
@@ -97,6 +100,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.stopBackground = cancel
 	p.background.Go(func() { p.serveRewriteRequests(ctx) })
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
+	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
 	return p, nil
 }
 
@@ -116,7 +120,8 @@ func (p *Pebble) open() error {
 	if err != nil {
 		return classifyOpenError(err)
 	}
-	options := p.buildOptions()
+	scheduler := newCompactionScheduler()
+	options := p.buildOptions(scheduler)
 	options.EnsureDefaults()
 	p.readerOptions = options.MakeReaderOptions()
 	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {
@@ -130,6 +135,7 @@ func (p *Pebble) open() error {
 	if err != nil {
 		return errors.Join(err, p.db.Close())
 	}
+	scheduler.enable()
 	return nil
 }
 
@@ -256,7 +262,7 @@ func (p *Pebble) check(err error) {
 }
 
 func (p *Pebble) describeError(err error) error {
-	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+	if pebble.IsCorruptionError(err) && !isReadError(err) && !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return fmt.Errorf("engine %s: %w", p.config.Directory, err)

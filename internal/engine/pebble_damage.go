@@ -19,9 +19,12 @@ func (s *pebbleSpace) checkRead(err error) {
 	}
 	damage := &DamageError{Space: s.id, Cause: err}
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		if _, isRedundant := findRedundantRegion(info.Bounds.Start); isRedundant && isReadError(err) {
+			s.engine.check(err) // The readers of a node's metadata expect no DamageError.
+		}
 		damage.Cause = describeTableError(info.Path, info.Details) // handleCorruption has recorded it.
 	} else {
-		s.engine.addDamage(damage)
+		s.engine.reportDamage(damage)
 	}
 	panic(damage)
 }
@@ -40,8 +43,13 @@ func (p *Pebble) handleDamagedTable(firstStoredKey []byte, cause error) {
 	if damaged, isRedundant := findRedundantRegion(firstStoredKey); isRedundant {
 		p.requestRewrite(damaged, cause)
 	} else {
-		p.addDamage(&DamageError{Space: decodeSpaceID(firstStoredKey), Cause: cause})
+		p.reportDamage(&DamageError{Space: decodeSpaceID(firstStoredKey), Cause: cause})
 	}
+}
+
+func (p *Pebble) reportDamage(damage *DamageError) {
+	p.addDamage(damage)
+	signal(p.damageSignal)
 }
 
 // hasDamage ignores dropped spaces, whose damage a reader that began before DropSpace may report afterward.

@@ -32,9 +32,8 @@ func (p *Pebble) getMemTableSize() int64 { return min(p.getMemoryLimit()/8, maxM
 // heap, which the collector would otherwise scan without pause at its limit. See journal/bulk-load.md.
 func (p *Pebble) getReservationLimit() int64 { return 2 * p.getMemTableSize() }
 
-func (p *Pebble) buildOptions() *pebble.Options {
+func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
-	scheduler := newCompactionScheduler()
 	options := &pebble.Options{
 		// An explicit FS also leaves out the disk health checks and their timers.
 		FS:                 checkedFS{FS: p.config.fileSystem, engine: p},
@@ -136,6 +135,22 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.engine.config.Logger.Error(fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf wraps the errors among arguments, so that the failure handler can recognize a full disk.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.engine.check(fmt.Errorf(format, arguments...))
+	fatal := &fatalError{message: fmt.Sprintf(format, arguments...)}
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			fatal.causes = append(fatal.causes, cause)
+		}
+	}
+	l.engine.check(fatal)
 }
+
+type fatalError struct {
+	message string
+	causes  []error
+}
+
+func (e *fatalError) Error() string { return e.message }
+
+func (e *fatalError) Unwrap() []error { return e.causes }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,12 +21,17 @@ const (
 	scrubPause      = 250 * time.Millisecond
 	// scrubInterval separates the end of a pass from the start of the next. The first starts at once.
 	scrubInterval = 10 * time.Minute
+	// scrubRetryDelay precedes the second attempt after a read error, so that a brief outage closes no replica.
+	scrubRetryDelay = 2 * time.Second
 )
 
 func (p *Pebble) scrubPeriodically(ctx context.Context) {
 	for {
 		p.scrubTables(ctx)
-		if sleep(ctx, scrubInterval) != nil {
+		select {
+		case <-time.After(scrubInterval):
+		case <-p.scrubSignal:
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -59,10 +63,14 @@ func (p *Pebble) scrubTables(ctx context.Context) {
 		return nil
 	}
 	for _, table := range tables {
-		switch err := p.verifyTable(table, limitRate); {
+		err := p.verifyTable(table, limitRate)
+		if isReadError(err) && sleep(ctx, scrubRetryDelay) == nil {
+			err = p.verifyTable(table, limitRate)
+		}
+		switch {
 		case ctx.Err() != nil:
 			return
-		case isTableDamage(err):
+		case pebble.IsCorruptionError(err):
 			p.handleDamagedTable(table.Smallest.UserKey, err)
 		case err != nil:
 			p.config.Logger.Warn("cannot scrub a table", "error", err)
@@ -70,15 +78,10 @@ func (p *Pebble) scrubTables(ctx context.Context) {
 	}
 }
 
-// isTableDamage reports whether err, from verifyTable, shows wrong bytes or a bad sector.
-func isTableDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO)
-}
-
 // verifyTable bypasses the block cache, which could hide the damage. It calls beforeRead with the size of each read.
 func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int) error) error {
 	path := p.config.fileSystem.PathJoin(p.config.Directory, fmt.Sprint(table.BackingSSTNum, tableExtension))
-	file, err := p.config.fileSystem.Open(path, vfs.SequentialReadsOption)
+	file, err := checkedFS{FS: p.config.fileSystem, engine: p}.Open(path, vfs.SequentialReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // A compaction has deleted it.
 	}

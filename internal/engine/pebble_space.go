@@ -57,8 +57,7 @@ func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 	storedKey := keyBufferPool.Get().(*[]byte)
 	defer keyBufferPool.Put(storedKey)
 	*storedKey = appendKey((*storedKey)[:0], s.id, key)
-	iterator, err := s.engine.db.NewIter(&s.getOptions)
-	s.engine.check(err)
+	iterator := s.openIterator(s.engine.db, &s.getOptions, key)
 	found := iterator.SeekPrefixGE(*storedKey)
 	if found {
 		buffer = append(buffer, iterator.Value()...)
@@ -76,10 +75,20 @@ func (s *pebbleSpace) newIteratorOn(reader pebble.Reader, start, end []byte) Ite
 	if bytes.Compare(options.LowerBound, options.UpperBound) > 0 {
 		options.UpperBound = options.LowerBound
 	}
-	iterator, err := reader.NewIter(&options)
-	s.engine.check(err)
+	iterator := s.openIterator(reader, &options, start)
 	s.engine.addOpenReader(iterator)
 	return &pebbleIterator{space: s, iterator: iterator}
+}
+
+// openIterator is for reads from start onward. If start is mirrored, it waits for a rewrite, which hides such keys briefly.
+func (s *pebbleSpace) openIterator(reader pebble.Reader, options *pebble.IterOptions, start []byte) *pebble.Iterator {
+	if isMirrored(s.id, start) {
+		s.engine.mirrorMutex.RLock()
+		defer s.engine.mirrorMutex.RUnlock()
+	}
+	iterator, err := reader.NewIter(options)
+	s.engine.check(err)
+	return iterator
 }
 
 func (s *pebbleSpace) NewBatch() Batch {

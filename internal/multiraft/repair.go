@@ -14,7 +14,7 @@ import (
 // damage tracks a replica whose space is damaged.
 type damage struct {
 	cause       error // nil while the space is intact.
-	closedTicks int   // Since the state machine of an only voter was closed.
+	closedTicks int   // For which a closed state machine has waited to be reopened.
 }
 
 // needsRepair reports whether damage has closed the state machine.
@@ -25,16 +25,15 @@ func (r *replica) tickDamage() {
 	if r.machine == nil {
 		return
 	}
-	if r.damage.cause == nil {
-		if r.damage.cause = r.worker.config.Engine.GetDamage(r.store.space); r.damage.cause != nil {
-			r.logger.Error("replica is damaged", "error", r.damage.cause)
-		}
+	cause := r.worker.config.Engine.GetDamage(r.store.space)
+	if cause != nil && r.damage.cause == nil {
+		r.logger.Error("replica is damaged", "error", cause)
 	}
+	r.damage.cause = cause
 	r.machine.closeIfInterrupted()
 	switch {
-	case r.damage.cause == nil && !r.needsRepair():
-	case slices.Equal(r.applied.Voters, []uint64{r.id}):
-		r.reopenOnlyCopy()
+	case cause == nil || slices.Equal(r.applied.Voters, []uint64{r.id}):
+		r.reopenIfClosed()
 	default:
 		r.machine.Close()
 		if r.leadership != nil {
@@ -43,13 +42,15 @@ func (r *replica) tickDamage() {
 	}
 }
 
-// reopenOnlyCopy restarts a replica that no peer can repair, so that its undamaged keys stay readable.
-func (r *replica) reopenOnlyCopy() {
+// reopenIfClosed restarts a replica from its checkpoint: one whose damage has ended, or one that no peer can
+// repair, so that its undamaged keys stay readable.
+func (r *replica) reopenIfClosed() {
 	if !r.needsRepair() {
 		return
 	}
 	r.damage.closedTicks++
-	if r.damage.closedTicks >= r.worker.host.electionTicks && !r.isCheckpointing && !r.lastWrite.isPending() && !r.raft.HasReady() {
+	isIdle := !r.isCheckpointing && !r.background.isRunning && !r.isInstallingSnapshot() && !r.lastWrite.isPending() && !r.raft.HasReady()
+	if r.damage.closedTicks >= r.worker.host.electionTicks && isIdle {
 		r.worker.removeReplica(r)
 		r.worker.addReplica(r.store, r.recovery).campaignAtStartup()
 	}

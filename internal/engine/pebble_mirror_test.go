@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRewriteNeverHidesMirroredKeys(t *testing.T) {
+	engine := openEngine(t, newDamageFixture(t).damageCopy(t, nil))
+	space, key := engine.Space(1), []byte(fixtureKeys[0])
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	for _, read := range []func() bool{
+		func() bool {
+			_, found := space.Get(key, nil)
+			return found
+		},
+		func() bool {
+			iterator := space.NewIterator(nil, nil)
+			defer iterator.Close()
+			return iterator.SeekExact(key)
+		},
+	} {
+		readers.Go(func() {
+			for !isDone.Load() && assert.True(t, read()) {
+			}
+		})
+	}
+	for range 100 {
+		require.NoError(t, engine.rewriteRegion(getMirroredRegion(1)))
+	}
+	isDone.Store(true)
+	readers.Wait()
+	require.NoError(t, engine.Close())
+}
+
+func TestPowerLossAfterRewritesOfBothCopiesKeepsMirroredKeys(t *testing.T) {
+	config := newDamageFixture(t).damageCopy(t, nil)
+	engine := openEngine(t, config)
+	require.NoError(t, engine.rewriteRegion(getMirroredRegion(1)))
+	require.NoError(t, engine.rewriteRegion(getMirroredRegion(1).getOtherCopy()))
+	config.fileSystem = config.fileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, engine.Close())
+
+	engine = openEngine(t, config)
+	requireIntactSpaces(t, engine, 0, 1, 2)
+	require.NoError(t, engine.Close())
+}
