@@ -111,6 +111,10 @@ func interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 
 // ServeStarting answers a request for Path, in the caller's protocol, while the node has no Gateway.
 func ServeStarting(writer http.ResponseWriter, request *http.Request) {
-	failure := connect.NewError(connect.CodeUnavailable, errors.New("the node is starting"))
-	_ = connect.NewErrorWriter().Write(writer, request, failure) // It fails only if the caller is gone.
+	ServeUnavailable(writer, request, errors.New("the node is starting"))
+}
+
+// ServeUnavailable refuses a request for Path with reason, in the caller's protocol.
+func ServeUnavailable(writer http.ResponseWriter, request *http.Request, reason error) {
+	_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, reason)) // It fails only if the caller is gone.
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/primakv/primakv/internal/descriptors"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -30,8 +31,17 @@ func (f refusalFilter) Handle(ctx context.Context, record slog.Record) error {
 	return f.Handler.Handle(ctx, record)
 }
 
+// nodeListener accepts as many connections as leave the storage its file descriptors.
+type nodeListener struct {
+	net.Listener
+	limiter *transport.ConnectionLimiter
+}
+
 // listen binds config.Listen, and returns the listener and the advertised address.
-func listen(config Config) (net.Listener, string, error) {
+func listen(config Config) (*nodeListener, string, error) {
+	if limit := descriptors.GetLimit(); limit < descriptors.MinLimit {
+		return nil, "", fmt.Errorf("RLIMIT_NOFILE is %d, expected at least %d: raise it with ulimit -n", limit, descriptors.MinLimit)
+	}
 	address, err := resolveListenAddress(config)
 	if err != nil {
 		return nil, "", err
@@ -40,14 +50,15 @@ func listen(config Config) (net.Listener, string, error) {
 	if err != nil {
 		return nil, "", fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
-	var listener net.Listener
-	listener, err = net.ListenTCP("tcp", address)
+	tcp, err := net.ListenTCP("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, "", fmt.Errorf("port %d is in use; stop its process or choose another --listen address: %w", address.Port, err)
 	}
 	if err != nil {
 		return nil, "", err
 	}
+	limiter := transport.NewConnectionLimiter(descriptors.GetConnectionLimit())
+	listener := limiter.WrapListener(tcp)
 	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
@@ -55,7 +66,7 @@ func listen(config Config) (net.Listener, string, error) {
 		transport.LimitHandshakes(tlsConfig, clientHandshakesPerProcessor*runtime.GOMAXPROCS(0))
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	return listener, net.JoinHostPort(host, strconv.Itoa(port)), nil
+	return &nodeListener{listener, limiter}, net.JoinHostPort(host, strconv.Itoa(port)), nil
 }
 
 // resolveListenAddress refuses an address that would expose the node without authentication.

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/gateway"
@@ -30,10 +31,12 @@ const (
 type network struct {
 	logger      *slog.Logger
 	bufferLimit int64
+	limiter     *transport.ConnectionLimiter
 	pool        *transport.Pool
 	gateway     *gateway.Gateway
 	httpServer  *http.Server
 	serving     sync.WaitGroup
+	refusalLog  rate.Sometimes
 	attached    atomic.Pointer[attachedNode] // Nil while the node starts.
 	// Closing started lets the pool connect. Before the node is attached, a handshake would lack the
 	// cluster ID, and a peer of another cluster would accept it.
@@ -59,8 +62,9 @@ func (h frameHandler) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	h.log.EndBatch()
 }
 
-func startNetwork(listener net.Listener, address string, config Config, onFailure func(error)) *network {
-	n := &network{logger: config.Logger, bufferLimit: splitMemory(config.MemoryLimit).network, started: make(chan struct{})}
+func startNetwork(listener *nodeListener, address string, config Config, onFailure func(error)) *network {
+	n := &network{logger: config.Logger, limiter: listener.limiter, bufferLimit: splitMemory(config.MemoryLimit).network, started: make(chan struct{})}
+	n.refusalLog.Interval = time.Second
 	n.pool = transport.NewPool(transport.PoolConfig{
 		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, HasPriority: true,
 	})
@@ -72,6 +76,7 @@ func startNetwork(listener net.Listener, address string, config Config, onFailur
 	n.httpServer = &http.Server{
 		Handler:           newOriginGuard(config, listener.Addr(), n),
 		Protocols:         &protocols,
+		ConnState:         n.limiter.RecordState,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(refusalFilter{config.Logger.Handler()}, slog.LevelWarn),
@@ -113,6 +118,9 @@ func (n *network) close() {
 
 // ServeHTTP implements http.Handler.
 func (n *network) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := n.limiter.CheckRequest(request); err != nil && n.refuseClient(writer, request, err) {
+		return
+	}
 	if attached := n.attached.Load(); attached != nil {
 		attached.mux.ServeHTTP(writer, request)
 		return
@@ -122,6 +130,20 @@ func (n *network) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	monitoring.ServeStarting(writer, request)
+}
+
+// refuseClient answers request with reason, unless it is for the monitoring, whose requests end quickly.
+func (n *network) refuseClient(writer http.ResponseWriter, request *http.Request, reason error) (isRefused bool) {
+	switch {
+	case strings.HasPrefix(request.URL.Path, gateway.Path):
+		gateway.ServeUnavailable(writer, request, reason)
+	case request.URL.Path == transport.Path:
+		http.Error(writer, reason.Error(), http.StatusServiceUnavailable)
+	default:
+		return false
+	}
+	n.refusalLog.Do(func() { n.logger.Warn("refused a client", "peer", request.RemoteAddr, "reason", reason) })
+	return true
 }
 
 // ReceiveResponses implements rpc.Receiver. A response that precedes attachNode is lost.

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -79,7 +78,7 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) start(listener net.Listener) error {
+func (s *Server) start(listener *nodeListener) error {
 	s.network = startNetwork(listener, s.address, s.config, s.reportFailure)
 	var err error
 	if !s.runUntilHalt(func() { err = s.startNodeOnIntactStore() }) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -103,11 +102,9 @@ func (c *connection) close() {
 
 // attach configures socket and closes it when the connection is aborted.
 func (c *connection) attach(socket net.Conn) error {
-	if secured, ok := socket.(*tls.Conn); ok {
-		socket = secured.NetConn() // Closing a tls.Conn can block on a write.
-	}
+	socket = unwrapTLS(socket) // Closing a tls.Conn can block on a write.
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	tcp, ok := socket.(*net.TCPConn)
+	tcp, ok := getTCPSocket(socket)
 	if !ok {
 		return nil
 	}

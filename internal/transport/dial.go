@@ -89,6 +89,9 @@ func (p *Pool) newUpgradeHeader(address string) http.Header {
 	header := NewUpgradeHeader(p.config.ClusterID())
 	header.Set(SenderHeader, p.config.Name)
 	header.Set(dialedAddressHeader, address)
+	if p.config.HasPriority || p.config.Name != "" {
+		header.Set(priorityHeader, "true")
+	}
 	if p.server.Load() != nil {
 		header.Set(sharingHeader, "true")
 	}

@@ -26,7 +26,7 @@ type socketOperation struct {
 
 // wrapSocket returns a *directSocket if socket and the operating system support one, or else socket.
 func wrapSocket(socket net.Conn) net.Conn {
-	tcp, ok := socket.(*net.TCPConn)
+	tcp, ok := getTCPSocket(socket)
 	if !ok || !supportsDirectSockets {
 		return socket
 	}

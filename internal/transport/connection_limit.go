@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// priorityHeader marks the upgrade request of a node, its gateway or an administrative command.
+const priorityHeader = "Primakv-Priority"
+
+// ErrTooManyConnections refuses a client of a node whose ConnectionLimiter is full.
+var ErrTooManyConnections = errors.New("the node has no file descriptor for another client: raise its RLIMIT_NOFILE, or use fewer connections")
+
+// ConnectionLimiter bounds the open connections of an http.Server's listener. At the limit, a new connection
+// replaces the oldest one that serves no request. A quarter of the limit is reserved for connections that
+// have sent no request yet, and for those with priority, so that clients cannot keep a node out.
+type ConnectionLimiter struct {
+	limit int
+
+	mutex sync.Mutex
+	// Each open connection is in one of these lists of *limitedSocket, oldest first.
+	unused, idle, busy list.List
+}
+
+// NewConnectionLimiter returns a limiter for limit connections.
+func NewConnectionLimiter(limit int) *ConnectionLimiter { return &ConnectionLimiter{limit: limit} }
+
+// WrapListener returns listener with the limit. It must be below any TLS listener.
+func (l *ConnectionLimiter) WrapListener(listener *net.TCPListener) net.Listener {
+	return limitedListener{listener, l}
+}
+
+type limitedListener struct {
+	*net.TCPListener
+	limiter *ConnectionLimiter
+}
+
+// Accept implements net.Listener.
+func (l limitedListener) Accept() (net.Conn, error) {
+	tcp, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	socket := &limitedSocket{TCPConn: tcp, limiter: l.limiter}
+	if evicted := l.limiter.addSocket(socket); evicted != nil {
+		_ = evicted.Close() // Its owner sees the error.
+	}
+	return socket, nil
+}
+
+// addSocket returns the connection that must make room for socket, which may be socket itself, or nil.
+// Under TLS, only a peer with a certificate gets past unused, so the others replace little but each other.
+func (l *ConnectionLimiter) addSocket(socket *limitedSocket) *limitedSocket {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	socket.owner, socket.element = &l.unused, l.unused.PushBack(socket)
+	switch {
+	case l.unused.Len()+l.idle.Len()+l.busy.Len() <= l.limit:
+		return nil
+	case l.idle.Len() > 0 && l.unused.Len() <= l.getReserve():
+		return l.idle.Front().Value.(*limitedSocket)
+	}
+	return l.unused.Front().Value.(*limitedSocket)
+}
+
+func (l *ConnectionLimiter) getReserve() int { return l.limit / 4 }
+
+// RecordState is the http.Server's ConnState. A hijacked connection stays busy until it is closed.
+func (l *ConnectionLimiter) RecordState(connection net.Conn, state http.ConnState) {
+	if socket, ok := unwrapTLS(connection).(*limitedSocket); ok && state == http.StateActive {
+		socket.moveTo(&l.busy)
+	} else if ok && state == http.StateIdle {
+		socket.moveTo(&l.idle)
+	}
+}
+
+// CheckRequest returns ErrTooManyConnections if request, which may keep its connection busy for long, would use the reserve.
+func (l *ConnectionLimiter) CheckRequest(request *http.Request) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.busy.Len() > l.limit-l.getReserve() && request.Header.Get(priorityHeader) == "" {
+		return ErrTooManyConnections
+	}
+	return nil
+}
+
+type limitedSocket struct {
+	*net.TCPConn
+	limiter *ConnectionLimiter
+	// Guarded by limiter.mutex. owner is nil once the socket is closed.
+	owner   *list.List
+	element *list.Element
+}
+
+// moveTo only removes the socket from its list if next is nil.
+func (s *limitedSocket) moveTo(next *list.List) {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if s.owner == nil {
+		return
+	}
+	s.owner.Remove(s.element)
+	if s.owner = next; next != nil {
+		s.element = next.PushBack(s)
+	}
+}
+
+// Close implements net.Conn.
+func (s *limitedSocket) Close() error {
+	defer s.moveTo(nil)
+	return s.TCPConn.Close()
+}
+
+func unwrapTLS(socket net.Conn) net.Conn {
+	if secured, ok := socket.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return socket
+}
+
+// getTCPSocket fails for a TLS connection. Closing the result does not release a ConnectionLimiter's slot.
+func getTCPSocket(socket net.Conn) (*net.TCPConn, bool) {
+	if limited, ok := socket.(*limitedSocket); ok {
+		return limited.TCPConn, true
+	}
+	tcp, ok := socket.(*net.TCPConn)
+	return tcp, ok
+}
