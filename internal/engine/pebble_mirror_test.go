@@ -27,7 +27,8 @@ func TestRewriteNeverHidesMirroredKeys(t *testing.T) {
 		},
 	} {
 		readers.Go(func() {
-			for !isDone.Load() && assert.True(t, read()) {
+			for isFound := true; isFound && !isDone.Load(); {
+				isFound = assert.True(t, read())
 			}
 		})
 	}

@@ -77,7 +77,8 @@ func (p *Pebble) retryReadsAfterDamage(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for sleep(ctx, readRetryInterval) == nil && p.retryFailedReads() {
+		if sleep(ctx, readRetryInterval) == nil && p.retryFailedReads() {
+			signal(p.damageSignal)
 		}
 	}
 }
