@@ -22,7 +22,8 @@ func newRecoverCommand() *cobra.Command {
 
 After a reboot, a replica counts toward a quorum only once its peers have confirmed that its disk is
 not a stale copy. If they are down, its shard waits. Start them if you can: if the disk is a stale
-copy, recover loses acknowledged writes.
+copy, recover loses acknowledged writes. A shard elects no replica while a running node has later
+writes; status then names that node.
 
 It first states what could be lost, with --json for each replica. Without --yes it then changes
 nothing and exits with code 2.`,
@@ -80,7 +81,7 @@ func summarizePossibleLoss(address string, replicas []*wire.ReplicaStatus) strin
 	slices.Sort(groups)
 	summary += "\nIf this disk is a stale copy or the other disks are lost, whatever is missing from this disk is lost:"
 	if groups[0] == keyspace.MetadataGroup {
-		summary, groups = summary+"\n- membership changes and reserved timestamps of the metadata group", groups[1:]
+		summary, groups = summary+"\n- membership changes of the metadata group", groups[1:]
 	}
 	if len(groups) > 0 {
 		summary += "\n- acknowledged commits of " + clusterstatus.NameGroups(groups)

@@ -59,7 +59,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
 	shardCount := len(clusterMap.Groups) - 1
-	loadShare := coordinator.NewLoadShare(min(len(clusterMap.Nodes), shardCount))
+	loadShare := coordinator.NewLoadShare(min(countMembers(clusterMap), shardCount))
 	for index := range c.workers {
 		w := &c.workers[index]
 		w.coordinator = coordinator.New(coordinator.Config{
@@ -218,4 +218,14 @@ func (c *Client) ListLocks(ctx context.Context) iter.Seq2[coordinator.Lock, erro
 			}
 		}
 	}
+}
+
+// countMembers omits the removed nodes, and the IDs that a recovery has skipped.
+func countMembers(clusterMap *wire.ClusterMap) (memberCount int) {
+	for _, node := range clusterMap.Nodes {
+		if node.State != wire.NodeState_REMOVED {
+			memberCount++
+		}
+	}
+	return memberCount
 }

@@ -10,8 +10,8 @@ import (
 // A forced election may discard entries whose timestamps, map versions and node IDs are in use. The first
 // leader of an epoch skips a range of each.
 const (
-	// skippedTimestamps is 17 trillion timestamps of the oracle, or a million read leases.
-	skippedTimestamps keyspace.Timestamp = 1 << 52
+	// skippedTimestamps is 4 trillion timestamps of the oracle, or 262,144 read leases.
+	skippedTimestamps keyspace.Timestamp = 1 << 50
 	skippedVersions                      = 1 << 20
 	// versionsPerEpoch orders the maps of two recoveries that do not know of each other.
 	versionsPerEpoch = 1 << 12

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -264,4 +265,51 @@ func TestLaterOfTwoIndependentRecoveriesPrevails(t *testing.T) {
 		c.requireSameLogOnEachLeader(1, 2, 3)
 		require.Len(t, c.histories[0], 8)
 	}
+}
+
+// Without a lost disk, a forced election must keep every value, whenever and wherever an operator asks for one.
+func TestForcedTrustOfCurrentDisksLosesNothingUnderRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, seed, smallTiming, 5, threeNodes, []uint32{3, 4, 5}, []uint32{2, 1, 3, 4, 5})
+			c.lossRate = c.Rand().Float64() / 20
+			for range 30 {
+				c.injectFault()
+				if node := c.drawNode(); node.process != nil {
+					c.crash(node.id)
+					c.start(node.id)
+					c.forceTrust(node.id)
+				}
+				c.runLoad(c.drawDelay(4 * time.Second))
+			}
+			c.lossRate = 0
+			for _, node := range c.nodes {
+				if node.isIsolated = false; node.process == nil {
+					c.start(node.id)
+				}
+			}
+			c.waitUntilConverged()
+		})
+	}
+}
+
+// Node 4 is a learner with values that node 1 lacks. Only an operator may discard them.
+func TestForcedElectionDiscardsNoEntryOfARunningLearner(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.crash(1)
+	c.write(0, 5)
+	c.setPlacement(0, 1, 3, 4)
+	c.waitUntil(time.Minute, func() bool { return c.getReplica(4, 0) != nil && c.getReplica(4, 0).store.commit > 5 })
+	c.crash(2)
+	c.wipe(3)
+	c.start(1, 3)
+	c.forceTrust(1)
+	c.requireNoLeader()
+	c.waitUntil(time.Minute, func() bool { return strings.Contains(c.getReplica(1, 0).explainWait(), "node 4 has later entries but is no voter") })
+
+	c.wipe(4)
+	c.start(4)
+	c.discardValuesAfter(0)
+	c.write(0, 1)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // mapCollectionTimeout is how long a recovery waits for the cluster map of another node.
-const mapCollectionTimeout = 2 * time.Second
+const mapCollectionTimeout = time.Second
 
 func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.NodeReport) {
 	request := call.Request.GetAdmin().GetRecover()
@@ -48,7 +48,7 @@ func (n *Node) handleRecover(call rpc.Call, host *multiraft.Host, report *wire.N
 func describePossibleLoss(status *wire.ReplicaStatus) string {
 	name, loss := fmt.Sprintf("shard %d", status.Group), "acknowledged commits"
 	if status.Group == keyspace.MetadataGroup {
-		name, loss = "the metadata group", "membership changes and reserved timestamps"
+		name, loss = "the metadata group", "membership changes"
 	}
 	return fmt.Sprintf("%s: the log ends at index %d in term %d; if this disk is a stale copy or the other disks are lost, the %s after that index are lost",
 		name, status.LastIndex, status.LastTerm, loss)

@@ -101,8 +101,10 @@ func (s *State) findObjection(voterNodeIDs []uint32) string {
 		switch nodeID := keyspace.GetNodeID(response.From); {
 		case response.MapVersion > mapVersion:
 			return fmt.Sprintf("node %d has a newer cluster map", nodeID)
-		case last.IsBefore(Position{response.CommitTerm, response.Commit}), last.IsBefore(Position{response.LogTerm, response.Index}):
-			return fmt.Sprintf("node %d has later entries: run `primakv recover` on it, or restart it on an empty directory to discard them", nodeID)
+		case last.IsBefore(Position{response.LogTerm, response.Index}):
+			return fmt.Sprintf("node %d has later entries: run `primakv recover` on that node", nodeID)
+		case last.IsBefore(Position{response.CommitTerm, response.Commit}):
+			return fmt.Sprintf("node %d has later entries but is no voter: start the nodes that are down, or empty that node once its other groups have leaders", nodeID)
 		}
 	}
 	// The nodes that are down must not hold a majority of a later configuration, which would go on as a second group.

@@ -1,6 +1,9 @@
 package recovery
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // startCampaigns lets the replica id campaign in each term, and in each configuration that it may have applied.
 func (m *modelSearch) startCampaigns(s *modelState, id int) {
@@ -11,7 +14,11 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 	}
 	for applied := range m.getFinalConfiguration() + 1 {
 		if s.mayCampaign(r, applied) {
-			for term := r.term + 1; term <= highestTerm+1; term++ {
+			m.startForcedCampaign(s, id, applied)
+			for term := r.term + 1; term <= min(highestTerm+1, maxModelTerm); term++ {
+				if m.hasForce && term == modelForcedTerm {
+					continue
+				}
 				campaign := modelCampaign{term: term, last: r.last, applied: applied, fence: r.fence}
 				if m.hasMarkers() {
 					m.startCampaign(s, id, campaign)
@@ -24,6 +31,19 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 			}
 		}
 	}
+}
+
+// startForcedCampaign restates TryForcedElection. Its inquiry finds nothing, since any node may fail to answer.
+func (m *modelSearch) startForcedCampaign(s *modelState, id int, applied uint8) {
+	r := &s.replicas[id]
+	if !m.hasForce || slices.ContainsFunc(s.campaigns[:], func(campaign modelCampaign) bool { return campaign.isForced }) {
+		return
+	}
+	campaign := modelCampaign{term: modelForcedTerm, last: r.last, applied: applied, isFenced: true, isForced: true}
+	if m.mutant == forcedElectionTakesTheNextTerm {
+		campaign.term = r.term + 1
+	}
+	m.startCampaign(s, id, campaign)
 }
 
 // mayCampaign reports whether r is a voter of the configuration applied, and may have applied it last.
@@ -60,6 +80,9 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	r.term, r.vote, r.role = campaign.term, number, modelCandidate
 	r.raiseFence(campaign.fence)
 	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), fence: r.fence, isCandidate: true}
+	if campaign.isForced {
+		r.grants[number].kind = trustedGrant
+	}
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
 }
 
@@ -68,7 +91,7 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 	switch {
 	case voter.isEmpty && m.mutant == emptyReplicaIsOnlyALearner:
 		return noGrant
-	case voter.isEmpty && (voter.isLost || m.passesLogCheck(s, campaign.last)):
+	case voter.isEmpty && (voter.isLost || campaign.isForced || m.passesLogCheck(s, campaign.last)):
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):
 		return noGrant
@@ -96,6 +119,9 @@ func (m *modelSearch) passesLogCheck(s *modelState, last logPosition) bool {
 
 func (m *modelSearch) hasWon(s *modelState, campaign modelCampaign, getGrant func(id int) grantKind) bool {
 	isWon := func(t tally) bool {
+		if campaign.isForced {
+			return t.trustedCount+t.emptyCount >= t.getMajority()
+		}
 		return t.hasTrustedMajority() || campaign.isFenced && t.isWon() || m.mutant == emptyVoteAloneWins && t.emptyCount == t.voterCount
 	}
 	return s.hasQuorum(campaign.applied, getGrant, isWon)
@@ -182,7 +208,7 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 	if t.lastIndex != 0 {
 		return "the term has had a leader"
 	}
-	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied}
+	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied, isForced: campaign.isForced}
 	copy(t.entries[:], s.terms[candidate.last.term].entries[:t.lastIndex+1])
 	for index := range t.lastIndex + 1 {
 		t.entries[index].fence = candidate.fence

@@ -32,6 +32,8 @@ type modelSearch struct {
 	mutant         modelMutant
 	// hasOnlyReturns limits the losses to returnToOtherHost.
 	hasOnlyReturns bool
+	// hasForce lets an operator force one election.
+	hasForce bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -131,13 +133,13 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
 }
 
-// findLostEntry requires each committed entry in the log of the leader of each later term.
+// findLostEntry requires each committed entry in the log of the leader of each later term of its epoch.
 // With one leader per term, no two replicas then commit different commands at one index.
 func (s *modelState) findLostEntry() string {
 	for term := range s.terms {
 		t := &s.terms[term]
 		index := t.commit
-		for later := term + 1; later < len(s.terms); later++ {
+		for later := term + 1; later < len(s.terms) && !s.terms[later].isForced; later++ {
 			if s.terms[later].lastIndex != 0 && !s.terms[later].contains(t.getPosition(index)) {
 				return fmt.Sprintf("the leader of term %d lacks index %d, which was committed in term %d", later, index, term)
 			}

@@ -15,6 +15,8 @@ const (
 	maxModelCampaigns = 3
 	maxModelTerm      = 1 + maxModelCampaigns
 	maxModelIndex     = 9
+	// modelForcedTerm is the first term of the second epoch, in a search with a forced election.
+	modelForcedTerm = maxModelTerm - 1
 )
 
 // modelState has no pointers and no padding, so it is copied and hashed as plain memory. Nothing in it
@@ -40,6 +42,7 @@ type modelTerm struct {
 	lastIndex     uint8 // 0 if the term has had no leader.
 	commit        uint8
 	configuration uint8 // The applied one, as an index of modelSearch.configurations.
+	isForced      bool  // Its leader may lack the entries of earlier terms.
 }
 
 // modelEntry is empty if it is the first of its term, and otherwise a change or a command.
@@ -64,6 +67,7 @@ type modelCampaign struct {
 	applied   uint8       // The candidate's configuration.
 	fence     logPosition // In the vote requests.
 	isFenced  bool        // It has raised the fence, so a recovery quorum counts.
+	isForced  bool        // Its candidate and the empty voters count as trusted.
 	isProbing bool        // It has had enough votes, and counts no others.
 }
 
@@ -253,7 +257,7 @@ func (s *modelState) normalize() {
 	}
 	for number, campaign := range s.campaigns {
 		if !isRunning[number] {
-			s.campaigns[number] = modelCampaign{term: campaign.term, last: campaign.last}
+			s.campaigns[number] = modelCampaign{term: campaign.term, last: campaign.last, isForced: campaign.isForced}
 		}
 	}
 	for index := range s.replicas {

@@ -47,6 +47,8 @@ const (
 	recoveringCandidateRaisesNoFence modelMutant = "a recovering candidate raises no fence"
 	appendPrecedesTheFence           modelMutant = "a pending fence withholds no append"
 	voteOmitsTheFence                modelMutant = "a vote omits the fence"
+
+	forcedElectionTakesTheNextTerm modelMutant = "a forced election takes the next term"
 )
 
 // modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
@@ -121,6 +123,21 @@ func TestModel(t *testing.T) {
 				require.Equal(t, mutant == noMutant, violation == "")
 				expectsDeadlock := mutant == emptyReplicaIsOnlyALearner || mutant == emptyVoterReturnsAsALearner
 				require.Equal(t, expectsDeadlock, strings.HasSuffix(violation, deadlockViolation))
+			})
+		}
+	}
+}
+
+// Any replica may stay silent during the forced election and act afterward, as a dead node that returns.
+func TestModelWithAForcedElection(t *testing.T) {
+	for configurations, limits := range map[string]modelBudget{"123": {3, 0, 0, 1, 0}, "12345": {2, 0, 0, 1, 0}} {
+		for _, mutant := range []modelMutant{noMutant, forcedElectionTakesTheNextTerm} {
+			t.Run(fmt.Sprintf("%s %v %s", configurations, limits, mutant), func(t *testing.T) {
+				t.Parallel()
+				search := modelSearch{configurations: []string{configurations}, limits: limits, mutant: mutant, hasForce: true}
+				stateCount, violation := search.run()
+				t.Logf("%d states\n%s", stateCount, violation)
+				require.Equal(t, mutant == noMutant, violation == "")
 			})
 		}
 	}

@@ -27,6 +27,8 @@ type scenario struct {
 	listFaults     func(*faultInjector) []fault
 	generateUpdate func(*rand.Rand) program
 	updaterCount   uint64
+	// prepare, unless it is nil, runs before the history and must leave no key. Its result runs under load, before the other faults.
+	prepare func(*faultInjector) (firstFault func())
 
 	startsWithTwoNodes  bool // The other nodes join under load, before the first fault.
 	hasClientPerUpdater bool
@@ -47,13 +49,17 @@ func runScenario(t *testing.T, s scenario) {
 		initialNodeCount = 2
 	}
 	c := startClusterWith(t, s.clusterOptions, initialNodeCount, *historyShardCount)
+	firstFault := func() {}
+	if s.prepare != nil {
+		firstFault = s.prepare(&faultInjector{c, rand.New(rand.NewPCG(*seed, 1<<34))})
+	}
 	// The first client also serves the updaters, by default. The others have so small a share of the load that they delegate.
 	clients := make([]*primakv.Client, 12)
 	for index := range clients {
 		clients[index] = c.openClient()
 	}
 	loadHistory := loadColdKeys(t, clients[0])
-	history, backups := recordLoad(c, clients, s)
+	history, backups := recordLoad(c, clients, s, firstFault)
 	history = append(history, loadHistory...)
 
 	waitUntilUnlocked(t, clients[0])
@@ -84,7 +90,7 @@ func waitUntilUnlocked(t *testing.T, client *primakv.Client) {
 }
 
 // recordLoad runs the workers and the backups while it injects faults.
-func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*txnRecord, backups []backup) {
+func recordLoad(c *cluster, clients []*primakv.Client, s scenario, firstFault func()) (history []*txnRecord, backups []backup) {
 	done, stop := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -114,6 +120,7 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario) (history []*t
 	time.Sleep(time.Second)
 	group.Go(func() { backups = takeBackups(done, c) })
 	injector := faultInjector{c, rand.New(rand.NewPCG(*seed, 0))}
+	firstFault()
 	if s.startsWithTwoNodes {
 		injector.growCluster(getNodeCount())
 	}

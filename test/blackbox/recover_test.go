@@ -2,8 +2,14 @@ package blackbox
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/test/slowtest"
 )
 
 // TestOldDiskIsNotTrusted leaves the only current copy of a write on a dead node. The other two
@@ -58,4 +64,72 @@ func TestRecover(t *testing.T) {
 	if result := c.run("get", "key", "--timeout", "100s"); result.stdout != "value" {
 		t.Errorf("get returned %+v, expected %q", result, "value")
 	}
+}
+
+// TestRecoverHistory begins after a recovery that has lost writes. The dead node returns under load, with those writes.
+func TestRecoverHistory(t *testing.T) {
+	slowtest.Require(t)
+	runScenario(t, scenario{
+		prepare: (*faultInjector).recoverLaggingNode, listFaults: (*faultInjector).listRecoverFaults,
+		generateUpdate: generateUpdate, updaterCount: *updaterCount,
+	})
+}
+
+func (f *faultInjector) recoverLaggingNode() (startDeadNode func()) {
+	nodes := f.chooseNodes(3)
+	lagging, dead, wiped := nodes[0], nodes[1], nodes[2]
+	lagging.stop(syscall.SIGKILL)
+	client := f.openClient()
+	for index := range 100 {
+		key := fmt.Append(nil, "lost/", index)
+		requireNoError(f.t, client.Update(f.t.Context(), func(txn *primakv.Txn) error { return txn.Delete(key) }))
+	}
+	dead.stop(syscall.SIGKILL)
+	wiped.stop(syscall.SIGKILL)
+	requireNoError(f.t, os.RemoveAll(wiped.dataDirectory))
+	time.Sleep(time.Second) // No leader may count on the dead node for the removal of the wiped one.
+	wiped.start(f.getEndpoints())
+	lagging.start(f.getEndpoints())
+	f.recoverNodesExcept(dead)
+	return func() {
+		f.sleepForOutage()
+		dead.start(f.getEndpoints())
+		f.waitUntilHealthy()
+	}
+}
+
+func (f *faultInjector) listRecoverFaults() []fault {
+	return []fault{
+		{"recover a rebooted node while another is dead", f.recoverRebootedNode},
+		{"kill one node", func() { f.restartNodes(f.chooseNodes(1), syscall.SIGKILL) }},
+		{"terminate one node", func() { f.restartNodes(f.chooseNodes(1), syscall.SIGTERM) }},
+	}
+}
+
+// recoverRebootedNode loses no disk, so it may lose no write.
+func (f *faultInjector) recoverRebootedNode() {
+	nodes := f.chooseNodes(2)
+	dead, rebooted := nodes[0], nodes[1]
+	dead.stop(syscall.SIGKILL)
+	rebooted.stop(syscall.SIGKILL)
+	rebooted.simulateReboot()
+	rebooted.start(f.getEndpoints())
+	f.recoverNodesExcept(dead)
+	f.sleepForOutage()
+	dead.start(f.getEndpoints())
+}
+
+// recoverNodesExcept recovers each node but dead, and waits until every shard serves.
+func (f *faultInjector) recoverNodesExcept(dead *node) {
+	for _, n := range f.members {
+		if n != dead {
+			f.mustRun("recover", "--node", n.address, "--yes", "--timeout", "100s")
+		}
+	}
+	waitUntil(f.t, "every shard serves", func() error {
+		if result := f.run("scan", "--limit", "1"); result.exitCode != 0 {
+			return fmt.Errorf("%s%s", result.stderr, f.run("status").stdout)
+		}
+		return nil
+	})
 }
