@@ -68,7 +68,8 @@ func runDemo(ctx context.Context, progress io.Writer) (result bench.Result, err 
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 
 	fmt.Fprintf(progress, "starting %d nodes with %d shards in %s\n", localcluster.DefaultNodeCount, localcluster.DefaultShardCount, directory)
-	config := localcluster.Config{DataDirectory: directory, ServerArguments: []string{"--memory-limit=512MiB"}}
+	// No node restarts, so none needs a marker, which would outlive the demo.
+	config := localcluster.Config{DataDirectory: directory, ServerArguments: []string{"--memory-limit=512MiB", "--runtime-dir="}}
 	cluster, err := startLocalCluster(ctx, config, progress)
 	if err != nil {
 		return result, err

@@ -58,7 +58,7 @@ count, shard count and ports. The directory contains:
 			return err
 		}
 		config.ServerArguments = settings.listArguments()
-		cluster, err := startLocalCluster(command.Context(), config, command.ErrOrStderr())
+		cluster, err := startLocalCluster(command.Context(), config, settings.detachFromLogReader(command))
 		if err != nil {
 			return err
 		}

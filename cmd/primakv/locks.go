@@ -27,6 +27,7 @@ the lock's age, separated by tabs. No output means no locks.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		output := bufio.NewWriter(command.OutOrStdout())
 		err := flags.withClient(command.Context(), func(ctx context.Context, client *primakv.Client) error {
+			flags.extendRequestTimeout(client)
 			for lock, err := range client.ListLocks(ctx) {
 				if err != nil {
 					return err
@@ -94,6 +95,7 @@ func addOutcomeRunner(method outcomeMethod, command *cobra.Command) *cobra.Comma
 			keys = append(keys, key)
 		}
 		return flags.withClient(command.Context(), func(ctx context.Context, client *primakv.Client) error {
+			flags.extendRequestTimeout(client)
 			outcome, err := method(client, ctx, id, keys...)
 			// Some errors, such as ErrCleanupPending, come with the decided outcome.
 			if err != nil && outcome.State == primakv.Pending {

@@ -17,8 +17,17 @@ func main() {
 	// The first signal starts a graceful stop. A second one ends the process at once.
 	context.AfterFunc(ctx, stopSignals)
 
-	if err := executeCommand(ctx, newRootCommand()); err != nil {
-		fmt.Fprintf(os.Stderr, "primakv: %s\n", escapeControlCharacters(err.Error()))
+	root := newRootCommand()
+	root.SetOut(interruptibleFile{ctx, os.Stdout})
+	root.SetErr(interruptibleFile{ctx, os.Stderr})
+	err := executeCommand(ctx, root)
+	if err != nil {
+		fmt.Fprintf(root.ErrOrStderr(), "primakv: %s\n", escapeControlCharacters(err.Error()))
+	}
+	if log, ok := root.ErrOrStderr().(*logWriter); ok {
+		log.flush()
+	}
+	if err != nil {
 		os.Exit(getExitCode(err))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -72,6 +71,6 @@ func (e encoding) encodeJSONField(data []byte) (text *string, fallback string) {
 }
 
 func isTerminal(output io.Writer) bool {
-	file, ok := output.(*os.File)
-	return ok && term.IsTerminal(int(file.Fd()))
+	standard, ok := output.(interruptibleFile)
+	return ok && term.IsTerminal(int(standard.file.Fd()))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/client"
 )
 
 const defaultRequestTimeout = 10 * time.Second
@@ -36,6 +37,11 @@ func (r *requestFlags) withClient(ctx context.Context, operation func(context.Co
 		defer client.Close()
 		return operation(ctx, client)
 	})
+}
+
+// extendRequestTimeout makes each request of cluster last as long as --timeout, for an operation that nothing reruns.
+func (r *requestFlags) extendRequestTimeout(cluster *primakv.Client) {
+	(*client.Client)(cluster).SetRequestTimeout(r.timeout)
 }
 
 // withAdmin is withClient for administrative operations.

@@ -82,6 +82,7 @@ func (s *scanFlags) printRange(ctx context.Context, output io.Writer, start, end
 		return timeout.describe(err)
 	}
 	defer client.Close()
+	s.extendRequestTimeout(client)
 	txn, err := client.Begin(ctx, primakv.WithIsolation(primakv.Snapshot))
 	if err != nil {
 		return timeout.describe(err)

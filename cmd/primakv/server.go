@@ -67,6 +67,16 @@ func (s *nodeSettings) newLogger(output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, options))
 }
 
+// detachFromLogReader makes the process independent of the reader of its standard error, and returns that output.
+func (s *nodeSettings) detachFromLogReader(command *cobra.Command) io.Writer {
+	signal.Ignore(syscall.SIGPIPE)
+	log := newLogWriter(command.ErrOrStderr(), func(output io.Writer, droppedCount int64) {
+		s.newLogger(output).Error("dropped log lines while standard error was blocked", "count", droppedCount)
+	})
+	command.Root().SetErr(log)
+	return log
+}
+
 func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server --data-dir DIRECTORY",
@@ -97,7 +107,7 @@ reloads node.crt and node.key.`,
 		if err := completeServerConfig(&config, settings); err != nil {
 			return err
 		}
-		config.Logger = settings.newLogger(command.ErrOrStderr())
+		config.Logger = settings.newLogger(settings.detachFromLogReader(command))
 		return runServer(command.Context(), config, settings.certificateDirectory)
 	}
 	return command

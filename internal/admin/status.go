@@ -99,9 +99,14 @@ func (c *Client) assembleStatus(ctx context.Context, clusterMap *wire.ClusterMap
 // WaitUntilReady waits until GetConfirmedStatus finds every group with a serving leader and all its
 // replicas. If ctx ends first, the error names the first problems.
 func (c *Client) WaitUntilReady(ctx context.Context) error {
+	return c.WaitForStatus(ctx, (*wire.ClusterStatus).GetReady)
+}
+
+// WaitForStatus is WaitUntilReady with another condition.
+func (c *Client) WaitForStatus(ctx context.Context, isReady func(*wire.ClusterStatus) bool) error {
 	return pollUntil(ctx, func() (bool, error) {
 		status, err := c.GetConfirmedStatus(ctx)
-		if err != nil || status.GetReady() {
+		if err != nil || isReady(status) {
 			return err == nil, err
 		}
 		return false, fmt.Errorf("the cluster is not ready: %s", describeProblems(status.GetProblems()))

@@ -15,9 +15,10 @@ func (c *Client) IgnoreRestore() {
 	}
 }
 
-// SetRequestTimeout replaces coordinator.RequestTimeout for later requests. It requires IgnoreRestore.
+// SetRequestTimeout replaces coordinator.RequestTimeout for later requests. They then use no delegate.
 func (c *Client) SetRequestTimeout(timeout time.Duration) {
 	for _, w := range c.workers {
+		w.coordinator.DisableForwarding()
 		w.coordinator.SetRequestTimeout(timeout)
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/primakv/primakv/internal/descriptors"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -45,7 +47,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
 		MemTableSize:                uint64(p.getMemTableSize()),
 		MemTableStopWritesThreshold: maxMemTableCount,
-		MaxOpenFiles:                4096,
+		MaxOpenFiles:                descriptors.GetTableLimit(),
 		// Each checkpoint deletes a range. An idle node would otherwise never flush it, and so keep the deleted data.
 		FlushDelayDeleteRange: 10 * time.Second,
 

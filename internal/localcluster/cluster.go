@@ -20,10 +20,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/subprocess"
 )
@@ -105,7 +107,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		}()
 	}
 	if err = c.initialize(ctx); err == nil {
-		err = c.WaitUntilReady(ctx)
+		err = c.waitForOwnNodes(ctx)
 	}
 	if err != nil && !errors.Is(context.Cause(ctx), ctx.Err()) {
 		return context.Cause(ctx)
@@ -146,7 +148,22 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	return c.manifest.save(c.config.DataDirectory)
 }
 
-// WaitUntilReady returns once every shard serves.
+// waitForOwnNodes is WaitUntilReady, but needs only leaders while a node that c does not start is down.
+func (c *Cluster) waitForOwnNodes(ctx context.Context) error {
+	client, endpoints := c.DialAdmin(), c.Endpoints()
+	defer client.Close()
+	isAbsent := func(node *wire.NodeStatus) bool { return !node.Live && !slices.Contains(endpoints, node.Address) }
+	isLeaderless := func(group *wire.GroupStatus) bool { return group.GetLeaderNodeId() == 0 }
+	if err := client.WaitForStatus(ctx, func(status *wire.ClusterStatus) bool {
+		isServing := !isLeaderless(status.GetMetadata()) && !slices.ContainsFunc(status.GetShards(), isLeaderless)
+		return status.GetReady() || isServing && slices.ContainsFunc(status.GetNodes(), isAbsent)
+	}); err != nil {
+		return fmt.Errorf("wait until every shard serves: %w", err)
+	}
+	return nil
+}
+
+// WaitUntilReady returns once every shard serves and has all its replicas.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	client := c.DialAdmin()
 	defer client.Close()

@@ -32,7 +32,7 @@ func newMetricsHandler(config Config) http.HandlerFunc {
 
 func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	status, nodeMetrics := config.GetStatus(), emitter{output: output}
-	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", status.IsReady)
+	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", isReady(status))
 	nodeMetrics.emitGauge("cluster_map_version", "Version of the node's cluster map.", float64(status.Report.MapVersion))
 	nodeMetrics.emitResources(config.GetResources())
 	for _, cause := range health.Causes {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/health"
@@ -76,7 +77,7 @@ func serveOK(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer,
 // serveReadiness succeeds for a node that is slow but not stalled, which would otherwise block rolling restarts.
 func serveReadiness(writer http.ResponseWriter, request *http.Request, status node.Status) {
 	switch description := health.DescribeHealth(status.Report.Health); {
-	case !status.IsReady:
+	case !isReady(status):
 		http.Error(writer, "not ready: "+explainUnreadiness(status), http.StatusServiceUnavailable)
 	case description != "":
 		fmt.Fprintln(writer, "ok, but the node", description)
@@ -85,7 +86,19 @@ func serveReadiness(writer http.ResponseWriter, request *http.Request, status no
 	}
 }
 
+// maxStatusAge is the report interval of 1 s, plus the delay of 1 s at which a node is not ready.
+const maxStatusAge = 2 * time.Second
+
+func isOutdated(status node.Status) bool {
+	return !status.CollectedAt.IsZero() && time.Since(status.CollectedAt) > maxStatusAge
+}
+
+func isReady(status node.Status) bool { return status.IsReady && !isOutdated(status) }
+
 func explainUnreadiness(status node.Status) string {
+	if isOutdated(status) {
+		return fmt.Sprintf("an event loop has not responded for %v", time.Since(status.CollectedAt).Round(time.Second))
+	}
 	if status.Report.NodeId == 0 {
 		return "the node is starting, or waits for `primakv init` or for a cluster at --join"
 	}

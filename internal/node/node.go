@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
@@ -52,9 +53,11 @@ type Node struct {
 	foreignAddresses []string
 }
 
-// Status is an immutable snapshot of a node, at most one report interval old.
+// Status is an immutable snapshot of a node, at most one report interval old while all loops run.
 type Status struct {
 	Report *wire.NodeReport
+	// CollectedAt is the real time of Report, for the monitoring only. It is zero before the first report.
+	CollectedAt time.Time
 	// IsReady is true if the node is initialized, not stalled and not shutting down, and each replica that
 	// the map assigns to it is a trusted voter and knows a leader.
 	IsReady bool
