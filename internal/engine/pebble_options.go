@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/primakv/primakv/internal/descriptors"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/primakv/primakv/internal/descriptors"
 )
 
 const (
