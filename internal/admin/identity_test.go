@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -101,13 +102,23 @@ func TestInitCompletesOnlyAnInterruptedInitOfTheSameSize(t *testing.T) {
 
 func TestConcurrentInitsCreateOneWorkingCluster(t *testing.T) {
 	t.Parallel()
+	for _, nodeCount := range []int{2, 3, 3, 4, 4, 4} {
+		t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			runConcurrentInits(t, nodeCount)
+		})
+	}
+}
+
+// runConcurrentInits starts 4 nodes, and runs an init of nodeCount nodes through each.
+func runConcurrentInits(t *testing.T, nodeCount int) {
 	seed := startNode(t)
 	nodes := []*testNode{seed, startNode(t, seed.address), startNode(t, seed.address), startNode(t, seed.address)}
 	errs := make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, endpoint := range nodes {
 		ctx, client := dial(t, endpoint)
-		group.Go(func() { errs[index] = client.Init(ctx, 2, 2) })
+		group.Go(func() { errs[index] = client.Init(ctx, nodeCount, 2) })
 	}
 	group.Wait()
 	require.Contains(t, errs, nil)
@@ -117,6 +128,8 @@ func TestConcurrentInitsCreateOneWorkingCluster(t *testing.T) {
 		}
 		ctx, client := dial(t, endpoint)
 		require.NoError(t, client.WaitUntilReady(ctx))
+	}
+	for _, endpoint := range nodes {
 		require.Equal(t, seed.node.Load().ClusterID(), endpoint.node.Load().ClusterID())
 	}
 }

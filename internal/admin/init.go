@@ -68,8 +68,8 @@ func (c *Client) createCluster(ctx context.Context, found []*wire.ProbeResponse,
 		nodes[index] = &wire.Node{Address: found[index].Address, Zone: found[index].Zone}
 	}
 	clusterMap := placement.CreateMap(strings.ToLower(rand.Text()), nodes, shardCount)
-	var addresses []string
-	for _, node := range found {
+	addresses := listAddresses(clusterMap)
+	for _, node := range found[nodeCount:] {
 		addresses = append(addresses, node.Address)
 	}
 	prepare := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}

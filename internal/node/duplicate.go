@@ -53,7 +53,7 @@ func (n *Node) isFromNewProcess(report *wire.NodeReport) bool {
 
 // checkReportingProcess handles call again, unless another process of the same node answers at its address.
 func (n *Node) checkReportingProcess(call rpc.Call, report *wire.NodeReport) {
-	n.router.CallNode(report.Address, n.newProbe(), processCheckTimeout, func(response *wire.Response) {
+	n.router.CallNode(report.Address, newProbe(""), processCheckTimeout, func(response *wire.Response) {
 		found := response.GetAdmin().GetProbe()
 		if found.GetPhase() == wire.InitPhase_PHASE_INITIALIZED && found.ClusterId == n.ClusterID() && found.Address == report.Address && found.ProcessId != report.ProcessId {
 			n.duplicates.processIDs[report.NodeId] = found.ProcessId

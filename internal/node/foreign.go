@@ -32,7 +32,7 @@ func (n *Node) checkDirectory() {
 
 // failIfAllForeign connects to each of peers in turn, while they refuse because they belong to another cluster.
 func (n *Node) failIfAllForeign(peers []string) {
-	n.router.CallNode(peers[0], n.newProbe(), joinTimeout, func(response *wire.Response) {
+	n.router.CallNode(peers[0], newProbe(""), joinTimeout, func(response *wire.Response) {
 		switch {
 		case response.Error == nil || !slices.Contains(n.foreignAddresses, peers[0]):
 		case len(peers) > 1:

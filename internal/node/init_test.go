@@ -19,9 +19,10 @@ func newPreparation(clusterID string, numbers ...int) *wire.Request {
 	return newAdminRequest(&wire.AdminRequest{Body: body})
 }
 
-// Each bit of schedule selects the init that takes the next step. An init ends at its first failure.
+// Each bit of schedule selects the init that takes the next step. An init ends at its first failure. Each order starts
+// with the nodes of its map, which are sorted.
 func TestEveryInterleavingOfTwoInitsCreatesAtMostOneWorkingCluster(t *testing.T) {
-	for _, orders := range [][2][]int{{{1, 2, 3, 4}, {1, 3, 2, 4}}, {{1, 2, 3, 4}, {2, 1, 3, 4}}, {{1, 2, 3, 4}, {3, 4, 1, 2}}} {
+	for _, orders := range [][2][]int{{{1, 2, 3, 4}, {1, 3, 2, 4}}, {{1, 3, 2, 4}, {2, 3, 1, 4}}, {{1, 2, 3, 4}, {3, 4, 1, 2}}} {
 		for schedule := range 1 << 9 {
 			c := startNodes(t, 4, Config{})
 			var stepCounts [2]int

@@ -22,7 +22,7 @@ const (
 
 // joiner is the state of a node that is not initialized.
 type joiner struct {
-	contacts    []string // The nodes that probed this one, the most recent last.
+	contacts    []string // The empty nodes that probed this one, the most recent last.
 	ownAliases  []string // The addresses in Join that lead to this process.
 	pollCount   int
 	isJoining   bool       // An attempt to join is in progress.
@@ -77,7 +77,7 @@ func (n *Node) listJoinPeers() []string {
 }
 
 func (n *Node) probePeer(address string) {
-	n.router.CallNode(address, n.newProbe(), joinTimeout, func(response *wire.Response) {
+	n.router.CallNode(address, newProbe(n.config.Address), joinTimeout, func(response *wire.Response) {
 		switch peer := response.GetAdmin().GetProbe(); {
 		case !n.canJoin():
 		case peer.GetProcessId() == n.getProcessID() && slices.Contains(n.listJoinPeers(), address):

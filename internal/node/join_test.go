@@ -68,6 +68,8 @@ func TestNewNodesIgnoreAClusterThatKnowsOneOfTheirAddresses(t *testing.T) {
 	}
 	for _, number := range []int{3, 4, 5} {
 		require.Empty(t, c.getNode(number).ClusterID())
+		// init would follow these addresses.
+		require.Subset(t, []string{getAddress(3), getAddress(4), getAddress(5)}, c.callNode(number, newProbe("")).GetAdmin().GetProbe().PeerAddresses)
 	}
 	c.prepareNodes("other", 3, 5, 1)
 	require.Nil(t, c.activateNode(3, "other"))

@@ -20,18 +20,21 @@ func (n *Node) getProcessID() uint64 {
 	return n.identity.processID
 }
 
-func (n *Node) newProbe() *wire.Request {
-	return newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Probe{Probe: &wire.ProbeRequest{SenderAddress: n.config.Address}}})
+// newProbe returns a probe. With a senderAddress, it is the poll of an empty node or the announcement of a member.
+func newProbe(senderAddress string) *wire.Request {
+	return newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Probe{Probe: &wire.ProbeRequest{SenderAddress: senderAddress}}})
 }
 
 // announceTo makes the node at address probe this one if it has lost its disk. It may have no other
 // peer, since the first node of a cluster needs no Join. It may be called from any goroutine.
-func (n *Node) announceTo(address string) { n.config.Sender.SendRequest(address, n.newProbe()) }
+func (n *Node) announceTo(address string) {
+	n.config.Sender.SendRequest(address, newProbe(n.config.Address))
+}
 
-// handleProbe describes the node, and remembers the sender as a peer.
+// handleProbe describes the node, and remembers an empty sender as a peer.
 func (n *Node) handleProbe(call rpc.Call, probe *wire.ProbeRequest) {
 	if target := probe.GetTargetAddress(); target != "" {
-		n.router.CallNode(target, n.newProbe(), forwardedProbeTimeout, func(response *wire.Response) {
+		n.router.CallNode(target, newProbe(""), forwardedProbeTimeout, func(response *wire.Response) {
 			call.Reply(&wire.Response{Error: response.Error, Body: response.Body})
 		})
 		return
@@ -41,7 +44,7 @@ func (n *Node) handleProbe(call rpc.Call, probe *wire.ProbeRequest) {
 	case n.host.Load() != nil:
 	case senderAddress == "":
 		response.JoinAddresses, response.PeerAddresses = n.listJoinPeers(), n.joiner.contacts
-	default:
+	case call.Request.Id != 0:
 		n.joiner.addContact(senderAddress)
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Probe{Probe: response}})
