@@ -73,6 +73,8 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 		return nil, err
 	}
 	current.Watermarks, current.Ready = status.Watermarks, current.Ready && current.MapVersion >= status.MapVersion
+	// A node that has just registered gets its replicas once it reports.
+	current.Ready = current.Ready && (!status.AwaitsReports || areAllNodesLive(current))
 	clusterstatus.SetRestoreState(current, status.IsRestoreIncomplete)
 	return current, nil
 }
