@@ -348,7 +348,10 @@ type ReplicaTerm struct {
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The replica IDs of the applied configuration's voters. Set only by a leader.
-	Voters        []uint64 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Voters []uint64 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// As in RaftMessage. A replica with another fence than the leader may be the former process of a moved node.
+	FenceTerm     uint64 `protobuf:"varint,4,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex    uint64 `protobuf:"varint,5,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +405,20 @@ func (x *ReplicaTerm) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *ReplicaTerm) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
 }
 
 // PinRequest holds the safe point at or below start_ts until the pin expires or is replaced.
@@ -3327,12 +3344,16 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
 	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\"\x10\n" +
-	"\x0eGetTermRequest\"X\n" +
+	"\x0eGetTermRequest\"\x98\x01\n" +
 	"\vReplicaTerm\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\x04R\x06voters\"^\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\x12\x1f\n" +
+	"\vfence_index\x18\x05 \x01(\x04R\n" +
+	"fenceIndex\"^\n" +
 	"\n" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +

@@ -82,6 +82,8 @@ func (m *ReplicaTerm) CloneVT() *ReplicaTerm {
 	r := new(ReplicaTerm)
 	r.ReplicaId = m.ReplicaId
 	r.Term = m.Term
+	r.FenceTerm = m.FenceTerm
+	r.FenceIndex = m.FenceIndex
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1308,6 +1310,16 @@ func (m *ReplicaTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceIndex))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FenceTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceTerm))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Voters) > 0 {
 		var pksize2 int
@@ -4098,6 +4110,12 @@ func (m *ReplicaTerm) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.FenceTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceTerm))
+	}
+	if m.FenceIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5653,6 +5671,44 @@ func (m *ReplicaTerm) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTerm", wireType)
+			}
+			m.FenceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceIndex", wireType)
+			}
+			m.FenceIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -12431,6 +12487,44 @@ func (m *ReplicaTerm) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTerm", wireType)
+			}
+			m.FenceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceIndex", wireType)
+			}
+			m.FenceIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

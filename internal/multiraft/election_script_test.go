@@ -45,6 +45,7 @@ func startScriptAtPromotion(t *testing.T) *electionScript {
 
 func (s *electionScript) recordMessage(message *wire.RaftMessage) (isDelivered bool) {
 	s.sent = append(s.sent, message)
+	s.hideNewFences(message)
 	if isFromLeader(message) {
 		return keyspace.GetNodeID(message.From) == s.leaderID && slices.Contains(s.followerIDs, keyspace.GetNodeID(message.To))
 	}

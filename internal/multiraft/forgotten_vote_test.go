@@ -15,6 +15,16 @@ func involvesNode(message *wire.RaftMessage, nodeID uint32) bool {
 	return keyspace.GetNodeID(message.From) == nodeID || keyspace.GetNodeID(message.To) == nodeID
 }
 
+// hideNewFences gives message the fences that its recipient already has. A fence for a voter's node voids its
+// earlier vote, which would otherwise hide whether the candidate probes its voters.
+func (c *testCluster) hideNewFences(message *wire.RaftMessage) {
+	if recipient := c.getReplica(keyspace.GetNodeID(message.To), 0); recipient != nil {
+		known := new(wire.RaftMessage)
+		recipient.recovery.Stamp(known)
+		message.FenceTerm, message.FenceIndex, message.NodeFences = known.FenceTerm, known.FenceIndex, known.NodeFences
+	}
+}
+
 // forgottenVote is an election in which node 3 votes for node 2 and forgets it. Node 1 then accepts
 // node 3 in the previous term, and they commit a value that node 2 lacks.
 type forgottenVote struct {
@@ -56,7 +66,10 @@ func commitAfterForgottenVote(c *testCluster, lateID uint32) *forgottenVote {
 
 // requireLateVoteElectsNobody completes the majority of node 2, which lacks the committed value.
 func (f *forgottenVote) requireLateVoteElectsNobody() {
-	f.filter = func(message *wire.RaftMessage) bool { return !involvesNode(message, 1) }
+	f.filter = func(message *wire.RaftMessage) bool {
+		f.hideNewFences(message)
+		return !involvesNode(message, 1)
+	}
 	f.Advance(time.Millisecond)
 	f.getReplica(f.lateID, 0).forgetLeader()
 	clear(f.sentCounts)

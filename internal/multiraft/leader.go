@@ -75,7 +75,7 @@ func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.a
 
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
-	r.recovery.Trust()
+	r.recovery.RecordElection(r.store.term)
 	r.leadership = &leadership{}
 	r.updatePeers()
 }
@@ -138,6 +138,11 @@ func (r *replica) getProgress(id uint64) (result tracker.Progress) {
 }
 
 func (r *replica) tickLeader() {
+	if !r.recovery.IsTrusted() {
+		// A fence of a later term has ended the trust. Raft steps down only for a message of a later term.
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: r.id, To: r.id, Term: r.store.term + 1}))
+		return
+	}
 	l := r.leadership
 	r.raft.Tick()
 	r.worker.markDirty(r)
@@ -155,6 +160,9 @@ func (r *replica) tickLeader() {
 		}
 		r.tickOutgoingSnapshot(p)
 		r.repairPeer(p)
+	}
+	if !slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stableTicks == 0 }) {
+		r.recovery.RecordReplication(recovery.Position{Term: r.store.termAt(l.lastTickCommit), Index: l.lastTickCommit})
 	}
 	l.lastTickCommit = r.store.commit
 	if !r.transferIfSlow() {

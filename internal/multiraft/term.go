@@ -7,7 +7,8 @@ import (
 
 // GetTerm implements Replica. The term is that of the last Ready, before which no vote is sent.
 func (r *replica) GetTerm() *wire.ReplicaTerm {
-	term := &wire.ReplicaTerm{ReplicaId: r.id, Term: r.store.term}
+	fence := r.recovery.GetFence()
+	term := &wire.ReplicaTerm{ReplicaId: r.id, Term: r.store.term, FenceTerm: fence.Term, FenceIndex: fence.Index}
 	if r.leadership != nil {
 		term.Voters = r.applied.Voters
 	}

@@ -102,7 +102,7 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 		}
 	case !s.hasIntactMajority(votes):
 		s.election.isFenced = true
-		s.raiseFence(Position{Term: c.Term})
+		s.raiseElectionFence(r.votes, c.Term)
 	}
 	return votes
 }

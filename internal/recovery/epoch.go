@@ -47,7 +47,9 @@ func (s *State) GetFence() Fence { return Fence{s.record.fence, s.epoch} }
 
 // RaiseFence merges a stored or received fence. It may end the replica's trust.
 func (s *State) RaiseFence(fence Fence) {
-	s.raiseFence(fence.Position)
+	if s.record.fence.IsBefore(fence.Position) {
+		s.raiseNodeFence(allNodes, fence.Position)
+	}
 	if fence.Epoch > s.epoch {
 		if s.epoch = fence.Epoch; s.isSuperseded() {
 			s.rejoin = rejoin{}

@@ -22,6 +22,8 @@ type Peer struct {
 	fenceIndex uint64
 	probe      probe
 	isAccepted bool
+	// replicaFence is the fence of the peer's node that request has seen or raised. A later one is for another process.
+	replicaFence Position
 }
 
 // GetPendingFenceIndex returns the index of the entry that the peer's rejoin waits for, or 0. The leader must append
@@ -49,20 +51,21 @@ func (p *Peer) RecordResponse() {
 // or else sets peer.HasLostState. The peer has acknowledged matchIndex.
 func (s *State) HandleRejoinRequest(request *wire.RaftMessage, peer *Peer, matchIndex uint64) {
 	// The election has confirmed the leader and raised the fence, and there may be no quorum without its voters.
-	isElector := s.election.isFenced && s.election.electors.hasRun(request.RunId)
+	fence := s.getReplicaFence(request.From)
+	isElector := s.election.isFenced && s.election.electors.hasRun(request.RunId) && !(Position{Term: s.election.term}).IsBefore(fence)
 	switch {
 	case peer.HasLostState:
-	case request.RunId == peer.request.GetRunId():
+	case request.RunId == peer.request.GetRunId() && fence == peer.replicaFence:
 		s.continueRejoin(peer)
 	case s.hasLostState(request, matchIndex, isElector):
 		// A request without the challenge may be a delayed one from before the peer acknowledged more entries.
 		peer.challenge, peer.isChallengeDue = cmp.Or(peer.challenge, s.drawID()), true
 		peer.HasLostState = request.Challenge == peer.challenge
 	case isElector || s.isSenderIntact(request):
-		*peer = Peer{request: request, isAccepted: isElector}
+		*peer = Peer{request: request, isAccepted: isElector, replicaFence: fence}
 		s.continueRejoin(peer)
 	default:
-		*peer = Peer{request: request, fenceIndex: s.record.written.Index + 1}
+		*peer = Peer{request: request, fenceIndex: s.record.written.Index + 1, replicaFence: fence}
 	}
 }
 
@@ -79,8 +82,8 @@ func (s *State) hasLostState(request *wire.RaftMessage, matchIndex uint64, isEle
 
 // RaisePendingFence continues the rejoin of peer, which has waited for GetPendingFenceIndex.
 func (s *State) RaisePendingFence(peer *Peer) {
-	s.raiseFence(Position{peer.request.Term, peer.fenceIndex})
-	peer.fenceIndex = 0
+	s.raiseNodeFence(keyspace.GetNodeID(peer.request.From), Position{peer.request.Term, peer.fenceIndex})
+	peer.fenceIndex, peer.replicaFence = 0, s.getReplicaFence(peer.request.From)
 	s.continueRejoin(peer)
 }
 

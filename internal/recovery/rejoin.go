@@ -59,7 +59,7 @@ func (s *State) checkLog(message *wire.RaftMessage) error {
 // HandleRejoinResponse returns nil unless response accepts this run in a later term than before. It then returns
 // the leader's last message to be received again, so that replication does not wait for the next heartbeat.
 func (s *State) HandleRejoinResponse(response *wire.RaftMessage) (leaderMessage *wire.RaftMessage) {
-	if !s.IsTrusted() && response.Challenge == s.runID && response.Term > s.rejoin.acceptedTerm {
+	if !s.IsTrusted() && response.Challenge == s.runID && response.Term > s.rejoin.acceptedTerm && s.knowsReplicaFence(response, s.replica.ID) {
 		leaderMessage, s.rejoin = s.rejoin.leaderMessage, rejoin{acceptedTerm: response.Term, targetIndex: response.Index}
 	}
 	return leaderMessage

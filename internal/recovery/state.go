@@ -15,6 +15,8 @@ type State struct {
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
 	epoch uint64 // See Fence.
+	// nodeFences is immutable. It is nil if record.fence applies to all nodes, and otherwise that is its maximum.
+	nodeFences []*wire.NodeFence
 
 	minForcedEpoch uint64 // Not 0 from Force to EndForce.
 	inquiry        inquiry
@@ -86,7 +88,7 @@ func (s *State) updateMarker() {
 // Stamp adds the replica's trust, run ID, fence and force to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
-	message.FenceTerm, message.FenceIndex = s.record.fence.Term, s.record.fence.Index
+	message.FenceTerm, message.FenceIndex, message.NodeFences = s.record.fence.Term, s.record.fence.Index, s.nodeFences
 	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
 	if s.record.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
@@ -95,6 +97,7 @@ func (s *State) Stamp(message *wire.RaftMessage) {
 
 // MergeFence must precede the handling of each incoming message.
 func (s *State) MergeFence(message *wire.RaftMessage) {
+	s.mergeNodeFences(message)
 	s.RaiseFence(Fence{getFence(message), message.Epoch})
 }
 
@@ -113,8 +116,8 @@ func (s *State) raiseFence(fence Position) {
 	s.updateMarker()
 }
 
-// isSenderIntact reports whether the sender of message is trusted, or is resumed although it knows the fence.
+// isSenderIntact reports whether the sender of message is trusted or resumed, although it knows the fence that applies to it.
 func (s *State) isSenderIntact(message *wire.RaftMessage) bool {
-	return message.Trust == wire.ReplicaTrust_TRUST_CONFIRMED ||
+	return message.Trust == wire.ReplicaTrust_TRUST_CONFIRMED && s.knowsReplicaFence(message, message.From) ||
 		message.Trust == wire.ReplicaTrust_TRUST_RESUMED && !getFence(message).IsBefore(s.record.fence)
 }

@@ -24,6 +24,7 @@ const (
 type fakeNode struct {
 	leader         string // The node leads if this is its own address.
 	term           uint64
+	fenceIndex     uint64
 	isDown         bool // Connections are refused.
 	isForeign      bool // The node belongs to another cluster.
 	isUnresponsive bool // Messages are dropped.
@@ -109,7 +110,7 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 	case call.Request.GetGetClusterMap() != nil:
 		call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
 	case isTermRequest(call.Request):
-		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term}}})
+		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, FenceIndex: node.fenceIndex}}})
 	case node.leader != address && !call.Request.Relay:
 		call.Fail(&wire.Error{Code: wire.ErrorCode_NOT_LEADER, LeaderAddress: node.leader})
 	case call.Request.GetGetTimestamps() != nil:
@@ -118,7 +119,7 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 		c.lastTimestamp = first + uint64(body.Count-1)*keyspace.TimestampStep
 		response := &wire.GetTimestampsResponse{First: first}
 		if body.SenderConfirms {
-			response.Leader = &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, Voters: c.voters}
+			response.Leader = &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, FenceIndex: node.fenceIndex, Voters: c.voters}
 		}
 		call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}})
 	case isRead(call.Request) && c.serveRead != nil:

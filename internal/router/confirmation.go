@@ -94,7 +94,9 @@ func (c *confirmation) advance() {
 func (c *confirmation) hasMajority(leader *wire.ReplicaTerm) bool {
 	count := 0
 	for _, voter := range leader.Voters {
-		confirms := func(term *wire.ReplicaTerm) bool { return term.ReplicaId == voter && term.Term == leader.Term }
+		confirms := func(term *wire.ReplicaTerm) bool {
+			return term.ReplicaId == voter && term.Term == leader.Term && term.FenceTerm == leader.FenceTerm && term.FenceIndex == leader.FenceIndex
+		}
 		if confirms(leader) || slices.ContainsFunc(c.terms, confirms) {
 			count++
 		}

@@ -88,8 +88,11 @@ func TestTimestampNeedsAMajorityInTheTermOfTheOracle(t *testing.T) {
 		"single voter":               {func(c *fakeCluster) { c.voters, c.nodes["b"].term, c.nodes["c"].term = []uint64{1}, 1, 1 }, true},
 		"two unresponsive followers": {func(c *fakeCluster) { c.nodes["b"].isUnresponsive, c.nodes["c"].isUnresponsive = true, true }, false},
 		"higher term":                {func(c *fakeCluster) { c.nodes["b"].term, c.nodes["c"].term = 1, 1 }, false},
-		"former voters":              {func(c *fakeCluster) { c.voters = []uint64{1, 4, 5} }, false},
-		"leader is no voter":         {func(c *fakeCluster) { c.voters = []uint64{2, 4, 5} }, false},
+		"former process of a voter": {func(c *fakeCluster) {
+			c.nodes["a"].fenceIndex, c.nodes["b"].fenceIndex, c.nodes["b"].isUnresponsive = 9, 9, true
+		}, false},
+		"former voters":      {func(c *fakeCluster) { c.voters = []uint64{1, 4, 5} }, false},
+		"leader is no voter": {func(c *fakeCluster) { c.voters = []uint64{2, 4, 5} }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster()

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// A node that has moved may leave a running process behind, whose replica is trusted. Each fence therefore names the
+// nodes that it was raised for, and ends the trust of any replica on them that has not reached it. Appends are withheld
+// until the fence is raised, so such a replica learns of the fence before it can reach it. The trusted replicas of
+// other nodes may lag. It is always safe to apply a fence to all nodes, as a replica does with the one that it has stored.
+
+// allNodes is the node ID of a fence that applies to every node.
+const allNodes = 0
+
+// getNodeFence returns the position that a trusted replica on the node nodeID must have reached, according to the
+// fields of a RaftMessage: its nodeFences and its fence.
+func getNodeFence(nodeFences []*wire.NodeFence, fence Position, nodeID uint32) (required Position) {
+	if len(nodeFences) == 0 {
+		return fence
+	}
+	for _, nodeFence := range nodeFences {
+		if position := getPosition(nodeFence); (nodeFence.NodeId == allNodes || nodeFence.NodeId == nodeID) && required.IsBefore(position) {
+			required = position
+		}
+	}
+	return required
+}
+
+func getPosition(fence *wire.NodeFence) Position { return Position{fence.Term, fence.Index} }
+
+// getReplicaFence returns the position that the replica id must have reached to be trusted.
+func (s *State) getReplicaFence(id uint64) Position {
+	return getNodeFence(s.nodeFences, s.record.fence, keyspace.GetNodeID(id))
+}
+
+// knowsReplicaFence reports whether the sender of message knew getReplicaFence(id).
+func (s *State) knowsReplicaFence(message *wire.RaftMessage, id uint64) bool {
+	return !getNodeFence(message.NodeFences, getFence(message), keyspace.GetNodeID(id)).IsBefore(s.getReplicaFence(id))
+}
+
+func (s *State) mergeNodeFences(message *wire.RaftMessage) {
+	if len(message.NodeFences) == 0 {
+		s.raiseNodeFence(allNodes, getFence(message))
+	}
+	for _, fence := range message.NodeFences {
+		s.raiseNodeFence(fence.NodeId, getPosition(fence))
+	}
+}
+
+// raiseNodeFence raises the fence for the node nodeID, and that for all markers.
+func (s *State) raiseNodeFence(nodeID uint32, fence Position) {
+	if !getNodeFence(s.nodeFences, s.record.fence, nodeID).IsBefore(fence) {
+		return
+	}
+	previous, fences := s.getReplicaFence(s.replica.ID), slices.Clone(s.nodeFences)
+	if fences == nil {
+		fences = []*wire.NodeFence{{NodeId: allNodes, Term: s.record.fence.Term, Index: s.record.fence.Index}}
+	}
+	fences = slices.DeleteFunc(fences, func(other *wire.NodeFence) bool {
+		return (nodeID == allNodes || nodeID == other.NodeId) && !fence.IsBefore(getPosition(other))
+	})
+	if s.nodeFences = nil; len(fences) > 0 {
+		s.nodeFences = append(fences, &wire.NodeFence{NodeId: nodeID, Term: fence.Term, Index: fence.Index})
+	}
+	s.raiseFence(fence)
+	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.record.written.IsBefore(required) {
+		s.rejoin = rejoin{leaderMessage: s.rejoin.leaderMessage} // Another process may have been accepted after this one.
+		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
+	}
+}
+
+// raiseElectionFence raises the fence to the start of term for the senders of votes that are not intact.
+func (s *State) raiseElectionFence(votes messageList, term uint64) {
+	for _, vote := range slices.DeleteFunc(slices.Clone(votes), s.isSenderIntact) {
+		s.raiseNodeFence(keyspace.GetNodeID(vote.From), Position{Term: term})
+	}
+}
+
+// RecordReplication reports that all members have reached position. If that includes the fence, it applies to all
+// nodes from now on, which keeps messages short.
+func (s *State) RecordReplication(position Position) {
+	if !position.IsBefore(s.record.fence) {
+		s.raiseNodeFence(allNodes, s.record.fence)
+	}
+}
+
+// RecordElection trusts the leader of term, unless a later term has fenced it.
+func (s *State) RecordElection(term uint64) {
+	if s.getReplicaFence(s.replica.ID).Term <= term {
+		s.Trust()
+	}
+}
