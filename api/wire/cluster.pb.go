@@ -427,7 +427,9 @@ type PinRequest struct {
 	ClientId uint64                 `protobuf:"fixed64,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	StartTs  uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	// Removes the client's pin.
-	Release       bool `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
+	Release bool `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
+	// If set, the request concerns a ReplicatedPin, which lasts this much longer without a renewal.
+	GracePeriodMs uint32 `protobuf:"varint,4,opt,name=grace_period_ms,json=gracePeriodMs,proto3" json:"grace_period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,75 @@ func (x *PinRequest) GetRelease() bool {
 	return false
 }
 
+func (x *PinRequest) GetGracePeriodMs() uint32 {
+	if x != nil {
+		return x.GracePeriodMs
+	}
+	return 0
+}
+
+// ReplicatedPin is the pin of a backup. It outlasts a leader change without a renewal, and has no age limit.
+type ReplicatedPin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClientId uint64                 `protobuf:"fixed64,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	StartTs  uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	// On RetentionState.clock_ns.
+	ExpiryClockNs int64 `protobuf:"varint,3,opt,name=expiry_clock_ns,json=expiryClockNs,proto3" json:"expiry_clock_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicatedPin) Reset() {
+	*x = ReplicatedPin{}
+	mi := &file_wire_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicatedPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicatedPin) ProtoMessage() {}
+
+func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicatedPin.ProtoReflect.Descriptor instead.
+func (*ReplicatedPin) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicatedPin) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *ReplicatedPin) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *ReplicatedPin) GetExpiryClockNs() int64 {
+	if x != nil {
+		return x.ExpiryClockNs
+	}
+	return 0
+}
+
 // RestoreState is the progress of the cluster's latest restore. As a request it is a compare-and-swap:
 // the metadata group stores it only if its version is the current one plus 1, and responds with the
 // state that it then has. Version 0 therefore only reads.
@@ -504,7 +575,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +587,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +600,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -577,7 +648,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +660,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +673,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceRequest) GetTs() uint64 {
@@ -629,7 +700,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +712,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +725,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -693,7 +764,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +776,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +789,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type ClusterMap struct {
@@ -742,7 +813,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +825,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +838,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -832,7 +903,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +915,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +928,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetId() uint32 {
@@ -900,7 +971,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +983,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +996,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -964,7 +1035,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1047,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1060,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1188,7 +1259,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1271,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1284,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1346,7 +1417,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1429,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1442,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1411,7 +1482,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1494,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1507,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1514,7 +1585,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1597,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1610,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1559,7 +1630,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1642,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1655,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1605,7 +1676,7 @@ type CancelPreparationRequest struct {
 
 func (x *CancelPreparationRequest) Reset() {
 	*x = CancelPreparationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1688,7 @@ func (x *CancelPreparationRequest) String() string {
 func (*CancelPreparationRequest) ProtoMessage() {}
 
 func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1701,7 @@ func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
 func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelPreparationRequest) GetClusterId() string {
@@ -1654,7 +1725,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1737,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1750,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1718,7 +1789,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1801,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1814,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 // NodeReport describes one node and its replicas.
@@ -1766,7 +1837,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1849,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1862,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1854,7 +1925,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1937,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1950,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -1924,7 +1995,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2007,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2020,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -2089,7 +2160,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2172,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2185,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2142,7 +2213,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2225,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2238,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2198,7 +2269,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2281,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2294,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2272,7 +2343,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2355,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2368,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2327,7 +2398,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2410,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2423,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2387,7 +2458,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2470,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2483,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2440,7 +2511,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2523,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2536,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2495,7 +2566,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2578,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2591,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2549,7 +2620,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2632,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2645,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2602,7 +2673,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2685,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2698,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2655,7 +2726,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2738,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2751,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2705,7 +2776,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2788,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2801,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 type ClusterStatus struct {
@@ -2757,7 +2828,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2840,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2853,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2877,7 +2948,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2960,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2973,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2989,7 +3060,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3072,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3085,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3085,7 +3156,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3168,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3181,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3143,7 +3214,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3226,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3239,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3217,13 +3288,14 @@ type RetentionState struct {
 	OracleSamples []*TimestampSample `protobuf:"bytes,3,rep,name=oracle_samples,json=oracleSamples,proto3" json:"oracle_samples,omitempty"`
 	// Past horizons, which become outcome horizons.
 	HorizonSamples []*TimestampSample `protobuf:"bytes,4,rep,name=horizon_samples,json=horizonSamples,proto3" json:"horizon_samples,omitempty"`
+	Pins           []*ReplicatedPin   `protobuf:"bytes,5,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3307,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3320,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3279,6 +3351,13 @@ func (x *RetentionState) GetHorizonSamples() []*TimestampSample {
 	return nil
 }
 
+func (x *RetentionState) GetPins() []*ReplicatedPin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 type TimestampSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClockNs       int64                  `protobuf:"varint,1,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
@@ -3289,7 +3368,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3380,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3393,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3353,12 +3432,17 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\x12\x1f\n" +
 	"\vfence_index\x18\x05 \x01(\x04R\n" +
-	"fenceIndex\"^\n" +
+	"fenceIndex\"\x86\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"\xb2\x01\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\x12&\n" +
+	"\x0fgrace_period_ms\x18\x04 \x01(\rR\rgracePeriodMs\"o\n" +
+	"\rReplicatedPin\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
+	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12&\n" +
+	"\x0fexpiry_clock_ns\x18\x03 \x01(\x03R\rexpiryClockNs\"\xb2\x01\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
@@ -3574,14 +3658,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"clusterMap\x12!\n" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
-	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\"\xf3\x01\n" +
+	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\"\xa4\x02\n" +
 	"\x0eRetentionState\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x12\x19\n" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12D\n" +
 	"\x0eoracle_samples\x18\x03 \x03(\v2\x1d.primakv.wire.TimestampSampleR\roracleSamples\x12F\n" +
-	"\x0fhorizon_samples\x18\x04 \x03(\v2\x1d.primakv.wire.TimestampSampleR\x0ehorizonSamples\"<\n" +
+	"\x0fhorizon_samples\x18\x04 \x03(\v2\x1d.primakv.wire.TimestampSampleR\x0ehorizonSamples\x12/\n" +
+	"\x04pins\x18\x05 \x03(\v2\x1b.primakv.wire.ReplicatedPinR\x04pins\"<\n" +
 	"\x0fTimestampSample\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts*_\n" +
@@ -3614,7 +3699,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
@@ -3624,109 +3709,111 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*GetTermRequest)(nil),           // 5: primakv.wire.GetTermRequest
 	(*ReplicaTerm)(nil),              // 6: primakv.wire.ReplicaTerm
 	(*PinRequest)(nil),               // 7: primakv.wire.PinRequest
-	(*RestoreState)(nil),             // 8: primakv.wire.RestoreState
-	(*FenceRequest)(nil),             // 9: primakv.wire.FenceRequest
-	(*Watermarks)(nil),               // 10: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),     // 11: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),               // 12: primakv.wire.ClusterMap
-	(*Node)(nil),                     // 13: primakv.wire.Node
-	(*Placement)(nil),                // 14: primakv.wire.Placement
-	(*AdminRequest)(nil),             // 15: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),            // 16: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),             // 17: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),            // 18: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),    // 19: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),   // 20: primakv.wire.ActivateClusterRequest
-	(*CancelPreparationRequest)(nil), // 21: primakv.wire.CancelPreparationRequest
-	(*NodeIdentity)(nil),             // 22: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),     // 23: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),               // 24: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),            // 25: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),              // 26: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),         // 27: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),                // 28: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                  // 29: primakv.wire.OldLock
-	(*ContendedKey)(nil),             // 30: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),           // 31: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 32: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 33: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),           // 34: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),          // 35: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),       // 36: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),             // 37: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil),  // 38: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 39: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),               // 40: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),              // 41: primakv.wire.GroupStatus
-	(*Problem)(nil),                  // 42: primakv.wire.Problem
-	(*MetadataState)(nil),            // 43: primakv.wire.MetadataState
-	(*RetentionState)(nil),           // 44: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 45: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),               // 46: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 47: primakv.wire.ReplicaStatus
+	(*ReplicatedPin)(nil),            // 8: primakv.wire.ReplicatedPin
+	(*RestoreState)(nil),             // 9: primakv.wire.RestoreState
+	(*FenceRequest)(nil),             // 10: primakv.wire.FenceRequest
+	(*Watermarks)(nil),               // 11: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 12: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 13: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 14: primakv.wire.Node
+	(*Placement)(nil),                // 15: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 16: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 17: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 18: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 19: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 20: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 21: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 22: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 23: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 24: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 25: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 26: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 27: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 28: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 29: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 30: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 31: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 32: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 33: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 34: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),           // 35: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),          // 36: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),       // 37: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 38: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 39: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 40: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 41: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 42: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 43: primakv.wire.Problem
+	(*MetadataState)(nil),            // 44: primakv.wire.MetadataState
+	(*RetentionState)(nil),           // 45: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 46: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),               // 47: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 48: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
 	0,  // 1: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
-	13, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	14, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	14, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	15, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
 	1,  // 4: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	17, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	19, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	20, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	23, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	34, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	36, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	21, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	24, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	32, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	33, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	38, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	18, // 16: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	24, // 17: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	35, // 18: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	37, // 19: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	31, // 20: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	12, // 21: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	39, // 22: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	18, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	20, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	21, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	24, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	35, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	37, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	22, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	25, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	33, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	34, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	39, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	19, // 16: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	25, // 17: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	36, // 18: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	38, // 19: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	32, // 20: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	13, // 21: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	40, // 22: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
 	2,  // 23: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	12, // 24: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	13, // 24: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
 	2,  // 25: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	12, // 26: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	25, // 27: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	46, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	47, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	26, // 30: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	27, // 31: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	29, // 32: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	30, // 33: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	28, // 34: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	28, // 35: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	28, // 36: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	10, // 37: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	12, // 38: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	13, // 26: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	26, // 27: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	47, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	48, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	27, // 30: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	28, // 31: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	30, // 32: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	31, // 33: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	29, // 34: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	29, // 35: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	29, // 36: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	11, // 37: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	13, // 38: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
 	1,  // 39: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	47, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	40, // 41: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	41, // 42: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	41, // 43: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	10, // 44: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	42, // 45: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	48, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	41, // 41: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	42, // 42: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	42, // 43: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 44: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	43, // 45: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
 	1,  // 46: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	46, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	47, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	26, // 49: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	12, // 50: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	44, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 52: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	10, // 53: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 54: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	45, // 55: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	47, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	48, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 49: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 50: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	45, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	9,  // 52: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	11, // 53: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	46, // 54: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	46, // 55: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	8,  // 56: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3736,7 +3823,7 @@ func file_wire_cluster_proto_init() {
 	}
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[12].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -3749,7 +3836,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -3764,7 +3851,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
