@@ -6,6 +6,10 @@ package engine
 #include <stdlib.h>
 #ifdef __GLIBC__
 #include <malloc.h>
+
+// A freed block of the cache is reused only within its arena, so each thread that reads could retain as much
+// as the whole cache. glibc ignores this limit once the threads of the Go runtime have their arenas.
+__attribute__((constructor)) static void limitArenaCount(void) { mallopt(M_ARENA_MAX, 1); }
 #endif
 
 static void setMmapThreshold(int size) {
