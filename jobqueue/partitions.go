@@ -98,18 +98,18 @@ func (c *partitionCache) getRefreshTime() time.Time {
 	return c.refreshAt
 }
 
-// startRefresh reports whether the caller must load the counts, and whether for the first time. Concurrent
-// claims then use the cached counts. They would otherwise all scan the same shard.
-func (c *partitionCache) startRefresh(now time.Time) (isDue, isFirst bool) {
+// startRefresh reports whether the caller must load the counts. Concurrent claims then use the cached
+// counts. They would otherwise all scan the same shard.
+func (c *partitionCache) startRefresh(now time.Time) (isDue bool) {
 	if now.Before(c.getRefreshTime()) {
-		return false, false
+		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isDue, isFirst = !now.Before(c.refreshAt), c.refreshAt.IsZero(); isDue {
+	if isDue = !now.Before(c.refreshAt); isDue {
 		c.refreshAt = now.Add(partitionRefreshInterval)
 	}
-	return isDue, isFirst
+	return isDue
 }
 
 func (c *partitionCache) setRefreshTime(refreshAt time.Time) {
@@ -168,20 +168,17 @@ func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant str
 	return q.partitions.getCount(tenant), err
 }
 
-// refreshPartitionCounts loads the counts if that is due. After a failure, it leaves claims as much time
-// as the failure took, so that they continue while the shard of the counts is unreachable.
+// refreshPartitionCounts loads the counts if that is due. After a failure, it leaves claims twice the whole
+// seconds that the failure took, so that they continue while the shard of the counts is unreachable.
 func (q *Queue) refreshPartitionCounts(ctx context.Context, txn Txn) error {
 	startedAt := time.Now()
-	isDue, isFirst := q.partitions.startRefresh(startedAt)
-	if !isDue {
+	if !q.partitions.startRefresh(startedAt) {
 		return nil
 	}
 	q.discoverPartitions(ctx, txn)
 	err := q.scanPartitionCounts(ctx, txn, q.partitions.raiseCount)
-	if err != nil && isFirst {
-		q.partitions.setRefreshTime(time.Time{})
-	} else if err != nil {
-		q.partitions.setRefreshTime(time.Now().Add(min(time.Since(startedAt), partitionRefreshInterval)))
+	if err != nil {
+		q.partitions.setRefreshTime(time.Now().Add(min(2*time.Since(startedAt).Truncate(time.Second), partitionRefreshInterval)))
 	}
 	return err
 }

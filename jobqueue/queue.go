@@ -69,6 +69,7 @@ type Queue struct {
 	discovery  partitionDiscovery
 
 	meanPayloadSizes  sync.Map // From a tenant to an int, as of its last batch.
+	guessAgainAt      sync.Map // From a tenant to a time.Time. See guessPause.
 	claimAttemptCount atomic.Int64
 }
 

@@ -37,6 +37,15 @@ func (q *Queue) ClaimAttemptCount() int64 { return q.claimAttemptCount.Load() }
 // anyPartition makes commitClaim choose at random.
 const anyPartition = -1
 
+// guessPause is how long after a claim has met an unavailable shard the tenant's workers claim only where a
+// watch has fired. A watch on such a shard does not fire, while a random choice would block on it.
+const guessPause = time.Minute
+
+func (q *Queue) canGuessPartition(tenant string) bool {
+	guessAgainAt, isPaused := q.guessAgainAt.Load(tenant)
+	return !isPaused || time.Now().After(guessAgainAt.(time.Time))
+}
+
 // updater is the part of [*primakv.Client] that commitClaim uses.
 type updater interface {
 	Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error
@@ -44,10 +53,17 @@ type updater interface {
 
 // commitClaim also commits if it finds no job, since an invalid entry wakes workers until it is repaired.
 func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
+	if partition == anyPartition && !q.canGuessPartition(tenant) {
+		return nil, nil
+	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(callerCtx))
 	defer cancel()
 	defer context.AfterFunc(callerCtx, func() { time.AfterFunc(claimGracePeriod, cancel) })()
+	isUnavailable := false
 	claim := func(txn *primakv.Txn) error {
+		if isUnavailable {
+			return nil
+		}
 		q.claimAttemptCount.Add(1)
 		storedCount, err := q.getCachedPartitionCount(ctx, txn, tenant)
 		if err != nil {
@@ -58,6 +74,9 @@ func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant st
 		}
 		if claimed, err = q.claimPartition(ctx, txn, tenant, partition, time.Now(), limit); errors.Is(err, ErrEmpty) {
 			return nil
+		}
+		if isUnavailable = errors.Is(err, primakv.ErrUnavailable); isUnavailable {
+			q.guessAgainAt.Store(tenant, time.Now().Add(guessPause))
 		}
 		return err
 	}

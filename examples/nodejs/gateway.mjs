@@ -41,8 +41,13 @@ export class Gateway {
     return this.repeatCall(method, () => request);
   }
 
+  /** Like callMethod for a Read or Scan, but returns undefined if a node answers "unavailable". */
+  tryCall(method, request) {
+    return this.repeatCall(method, () => request, { isOptional: true });
+  }
+
   /** Like callMethod, with a new result of buildRequest() for each attempt. */
-  async repeatCall(method, buildRequest) {
+  async repeatCall(method, buildRequest, { isOptional = false } = {}) {
     for (;;) {
       const body = JSON.stringify(buildRequest());
       // A missing response is equivalent to the code "unavailable".
@@ -57,6 +62,7 @@ export class Gateway {
       }
       this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
       await sleep(retryDelayMs);
+      if (response && isOptional) return undefined;
     }
   }
 

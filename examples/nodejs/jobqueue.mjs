@@ -8,6 +8,7 @@ const jobVersion = 1;
 const leaseVersion = 2;
 const jobHeaderSize = 38;
 const idSize = 16;
+const guessPauseMs = 60_000; // After a shard was unavailable, claims follow only watches, which do not fire there.
 const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
 const sharedPartitionCount = 1024;
 const partitionRefreshMs = 10_000;
@@ -71,6 +72,7 @@ export class Queue {
   #leaseDuration;
   #partitionCount = 1;
   #partitionRefreshTime = 0;
+  #guessTime = 0;
   #sequence = 0n;
 
   constructor(gateway, prefix, tenant, leaseMs = 30_000) {
@@ -97,7 +99,8 @@ export class Queue {
   /** Waits on a watch of all partitions until it has claimed a job, and returns the lease: { job, expiry, token }. */
   async waitAndClaim() {
     await this.#refreshPartitionCount();
-    for (let partition = randomInt(this.#partitionCount); ; partition = await this.#waitForJob()) {
+    const firstPartition = performance.now() >= this.#guessTime ? randomInt(this.#partitionCount) : await this.#waitForJob();
+    for (let partition = firstPartition; ; partition = await this.#waitForJob()) {
       const lease = await this.#gateway.runTransaction((txn) => this.#claimJob(txn, partition));
       if (lease) return lease;
     }
@@ -133,8 +136,8 @@ export class Queue {
   async #refreshPartitionCount() {
     if (performance.now() < this.#partitionRefreshTime) return;
     const keys = [`${this.#prefix}{p}${this.#tenant}`];
-    const { entries } = await this.#gateway.runTransaction((txn) => this.#gateway.callMethod("Read", { txn, keys, format: "INTEGER" }));
-    this.#partitionCount = Math.max(this.#partitionCount, Number(entries[0].integer ?? 1));
+    const read = await this.#gateway.runTransaction((txn) => this.#gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
+    this.#partitionCount = Math.max(this.#partitionCount, Number(read?.entries[0].integer ?? 1));
     this.#partitionRefreshTime = performance.now() + partitionRefreshMs;
   }
 
@@ -157,13 +160,13 @@ export class Queue {
   /** Returns undefined if no entry is due, or if the first one was invalid or its job has expired. */
   async #claimJob(initialTxn, partition) {
     // The end of the current millisecond: the scan must include the entry for which a watch has fired.
-    const now = readClock() + 999_999n;
-    const entry = await this.#scanFirstEntry(initialTxn, partition, now);
+    const entry = await this.#scanFirstEntry(initialTxn, partition, readClock() + 999_999n);
     if (!entry) return undefined;
     const { txn } = entry;
     const id = entry.key.subarray(-idSize);
     const read = await this.#gateway.callMethod("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
-    const { lease, mutations } = this.#buildClaim(id, read.entries[0], entry.readyAt, now);
+    // The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
+    const { lease, mutations } = this.#buildClaim(id, read.entries[0], entry.readyAt, readClock() + 999_999n);
     mutations.push(...this.#buildRemoval(State.ready, entry.key));
     await this.#gateway.commitTransaction({ txn, readTokens: [entry.readToken, read.readToken], mutations }, this.#encodeLeaseKey(id));
     return lease;
@@ -175,8 +178,9 @@ export class Queue {
     const endBytes = encodeBase64(concatenateBytes(start, encodeTime(now + 1n)));
     const request = { txn, start, endBytes, limit: 1, skipLocked: true, format: "BYTES" };
     for (;;) {
-      const scan = await this.#gateway.callMethod("Scan", request);
-      if (scan.entries.length === 0) return undefined;
+      const scan = await this.#gateway.tryCall("Scan", request);
+      if (!scan) this.#guessTime = performance.now() + guessPauseMs;
+      if (!scan?.entries.length) return undefined;
       const key = Buffer.from(scan.entries[0].keyBytes, "base64");
       const suffix = key.subarray(Buffer.byteLength(start));
       if (readySuffixSizes.includes(suffix.length)) return { txn: scan.txn, readToken: scan.readToken, key, readyAt: suffix.readBigUInt64BE() };

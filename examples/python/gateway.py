@@ -37,7 +37,11 @@ class Gateway:
         """Sends request, and repeats it on the next node until one answers."""
         return self.repeat_call(method, lambda: request)
 
-    def repeat_call(self, method, build_request):
+    def try_call(self, method, request):
+        """Like call_method for a Read or Scan, but returns None if a node answers "unavailable"."""
+        return self.repeat_call(method, lambda: request, is_optional=True)
+
+    def repeat_call(self, method, build_request, is_optional=False):
         """Like call_method, with a new result of build_request() for each attempt."""
         while True:
             body = json.dumps(build_request()).encode()
@@ -47,7 +51,7 @@ class Gateway:
                 response = connection.getresponse()
                 content = response.read()
             except (OSError, http.client.HTTPException):
-                pass  # Equivalent to the code "unavailable".
+                reply = None  # Equivalent to the code "unavailable".
             else:
                 if response.getheader("Content-Type") != "application/json":
                     raise GatewayError("unknown", f"HTTP status {response.status}: {content!r}", "")
@@ -59,6 +63,8 @@ class Gateway:
             connection.close()
             self._connections.append(self._connections.pop(0))
             time.sleep(RETRY_DELAY_SECONDS)
+            if reply and is_optional:
+                return None
 
     def run_transaction(self, body, txn=""):
         """Returns body(txn), and reruns it with a new txn while it is aborted.

@@ -17,6 +17,7 @@ STATE_LETTERS = {READY: b"r", RUNNING: b"x", FINISHED: b"f", DEAD: b"d"}
 JOB_VERSION, LEASE_VERSION = 1, 2
 JOB_HEADER = struct.Struct(">BBIIQQQI")
 ID_SIZE = 16
+GUESS_PAUSE_SECONDS = 60  # After a shard was unavailable, claims follow only watches, which do not fire there.
 READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
 SHARED_PARTITION_COUNT = 1024
 PARTITION_REFRESH_SECONDS = 10
@@ -99,6 +100,7 @@ class Queue:
         self._lease_duration = int(lease_seconds * 1e9)
         self._partition_count = 1
         self._partition_refresh_time = time.monotonic()
+        self._guess_time = time.monotonic()
         self._sequence = 0
 
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
@@ -112,7 +114,7 @@ class Queue:
     def wait_and_claim(self):
         """Blocks on a watch of all partitions until it has claimed a job, and returns the lease."""
         self._refresh_partition_count()
-        partition = random.randrange(self._partition_count)
+        partition = random.randrange(self._partition_count) if time.monotonic() >= self._guess_time else self._wait_for_job()
         while not (lease := self._gateway.run_transaction(lambda txn: self._claim_job(txn, partition))):
             partition = self._wait_for_job()
         return lease
@@ -146,10 +148,9 @@ class Queue:
         if time.monotonic() < self._partition_refresh_time:
             return
         key = encode_base64(self._prefix + b"{p}" + self._tenant)
-        (entry,) = self._gateway.run_transaction(
-            lambda txn: self._gateway.call_method("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"})
-        )["entries"]
-        self._partition_count = max(self._partition_count, int(entry.get("integer", 1)))
+        read = self._gateway.run_transaction(lambda txn: self._gateway.try_call("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"}))
+        if read:
+            self._partition_count = max(self._partition_count, int(read["entries"][0].get("integer", 1)))
         self._partition_refresh_time = time.monotonic() + PARTITION_REFRESH_SECONDS
 
     def _wait_for_job(self):
@@ -170,15 +171,15 @@ class Queue:
 
     def _claim_job(self, txn, partition):
         """Returns None if no entry is due, or if the first one was invalid or its job has expired."""
-        now = time.time_ns()
-        scan, entry_key, ready_at = self._scan_first_entry(txn, partition, now)
+        scan, entry_key, ready_at = self._scan_first_entry(txn, partition, time.time_ns())
         if not entry_key:
             return None
         job_id = entry_key[-ID_SIZE:]
         read = self._gateway.call_method(
             "Read", {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
         )
-        lease, mutations = self._build_claim(job_id, read["entries"][0], ready_at, now)
+        # The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
+        lease, mutations = self._build_claim(job_id, read["entries"][0], ready_at, time.time_ns())
         mutations += self._build_removal(READY, entry_key)
         self._gateway.commit_transaction(
             {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations},
@@ -191,11 +192,13 @@ class Queue:
         prefix = self._encode_ready_prefix(partition)
         request = {"startBytes": encode_base64(prefix), "endBytes": encode_base64(prefix + encode_time(now + 1))}
         request.update(txn=txn, limit=1, skipLocked=True, format="BYTES")
-        while (scan := self._gateway.call_method("Scan", request))["entries"]:
+        while (scan := self._gateway.try_call("Scan", request)) and scan["entries"]:
             key = base64.b64decode(scan["entries"][0]["keyBytes"])
             if len(key) - len(prefix) in READY_SUFFIX_SIZES:
                 return scan, key, struct.unpack_from(">Q", key, len(prefix))[0]
             request.update(txn=scan["txn"], cursor=scan["cursor"])  # The key belongs to a queue with a shorter prefix.
+        if not scan:
+            self._guess_time = time.monotonic() + GUESS_PAUSE_SECONDS
         return scan, None, None
 
     def _build_claim(self, job_id, record, ready_at, now):

@@ -18,6 +18,8 @@ type keyUse struct {
 	isRead    bool            // The transaction depends on the key's value in the snapshot.
 	isChanged bool            // See wire.Value.
 	isQueued  bool            // See wire.Value.
+	// isReserved means that a SkipLocked scan has returned the key.
+	isReserved bool
 }
 
 // isOverwritten reports whether the key is put or deleted, and so gets an exclusive lock.

@@ -113,7 +113,7 @@ func (s *Scan) Close() {
 	unreturned := map[string]bool{}
 	for _, cursor := range s.stored.ready {
 		for _, entry := range cursor.entries {
-			if !s.txn.keys.get(entry.Key).isRead { // Otherwise an earlier scan may have returned it.
+			if !s.txn.keys.get(entry.Key).isReserved {
 				unreturned[aliasString(entry.Key)] = true
 			}
 		}
@@ -196,10 +196,8 @@ func (s *Scan) recordRead(key []byte, mutation *wire.Mutation) {
 	s.recordConsumed(key)
 	if s.options.SkipLocked {
 		s.returnedKeys = append(s.returnedKeys, key)
-	}
-	if s.options.SkipLocked && !s.txn.options.ReadOnly && !(keyUse{mutation: mutation}).isOverwritten() {
 		use := s.txn.keys.get(key)
-		use.isRead = true
+		use.isReserved, use.isRead = true, use.isRead || !s.txn.options.ReadOnly && !(keyUse{mutation: mutation}).isOverwritten()
 		s.txn.keys.set(s.txn.keys.copyBytes(key), use)
 	}
 }

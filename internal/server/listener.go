@@ -57,7 +57,7 @@ func listen(config Config) (*nodeListener, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	limiter := transport.NewConnectionLimiter(descriptors.GetConnectionLimit())
+	limiter := transport.NewConnectionLimiter(descriptors.GetConnectionLimit) // prlimit can change it at any time.
 	listener := limiter.WrapListener(tcp)
 	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
 	if config.TLS != nil {

@@ -19,15 +19,18 @@ var ErrTooManyConnections = errors.New("the node has no file descriptor for anot
 // replaces the oldest one that serves no request. A quarter of the limit is reserved for connections that
 // have sent no request yet, and for those with priority, so that clients cannot keep a node out.
 type ConnectionLimiter struct {
-	limit int
+	getLimit func() int
 
 	mutex sync.Mutex
+	limit int // As of the latest connection.
 	// Each open connection is in one of these lists of *limitedSocket, oldest first.
 	unused, idle, busy list.List
 }
 
-// NewConnectionLimiter returns a limiter for limit connections.
-func NewConnectionLimiter(limit int) *ConnectionLimiter { return &ConnectionLimiter{limit: limit} }
+// NewConnectionLimiter returns a limiter that calls getLimit for each new connection.
+func NewConnectionLimiter(getLimit func() int) *ConnectionLimiter {
+	return &ConnectionLimiter{getLimit: getLimit}
+}
 
 // WrapListener returns listener with the limit. It must be below any TLS listener.
 func (l *ConnectionLimiter) WrapListener(listener *net.TCPListener) net.Listener {
@@ -57,6 +60,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 func (l *ConnectionLimiter) addSocket(socket *limitedSocket) *limitedSocket {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.limit = l.getLimit()
 	socket.owner, socket.element = &l.unused, l.unused.PushBack(socket)
 	switch {
 	case l.unused.Len()+l.idle.Len()+l.busy.Len() <= l.limit:

@@ -4,7 +4,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +60,50 @@ func TestExampleWorkersRepeatWaitWithTheCurrentTime(t *testing.T) {
 			first, second := <-waits, <-waits
 			require.Greater(t, second.Watches[0].NowNs-first.Watches[0].NowNs, int64(outageDuration/2))
 			require.Less(t, second.TimeoutMs, first.TimeoutMs, "a Wait ends when the partition count expires")
+		})
+	}
+}
+
+func TestExampleWorkersWaitWhileAShardIsUnavailable(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = io.WriteString(writer, `{"code": "unavailable"}`)
+	}))
+	t.Cleanup(node.Close)
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			skipUnlessInstalled(t, interpreter)
+			worker := startExampleWorker(newCLI(t), interpreter, "run", []string{node.Listener.Addr().String()})
+			waitUntil(t, "the worker watches the other shards", worker.proxy.isClientWaiting)
+		})
+	}
+}
+
+func TestExampleWorkersReadTheClockAfterADelayedScan(t *testing.T) {
+	t.Parallel()
+	const scanDelay = time.Second
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			skipUnlessInstalled(t, interpreter)
+			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1})
+			queue := openSharedQueue(t, cluster.Endpoints())
+			forwarder, isWaiting := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Endpoints()[0]}), new(atomic.Bool)
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if method := path.Base(request.URL.Path); method == "Wait" {
+					isWaiting.Store(true)
+				} else if method == "Scan" && isWaiting.Load() {
+					time.Sleep(scanDelay)
+				}
+				forwarder.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(proxy.Close)
+			startExampleWorker(cli, interpreter, "run", []string{proxy.Listener.Addr().String()})
+			waitUntil(t, "the worker waits on a watch", isWaiting.Load)
+			queue.enqueueJob(jobqueue.Job{Payload: []byte(`["overdue"]`), Deadline: time.Now().Add(scanDelay / 2)})
+			waitUntil(t, "the job has left the ready state", func() bool { return queue.getCounts()[jobqueue.Ready] == 0 })
+			require.Equal(t, jobqueue.Counts{jobqueue.Dead: 1}, queue.getCounts())
 		})
 	}
 }
