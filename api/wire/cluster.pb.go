@@ -3208,6 +3208,7 @@ type MetadataState struct {
 	OracleLimit   uint64          `protobuf:"varint,3,opt,name=oracle_limit,json=oracleLimit,proto3" json:"oracle_limit,omitempty"`
 	Retention     *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
 	Restore       *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
+	Downtimes     *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3277,6 +3278,112 @@ func (x *MetadataState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *MetadataState) GetDowntimes() *NodeDowntimes {
+	if x != nil {
+		return x.Downtimes
+	}
+	return nil
+}
+
+// NodeDowntimes is what the next leader needs to replace a dead node on time.
+type NodeDowntimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that are not live, in ascending order of ID.
+	Nodes         []*NodeDowntime `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeDowntimes) Reset() {
+	*x = NodeDowntimes{}
+	mi := &file_wire_cluster_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeDowntimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeDowntimes) ProtoMessage() {}
+
+func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeDowntimes.ProtoReflect.Descriptor instead.
+func (*NodeDowntimes) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *NodeDowntimes) GetNodes() []*NodeDowntime {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeDowntime struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The time for which the group has had a leader since the node's last report.
+	DurationNs    int64 `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeDowntime) Reset() {
+	*x = NodeDowntime{}
+	mi := &file_wire_cluster_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeDowntime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeDowntime) ProtoMessage() {}
+
+func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeDowntime.ProtoReflect.Descriptor instead.
+func (*NodeDowntime) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *NodeDowntime) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeDowntime) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
 // RetentionState is what the next leader needs to keep advancing the watermarks.
 type RetentionState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3295,7 +3402,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3414,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3427,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3368,7 +3475,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3487,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3500,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3651,14 +3758,21 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\x86\x02\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xc1\x02\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
-	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\"\xa4\x02\n" +
+	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
+	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\"A\n" +
+	"\rNodeDowntimes\x120\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
+	"\fNodeDowntime\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
+	"\vduration_ns\x18\x02 \x01(\x03R\n" +
+	"durationNs\"\xa4\x02\n" +
 	"\x0eRetentionState\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -3699,7 +3813,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
@@ -3746,10 +3860,12 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*GroupStatus)(nil),              // 42: primakv.wire.GroupStatus
 	(*Problem)(nil),                  // 43: primakv.wire.Problem
 	(*MetadataState)(nil),            // 44: primakv.wire.MetadataState
-	(*RetentionState)(nil),           // 45: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 46: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),               // 47: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 48: primakv.wire.ReplicaStatus
+	(*NodeDowntimes)(nil),            // 45: primakv.wire.NodeDowntimes
+	(*NodeDowntime)(nil),             // 46: primakv.wire.NodeDowntime
+	(*RetentionState)(nil),           // 47: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 48: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),               // 49: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 50: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
@@ -3780,8 +3896,8 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	2,  // 25: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
 	13, // 26: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
 	26, // 27: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	47, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	48, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	49, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	50, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
 	27, // 30: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
 	28, // 31: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
 	30, // 32: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
@@ -3792,28 +3908,30 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	11, // 37: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
 	13, // 38: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
 	1,  // 39: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	48, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	50, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
 	41, // 41: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
 	42, // 42: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
 	42, // 43: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
 	11, // 44: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
 	43, // 45: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
 	1,  // 46: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	47, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	48, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	49, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	50, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
 	27, // 49: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
 	13, // 50: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	45, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	47, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
 	9,  // 52: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	11, // 53: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	46, // 54: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	46, // 55: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	8,  // 56: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	45, // 53: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	46, // 54: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 55: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	48, // 56: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	48, // 57: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	8,  // 58: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -3851,7 +3969,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

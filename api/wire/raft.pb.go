@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// FollowerLag tells whether a leader could commit with a follower without a long delay.
+type FollowerLag int32
+
+const (
+	// The leader's term or the follower's membership has just begun.
+	FollowerLag_LAG_UNKNOWN FollowerLag = 0
+	FollowerLag_LAG_NONE    FollowerLag = 1
+	// The follower takes more than 2 s to acknowledge committed entries.
+	FollowerLag_LAG_EXCESSIVE FollowerLag = 2
+)
+
+// Enum value maps for FollowerLag.
+var (
+	FollowerLag_name = map[int32]string{
+		0: "LAG_UNKNOWN",
+		1: "LAG_NONE",
+		2: "LAG_EXCESSIVE",
+	}
+	FollowerLag_value = map[string]int32{
+		"LAG_UNKNOWN":   0,
+		"LAG_NONE":      1,
+		"LAG_EXCESSIVE": 2,
+	}
+)
+
+func (x FollowerLag) Enum() *FollowerLag {
+	p := new(FollowerLag)
+	*p = x
+	return p
+}
+
+func (x FollowerLag) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FollowerLag) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_raft_proto_enumTypes[0].Descriptor()
+}
+
+func (FollowerLag) Type() protoreflect.EnumType {
+	return &file_wire_raft_proto_enumTypes[0]
+}
+
+func (x FollowerLag) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FollowerLag.Descriptor instead.
+func (FollowerLag) EnumDescriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+}
+
 type RaftMessageType int32
 
 const (
@@ -98,11 +150,11 @@ func (x RaftMessageType) String() string {
 }
 
 func (RaftMessageType) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[0].Descriptor()
+	return file_wire_raft_proto_enumTypes[1].Descriptor()
 }
 
 func (RaftMessageType) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[0]
+	return &file_wire_raft_proto_enumTypes[1]
 }
 
 func (x RaftMessageType) Number() protoreflect.EnumNumber {
@@ -111,7 +163,7 @@ func (x RaftMessageType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftMessageType.Descriptor instead.
 func (RaftMessageType) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{0}
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
 }
 
 // ReplicaTrust is what a replica knows about its own disk.
@@ -155,11 +207,11 @@ func (x ReplicaTrust) String() string {
 }
 
 func (ReplicaTrust) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[1].Descriptor()
+	return file_wire_raft_proto_enumTypes[2].Descriptor()
 }
 
 func (ReplicaTrust) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[1]
+	return &file_wire_raft_proto_enumTypes[2]
 }
 
 func (x ReplicaTrust) Number() protoreflect.EnumNumber {
@@ -168,7 +220,7 @@ func (x ReplicaTrust) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaTrust.Descriptor instead.
 func (ReplicaTrust) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 type SnapshotResult int32
@@ -207,11 +259,11 @@ func (x SnapshotResult) String() string {
 }
 
 func (SnapshotResult) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[2].Descriptor()
+	return file_wire_raft_proto_enumTypes[3].Descriptor()
 }
 
 func (SnapshotResult) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[2]
+	return &file_wire_raft_proto_enumTypes[3]
 }
 
 func (x SnapshotResult) Number() protoreflect.EnumNumber {
@@ -220,7 +272,7 @@ func (x SnapshotResult) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotResult.Descriptor instead.
 func (SnapshotResult) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 type ReplicaRole int32
@@ -259,11 +311,11 @@ func (x ReplicaRole) String() string {
 }
 
 func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_raft_proto_enumTypes[3].Descriptor()
+	return file_wire_raft_proto_enumTypes[4].Descriptor()
 }
 
 func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_wire_raft_proto_enumTypes[3]
+	return &file_wire_raft_proto_enumTypes[4]
 }
 
 func (x ReplicaRole) Number() protoreflect.EnumNumber {
@@ -272,7 +324,7 @@ func (x ReplicaRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaRole.Descriptor instead.
 func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 // RaftMessage travels between two replicas of one group. It gets no response. A field without a
@@ -323,7 +375,9 @@ type RaftMessage struct {
 	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
 	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
-	RepairIndex   uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
+	RepairIndex uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
+	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
+	RecipientLag  FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +613,13 @@ func (x *RaftMessage) GetRepairIndex() uint64 {
 		return x.RepairIndex
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetRecipientLag() FollowerLag {
+	if x != nil {
+		return x.RecipientLag
+	}
+	return FollowerLag_LAG_UNKNOWN
 }
 
 // NodeFence is a log position that a trusted replica on one node must have reached.
@@ -1183,9 +1244,15 @@ type ReplicaStatus struct {
 	// The term of the entry at last_index.
 	LastTerm uint64 `protobuf:"varint,50,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// `primakv recover` has run, and the group has had no leader since.
-	IsForced      bool `protobuf:"varint,51,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForced bool `protobuf:"varint,51,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	// The leader has reported LAG_EXCESSIVE to this follower.
+	IsLagging bool `protobuf:"varint,15,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// Set by a leader: the nodes of the members that have LAG_EXCESSIVE, or have yet to acknowledge its log.
+	LaggingNodeIds []uint32 `protobuf:"varint,16,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
+	// Set by a leader: the nodes of the learners whose copy has made no progress for 10 s.
+	StalledNodeIds []uint32 `protobuf:"varint,17,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1337,11 +1404,32 @@ func (x *ReplicaStatus) GetIsForced() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetLaggingNodeIds() []uint32 {
+	if x != nil {
+		return x.LaggingNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetStalledNodeIds() []uint32 {
+	if x != nil {
+		return x.StalledNodeIds
+	}
+	return nil
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xfc\a\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xbc\b\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1378,7 +1466,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
-	"\frepair_index\x18( \x01(\x04R\vrepairIndex\"N\n" +
+	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
+	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1439,7 +1528,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vfence_index\x18\t \x01(\x04R\n" +
 	"fenceIndex\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\xb6\x04\n" +
+	" \x01(\x04R\x05epoch\"\xa9\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1463,7 +1552,15 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1b\n" +
 	"\tlast_term\x182 \x01(\x04R\blastTerm\x12\x1b\n" +
-	"\tis_forced\x183 \x01(\bR\bisForced*\xf3\x02\n" +
+	"\tis_forced\x183 \x01(\bR\bisForced\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12(\n" +
+	"\x10lagging_node_ids\x18\x10 \x03(\rR\x0elaggingNodeIds\x12(\n" +
+	"\x10stalled_node_ids\x18\x11 \x03(\rR\x0estalledNodeIds*?\n" +
+	"\vFollowerLag\x12\x0f\n" +
+	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
+	"\bLAG_NONE\x10\x01\x12\x11\n" +
+	"\rLAG_EXCESSIVE\x10\x02*\xf3\x02\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1510,40 +1607,42 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 	return file_wire_raft_proto_rawDescData
 }
 
-var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_raft_proto_goTypes = []any{
-	(RaftMessageType)(0),  // 0: primakv.wire.RaftMessageType
-	(ReplicaTrust)(0),     // 1: primakv.wire.ReplicaTrust
-	(SnapshotResult)(0),   // 2: primakv.wire.SnapshotResult
-	(ReplicaRole)(0),      // 3: primakv.wire.ReplicaRole
-	(*RaftMessage)(nil),   // 4: primakv.wire.RaftMessage
-	(*NodeFence)(nil),     // 5: primakv.wire.NodeFence
-	(*RaftEntry)(nil),     // 6: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil), // 7: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 8: primakv.wire.SnapshotAck
-	(*ReplicaState)(nil),  // 9: primakv.wire.ReplicaState
-	(*LogRecord)(nil),     // 10: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil), // 11: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),   // 12: primakv.wire.HealthProbe
+	(FollowerLag)(0),      // 0: primakv.wire.FollowerLag
+	(RaftMessageType)(0),  // 1: primakv.wire.RaftMessageType
+	(ReplicaTrust)(0),     // 2: primakv.wire.ReplicaTrust
+	(SnapshotResult)(0),   // 3: primakv.wire.SnapshotResult
+	(ReplicaRole)(0),      // 4: primakv.wire.ReplicaRole
+	(*RaftMessage)(nil),   // 5: primakv.wire.RaftMessage
+	(*NodeFence)(nil),     // 6: primakv.wire.NodeFence
+	(*RaftEntry)(nil),     // 7: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil), // 8: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 9: primakv.wire.SnapshotAck
+	(*ReplicaState)(nil),  // 10: primakv.wire.ReplicaState
+	(*LogRecord)(nil),     // 11: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil), // 12: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),   // 13: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
-	0,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	6,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
-	1,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	5,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
-	7,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	8,  // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	12, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
-	9,  // 7: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	2,  // 8: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	6,  // 9: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	3,  // 10: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
+	7,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	2,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
+	6,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
+	8,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	9,  // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	13, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
+	10, // 8: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	3,  // 9: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	7,  // 10: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	4,  // 11: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -1557,7 +1656,7 @@ func file_wire_raft_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
