@@ -44,7 +44,7 @@ func Create(ctx context.Context, cluster *client.Client, path string, options Op
 		return err
 	})
 	if errors.Is(err, coordinator.ErrTxnTooOld) {
-		err = fmt.Errorf("the snapshot expired, because the backup took over an hour or was cut off from the cluster: %w", err)
+		err = fmt.Errorf("the snapshot expired, because the backup was cut off from the cluster for longer than its timeout: %w", err)
 	}
 	return summary, err
 }
@@ -56,6 +56,11 @@ func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer
 	}
 	defer pinned.Release()
 	id := pinned.ID()
+	release, err := holdSnapshot(ctx, cluster, id.StartTS, options.Timeout)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer release()
 	file, err := newWriter(output, id.StartTS)
 	if err != nil {
 		return Summary{}, err
@@ -73,7 +78,7 @@ func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer
 	return file.finish()
 }
 
-// pinSnapshot begins the transaction that keeps the snapshot from being garbage collected.
+// pinSnapshot begins the transaction of the snapshot, whose pin lasts until holdSnapshot has set its own.
 func pinSnapshot(ctx context.Context, cluster *client.Client, timeout time.Duration) (txn *client.Txn, err error) {
 	err = retryTransient(ctx, timeout, func(ctx context.Context) error {
 		before, err := cluster.GetRestoreState(ctx)

@@ -43,6 +43,11 @@ func (c *Client) GetRestoreState(ctx context.Context) (*wire.RestoreState, error
 	return c.SetRestoreState(ctx, new(wire.RestoreState))
 }
 
+// SetPin returns once the metadata leader has accepted pin.
+func (c *Client) SetPin(ctx context.Context, pin *wire.PinRequest) error {
+	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().SetPin(pin, done) }))
+}
+
 // FenceShards returns once no transaction that began before the call can take another lock.
 func (c *Client) FenceShards(ctx context.Context) error {
 	return c.fetch(ctx, fetchFunc(c.chooseCoordinator().FenceShards))

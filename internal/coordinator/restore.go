@@ -28,6 +28,13 @@ func (c *Coordinator) SetRestoreState(state *wire.RestoreState, done func(*wire.
 	})
 }
 
+// SetPin calls done(nil) once the metadata leader has accepted pin.
+func (c *Coordinator) SetPin(pin *wire.PinRequest, done func(error)) {
+	c.loop.Post(func() {
+		c.call(newPinRequest(pin), func(response *wire.Response) { done(convertError(keyspace.MetadataGroup, response.Error)) })
+	})
+}
+
 // FenceShards calls done(nil) once no transaction that began before the call can take another lock.
 func (c *Coordinator) FenceShards(done func(error)) {
 	c.loop.Post(func() {

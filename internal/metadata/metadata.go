@@ -2,7 +2,7 @@
 // and the garbage collection watermarks.
 //
 // The leader computes each new value and replicates it whole, so applying an entry only copies
-// fields. Reports and pins are not replicated: a new leader holds the watermarks and moves no
+// fields. Reports and most pins are not replicated: a new leader holds the watermarks and moves no
 // replica until it has them again. Every request is idempotent. The package performs no I/O and
 // runs on one event loop.
 package metadata

@@ -24,7 +24,8 @@ type retention struct {
 	oldPositions    history // Replicated.
 	horizons        history // Replicated.
 
-	pins map[uint64]pin // By client ID.
+	pins           map[uint64]pin // By client ID.
+	replicatedPins replicatedPins
 	// recordFloors holds the highest report of each shard, or 0 before the first. A report from any
 	// replica stays true, since it describes committed state and floors only rise.
 	recordFloors []keyspace.Timestamp
@@ -45,12 +46,16 @@ func startRetention(settings Settings, state *wire.RetentionState, shardCount in
 		oldPositions:    history{delay: settings.MaxPinAge, samples: state.GetOracleSamples()},
 		horizons:        history{delay: settings.OutcomeRetention, samples: state.GetHorizonSamples()},
 		pins:            make(map[uint64]pin),
+		replicatedPins:  state.GetPins(),
 		recordFloors:    make([]keyspace.Timestamp, shardCount),
 	}
 }
 
 // setPin replaces or releases a client's pin. It returns false if there are too many.
 func (r *retention) setPin(request *wire.PinRequest, now time.Duration) bool {
+	if request.GetGracePeriodMs() > 0 {
+		return r.setReplicatedPin(request, now)
+	}
 	delete(r.pins, request.GetClientId())
 	if request.GetRelease() {
 		return true
@@ -80,11 +85,13 @@ func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wir
 			safePoint = min(safePoint, max(pin.startTS, minPinTS))
 		}
 	}
-	safePoint = max(r.watermarks.GetSafePoint(), safePoint)
+	safePoint = max(r.watermarks.GetSafePoint(), r.applyReplicatedPins(safePoint, clock))
 	horizon := max(r.watermarks.GetHorizon(), min(safePoint, slices.Min(r.recordFloors)))
 	// Every transaction below a horizon was decided by then, so its outcome is kept for the full
 	// retention after the decision, however long it ran.
 	outcomeHorizon := max(r.watermarks.GetOutcomeHorizon(), r.horizons.advance(clock, horizon))
 	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon}
-	return &wire.RetentionState{Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples}
+	return &wire.RetentionState{
+		Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples, Pins: r.replicatedPins,
+	}
 }
