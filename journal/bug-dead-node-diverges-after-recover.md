@@ -11,5 +11,7 @@
   them; if it has gone back between the two, the earlier recovery prevails when its node returns.
 - Rejected: raising the fence in the vote request, as a recovery quorum does. That voids the marker of the voter that the forced majority needs.
 - Cost: terms have up to 19 digits after a recovery. If the forced leader fails before a follower has its first entry, `recover` may have to be repeated.
+- The first version of `TestRecoverHistory` ran `recover` once per node, and failed in 1 of 4 runs: a leader had not yet stepped down, so the command found no replica to recover.
+  The second took a successful scan for a recovered shard, which such a leader also serves. It now repeats the command until every shard commits.
 - Tests: `TestReplicaFromBeforeAForcedElectionIsReplaced`, `TestForcedLeaderReplacesAnIncarnationThatItHasLost`, `TestReplicaThatOnlyALostEntryHasAddedIsDestroyed`,
   `TestLaterOfTwoIndependentRecoveriesPrevails`, `TestModelWithAForcedElection`, `TestDeadNodeReturnsAfterRecover`, `TestRecoverHistory`.

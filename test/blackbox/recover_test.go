@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -80,9 +81,8 @@ func (f *faultInjector) recoverLaggingNode() (startDeadNode func()) {
 	lagging, dead, wiped := nodes[0], nodes[1], nodes[2]
 	lagging.stop(syscall.SIGKILL)
 	client := f.openClient()
-	for index := range 100 {
-		key := fmt.Append(nil, "lost/", index)
-		requireNoError(f.t, client.Update(f.t.Context(), func(txn *primakv.Txn) error { return txn.Delete(key) }))
+	for range 30 {
+		requireNoError(f.t, deleteUnusedKeys(f.t.Context(), client))
 	}
 	dead.stop(syscall.SIGKILL)
 	wiped.stop(syscall.SIGKILL)
@@ -119,17 +119,31 @@ func (f *faultInjector) recoverRebootedNode() {
 	dead.start(f.getEndpoints())
 }
 
-// recoverNodesExcept recovers each node but dead, and waits until every shard serves.
+// recoverNodesExcept recovers each node but dead until every shard commits. The command changes nothing on a
+// leader that has not yet noticed the loss of its quorum, so it may have to be repeated.
 func (f *faultInjector) recoverNodesExcept(dead *node) {
-	for _, n := range f.members {
-		if n != dead {
-			f.mustRun("recover", "--node", n.address, "--yes", "--timeout", "100s")
+	client := f.openClient()
+	waitUntil(f.t, "every shard commits", func() error {
+		for _, n := range f.members {
+			if n != dead {
+				f.mustRun("recover", "--node", n.address, "--yes", "--timeout", "100s")
+			}
 		}
-	}
-	waitUntil(f.t, "every shard serves", func() error {
-		if result := f.run("scan", "--limit", "1"); result.exitCode != 0 {
-			return fmt.Errorf("%s%s", result.stderr, f.run("status").stdout)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+		defer cancel()
+		if err := deleteUnusedKeys(ctx, client); err != nil {
+			return fmt.Errorf("%w\n%s", err, f.run("status").stdout)
 		}
 		return nil
+	})
+}
+
+// deleteUnusedKeys commits on every shard, and changes no value of the history.
+func deleteUnusedKeys(ctx context.Context, client *primakv.Client) error {
+	return client.Update(ctx, func(txn *primakv.Txn) (err error) {
+		for index := range 100 {
+			err = errors.Join(err, txn.Delete(fmt.Append(nil, "unused/", index)))
+		}
+		return err
 	})
 }
