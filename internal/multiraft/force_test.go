@@ -306,7 +306,9 @@ func TestForcedElectionDiscardsNoEntryOfARunningLearner(t *testing.T) {
 	c.start(1, 3)
 	c.forceTrust(1)
 	c.requireNoLeader()
-	c.waitUntil(time.Minute, func() bool { return strings.Contains(c.getReplica(1, 0).explainWait(), "node 4 has later entries but is no voter") })
+	c.waitUntil(time.Minute, func() bool {
+		return strings.Contains(c.getReplica(1, 0).explainWait(), "node 4 has later entries but is no voter")
+	})
 
 	c.wipe(4)
 	c.start(4)
