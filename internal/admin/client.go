@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,9 @@ var (
 type Client struct {
 	endpoints []string
 	caller    *caller.Caller
+
+	mapMutex  sync.Mutex
+	newestMap *wire.ClusterMap
 }
 
 // Dial returns a client that connects on demand. tlsConfig may be nil.

@@ -26,7 +26,7 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	}
 	// A new metadata leader refuses until it has the reports of all groups.
 	return pollUntil(ctx, func() (bool, error) {
-		err := c.setNodeState(ctx, nodeID, wire.NodeState_REMOVED)
+		_, err := c.setNodeState(ctx, nodeID, wire.NodeState_REMOVED)
 		return err == nil, err
 	})
 }
@@ -52,7 +52,8 @@ func (c *Client) drainNode(ctx context.Context, node string) (nodeID uint32, err
 	if target == nil {
 		return 0, fmt.Errorf("cluster %s has no node with address or ID %q", status.ClusterId, node)
 	}
-	if err := c.setNodeState(ctx, target.Id, wire.NodeState_DRAINING); err != nil {
+	drainMap, err := c.setNodeState(ctx, target.Id, wire.NodeState_DRAINING)
+	if err != nil {
 		return 0, err
 	}
 	return target.Id, pollUntil(ctx, func() (bool, error) {
@@ -60,17 +61,19 @@ func (c *Client) drainNode(ctx context.Context, node string) (nodeID uint32, err
 		if err != nil {
 			return false, err
 		}
-		if findNode(status, node) != nil {
-			err = clusterstatus.CheckDrained(status, target.Id)
+		if status.MapVersion < drainMap.GetVersion() {
+			return false, fmt.Errorf("the status is from map version %d, but the drain began in version %d", status.MapVersion, drainMap.GetVersion())
 		}
+		err = clusterstatus.CheckDrained(status, target.Id)
 		return err == nil, err
 	})
 }
 
-func (c *Client) setNodeState(ctx context.Context, nodeID uint32, state wire.NodeState) error {
+// setNodeState returns a committed map in which the node has state.
+func (c *Client) setNodeState(ctx context.Context, nodeID uint32, state wire.NodeState) (*wire.ClusterMap, error) {
 	body := &wire.AdminRequest_SetNodeState{SetNodeState: &wire.SetNodeStateRequest{NodeId: nodeID, State: state}}
-	_, err := c.callLeader(ctx, &wire.AdminRequest{Body: body}, updateTimeout)
-	return err
+	response, err := c.callLeader(ctx, &wire.AdminRequest{Body: body}, updateTimeout)
+	return response.GetClusterMap(), err
 }
 
 func findNode(status *wire.ClusterStatus, addressOrID string) *wire.NodeStatus {

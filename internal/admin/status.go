@@ -11,7 +11,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
-	"github.com/primakv/primakv/internal/router"
 )
 
 // leaderlessRetryCount is the number of poll intervals for which a group without a leader is taken to be
@@ -47,7 +46,7 @@ func hasLeaderlessGroup(status *wire.ClusterStatus) bool {
 
 // fetchStatus returns the metadata leader's view, or asks every node if there is none or it needsConfirmation.
 func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.ClusterStatus) bool) (*wire.ClusterStatus, error) {
-	clusterMap, err := c.fetchClusterMap(ctx)
+	waitForEndpoints, err := c.fetchEndpointMaps(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,19 +54,19 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 	response, err := c.callLeader(ctx, request, queryTimeout)
 	status := response.GetClusterStatus()
 	if errors.Is(err, ErrUnavailable) {
-		return c.assembleStatus(ctx, clusterMap)
+		waitForEndpoints()
+		return c.assembleStatus(ctx)
 	} else if err != nil || !needsConfirmation(status) {
 		return status, err
 	}
-	if clusterMap.Version < status.MapVersion { // The endpoint lags, or has been removed.
-		if leaderMap, err := c.fetchNodeMap(ctx, cmp.Or(status.Metadata.LeaderAddress, c.endpoints[0])); err == nil {
-			clusterMap = leaderMap
-		}
+	// The first endpoint may lag, or have been removed.
+	if c.getNewestMap().Version < status.MapVersion && c.updateMap(ctx, cmp.Or(status.Metadata.LeaderAddress, c.endpoints[0])) != nil {
+		waitForEndpoints()
 	}
-	current, err := c.assembleStatus(ctx, clusterMap)
+	current, err := c.assembleStatus(ctx)
 	for retry := 0; retry < leaderlessRetryCount && err == nil && mayBeTransferringLeadership(current); retry++ {
 		time.Sleep(pollInterval)
-		current, err = c.assembleStatus(ctx, clusterMap)
+		current, err = c.assembleStatus(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -84,18 +83,47 @@ func mayBeTransferringLeadership(status *wire.ClusterStatus) bool {
 	return hasLeaderlessGroup(status) && areAllNodesLive(status)
 }
 
-// assembleStatus asks every node of clusterMap for its report.
-func (c *Client) assembleStatus(ctx context.Context, clusterMap *wire.ClusterMap) (*wire.ClusterStatus, error) {
-	addresses := listAddresses(clusterMap)
+// assembleStatus asks every node of the newest map for its report. If a report shows a newer map, it continues with
+// that map and the nodes that it adds.
+func (c *Client) assembleStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	reportsByAddress := make(map[string]*wire.NodeReport)
+	for {
+		clusterMap := c.getNewestMap()
+		var reports []*wire.NodeReport
+		var unasked []string
+		for _, address := range listAddresses(clusterMap) {
+			if report, isAsked := reportsByAddress[address]; isAsked {
+				reports = append(reports, report)
+			} else {
+				unasked = append(unasked, address)
+			}
+		}
+		if len(unasked) == 0 {
+			return clusterstatus.Assemble(clusterMap, reports), nil
+		}
+		newestAddress, newestVersion := "", clusterMap.Version
+		for index, report := range c.fetchReports(ctx, unasked) {
+			if reportsByAddress[unasked[index]] = report; report.GetMapVersion() > newestVersion {
+				newestAddress, newestVersion = unasked[index], report.MapVersion
+			}
+		}
+		if newestAddress != "" {
+			_ = c.updateMap(ctx, newestAddress) // If the node has just failed, the newest map is out of reach.
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchReports returns the reports of the nodes at addresses, with nil for each node that does not answer.
+func (c *Client) fetchReports(ctx context.Context, addresses []string) []*wire.NodeReport {
 	reports := make([]*wire.NodeReport, len(addresses))
 	runConcurrently(len(addresses), func(index int) (err error) {
 		reports[index], err = c.GetNodeReport(ctx, addresses[index])
-		return err // The status lists the node as not live.
+		return err
 	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return clusterstatus.Assemble(clusterMap, reports), nil
+	return reports
 }
 
 // WaitUntilReady waits until GetConfirmedStatus finds every group with a serving leader and all its
@@ -125,44 +153,6 @@ func describeProblems(problems []*wire.Problem) string {
 		descriptions = append(descriptions, fmt.Sprintf("%d more problems", len(problems)-maxCount))
 	}
 	return strings.Join(descriptions, "; ")
-}
-
-// fetchClusterMap returns the map of the first initialized endpoint that answers, and binds the client to
-// its cluster. The end of ctx does not replace the error of an endpoint that failed earlier.
-func (c *Client) fetchClusterMap(ctx context.Context) (*wire.ClusterMap, error) {
-	type result struct {
-		clusterMap *wire.ClusterMap
-		err        error
-	}
-	results := make(chan result, len(c.endpoints))
-	for _, endpoint := range c.endpoints {
-		go func() {
-			clusterMap, err := c.fetchNodeMap(ctx, endpoint)
-			results <- result{clusterMap, err}
-		}()
-	}
-	var err error
-	for range c.endpoints {
-		switch next := <-results; {
-		case next.err == nil:
-			return next.clusterMap, c.caller.BindCluster(ctx, next.clusterMap)
-		case err == nil, ctx.Err() == nil && !errors.Is(err, ErrNotInitialized):
-			err = next.err
-		}
-	}
-	return nil, cmp.Or(err, errors.New("no endpoint is configured"))
-}
-
-func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.ClusterMap, error) {
-	node, err := c.probeNode(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	if node.Phase != wire.InitPhase_PHASE_INITIALIZED {
-		return nil, fmt.Errorf("node %s: %w; run `primakv init`", address, ErrNotInitialized)
-	}
-	response, err := c.callNode(ctx, address, router.NewMapRequest(), queryTimeout)
-	return response.GetClusterMap(), err
 }
 
 // GetNodeReport returns the current state of the replicas on the node at address.
