@@ -83,12 +83,16 @@ func TestExampleWorkersWaitWhileAShardIsUnavailable(t *testing.T) {
 
 func TestExampleWorkersReadTheClockAfterADelayedScan(t *testing.T) {
 	t.Parallel()
-	const scanDelay = time.Second
+	const scanDelay = 3 * time.Second
 	for interpreter := range workerScripts {
 		t.Run(interpreter, func(t *testing.T) {
 			skipUnlessInstalled(t, interpreter)
 			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1})
 			queue := openSharedQueue(t, cluster.Endpoints())
+			// With one partition, the worker's first watch covers the job.
+			var err error
+			queue.Queue, err = jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: time.Minute})
+			require.NoError(t, err)
 			forwarder, isWaiting := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Endpoints()[0]}), new(atomic.Bool)
 			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if method := path.Base(request.URL.Path); method == "Wait" {
@@ -101,7 +105,7 @@ func TestExampleWorkersReadTheClockAfterADelayedScan(t *testing.T) {
 			t.Cleanup(proxy.Close)
 			startExampleWorker(cli, interpreter, "run", []string{proxy.Listener.Addr().String()})
 			waitUntil(t, "the worker waits on a watch", isWaiting.Load)
-			queue.enqueueJob(jobqueue.Job{Payload: []byte(`["overdue"]`), Deadline: time.Now().Add(scanDelay / 2)})
+			queue.enqueueJob(jobqueue.Job{Payload: []byte(`["overdue"]`), Deadline: time.Now().Add(scanDelay * 2 / 3)})
 			waitUntil(t, "the job has left the ready state", func() bool { return queue.getCounts()[jobqueue.Ready] == 0 })
 			require.Equal(t, jobqueue.Counts{jobqueue.Dead: 1}, queue.getCounts())
 		})
