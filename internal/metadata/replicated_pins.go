@@ -30,7 +30,7 @@ func (r *retention) setReplicatedPin(request *wire.PinRequest, now time.Duration
 	}
 	lifetime := r.pinLifetime + min(time.Duration(request.GracePeriodMs)*time.Millisecond, r.oldPositions.delay)
 	r.replicatedPins = append(r.replicatedPins, &wire.ReplicatedPin{
-		ClientId: request.ClientId, StartTs: request.StartTs, ExpiryClockNs: int64(now + r.clockOffset + lifetime),
+		ClientId: request.ClientId, StartTs: request.StartTs, ExpiryClockNs: int64(r.readClock(now) + lifetime),
 	})
 	return true
 }

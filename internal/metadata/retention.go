@@ -17,6 +17,8 @@ type retention struct {
 	// clockOffset converts the loop's time to RetentionState.clock_ns. The time between the last
 	// entry of one term and the start of the next is not counted, which only lengthens retention.
 	clockOffset time.Duration
+	// A gap above maxClockStep after lastNow is a pause of the leader, in which no client could renew a pin.
+	lastNow, maxClockStep time.Duration
 
 	// recentPositions starts empty in each term, which holds the safe point for one window. Every
 	// pin that the previous leader would still honour is renewed in that time.
@@ -33,7 +35,7 @@ type retention struct {
 
 type pin struct {
 	startTS   keyspace.Timestamp
-	renewedAt time.Duration
+	renewedAt time.Duration // See retention.readClock.
 }
 
 // startRetention continues from state, which is nil in a new cluster.
@@ -42,6 +44,8 @@ func startRetention(settings Settings, state *wire.RetentionState, shardCount in
 		pinLifetime:     settings.VersionRetention,
 		watermarks:      state.GetWatermarks(),
 		clockOffset:     time.Duration(state.GetClockNs()) - now,
+		lastNow:         now,
+		maxClockStep:    2 * settings.ReportInterval,
 		recentPositions: history{delay: settings.VersionRetention},
 		oldPositions:    history{delay: settings.MaxPinAge, samples: state.GetOracleSamples()},
 		horizons:        history{delay: settings.OutcomeRetention, samples: state.GetHorizonSamples()},
@@ -49,6 +53,13 @@ func startRetention(settings Settings, state *wire.RetentionState, shardCount in
 		replicatedPins:  state.GetPins(),
 		recordFloors:    make([]keyspace.Timestamp, shardCount),
 	}
+}
+
+// readClock converts the loop's time to RetentionState.clock_ns, which omits pauses.
+func (r *retention) readClock(now time.Duration) time.Duration {
+	r.clockOffset -= max(0, now-r.lastNow-r.maxClockStep)
+	r.lastNow = now
+	return now + r.clockOffset
 }
 
 // setPin replaces or releases a client's pin. It returns false if there are too many.
@@ -63,7 +74,7 @@ func (r *retention) setPin(request *wire.PinRequest, now time.Duration) bool {
 	if len(r.pins) >= maxPinCount {
 		return false
 	}
-	r.pins[request.GetClientId()] = pin{startTS: request.GetStartTs(), renewedAt: now}
+	r.pins[request.GetClientId()] = pin{startTS: request.GetStartTs(), renewedAt: r.readClock(now)}
 	return true
 }
 
@@ -75,10 +86,10 @@ func (r *retention) setRecordFloor(shard keyspace.GroupID, floor keyspace.Timest
 
 // advance returns the state to replicate, given the oracle's current position.
 func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wire.RetentionState {
-	clock := now + r.clockOffset
+	clock := r.readClock(now)
 	safePoint, minPinTS := r.recentPositions.advance(clock, position), r.oldPositions.advance(clock, position)
 	for clientID, pin := range r.pins {
-		if now-pin.renewedAt > r.pinLifetime {
+		if clock-pin.renewedAt > r.pinLifetime {
 			delete(r.pins, clientID)
 		} else {
 			// A pin below minPinTS still stands for its client's younger transactions.
