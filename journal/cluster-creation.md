@@ -14,7 +14,7 @@ voter of three and never elects a leader.
 3. Prepare all nodes durably, then activate them. A prepared node knows that it has never voted.
 
 **Choice.** Option 3. Activating the first node creates the cluster. Before that, a repeated `init`
-overwrites the preparation. After it, the prepared nodes activate themselves when they see a member
+overwrites the preparation, once its first node has cancelled it ([bug-concurrent-init.md](bug-concurrent-init.md)). After it, the prepared nodes activate themselves when they see a member
 with their cluster ID. The cost is three engine flushes per node for its identity.
 
 **The first node has no `--join`,** so after a wipe it has nobody to ask. The metadata leader

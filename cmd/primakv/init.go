@@ -20,7 +20,9 @@ func newInitCommand() *cobra.Command {
 With --nodes 1, each shard has one replica and the cluster can never grow. Otherwise each shard has
 three replicas, or two until a third node joins.
 
-It refuses nodes that already belong to a cluster, and completes an interrupted init.`,
+It refuses nodes that already belong to a cluster, so every address in --endpoints and in the
+--join lists must answer. It completes an interrupted init with the same N and S. Concurrent
+commands create one cluster.`,
 		Example: "  primakv init --nodes 3 --shards 128 --endpoints 10.0.0.1:7400",
 		Args:    requireArguments(),
 	}

@@ -19,15 +19,23 @@ func newPreparation(clusterID string, numbers ...int) *wire.Request {
 	return newAdminRequest(&wire.AdminRequest{Body: body})
 }
 
-// Each bit of schedule selects the init that takes the next step. An init ends at its first failure. Each order starts
-// with the nodes of its map, which are sorted.
+// Each bit of schedule selects the init that takes the next step. An init prepares the nodes of its order, of which the
+// first founderCount form its map, then activates the first, and ends at its first failure.
 func TestEveryInterleavingOfTwoInitsCreatesAtMostOneWorkingCluster(t *testing.T) {
-	for _, orders := range [][2][]int{{{1, 2, 3, 4}, {1, 3, 2, 4}}, {{1, 3, 2, 4}, {2, 3, 1, 4}}, {{1, 2, 3, 4}, {3, 4, 1, 2}}} {
-		for schedule := range 1 << 9 {
-			c := startNodes(t, 4, Config{})
+	for _, test := range []struct {
+		orders       [2][]int
+		founderCount int
+	}{
+		{[2][]int{{1, 2, 3}, {1, 3, 2}}, 3},
+		{[2][]int{{1, 2, 3}, {2, 3, 1}}, 2},
+		{[2][]int{{1, 2, 3, 4}, {3, 4, 1, 2}}, 2},
+	} {
+		orders, founderCount, nodeCount := test.orders, test.founderCount, len(test.orders[0])
+		endStep := nodeCount + 1
+		for schedule := range 1 << (2*endStep - 1) {
+			c := startNodes(t, nodeCount, Config{})
 			var stepCounts [2]int
 			var createdIDs []string
-			const founderCount, endStep = 2, 5
 			for ; stepCounts != [2]int{endStep, endStep}; schedule >>= 1 {
 				index := schedule & 1
 				if stepCounts[index] == endStep {
@@ -42,12 +50,12 @@ func TestEveryInterleavingOfTwoInitsCreatesAtMostOneWorkingCluster(t *testing.T)
 				}
 			}
 			if len(createdIDs) == 0 {
-				c.prepareNodes("repeated", 1, 4, 1)
+				c.prepareNodes("repeated", 1, nodeCount, 1)
 				require.Nil(t, c.activateNode(1, "repeated"))
 				createdIDs = []string{"repeated"}
 			}
 			require.Len(t, createdIDs, 1)
-			for number := 1; number <= 4; number++ {
+			for number := 1; number <= nodeCount; number++ {
 				c.waitUntilMember(number, createdIDs[0])
 			}
 			c.getTimestamp()

@@ -63,7 +63,8 @@ func (s *State) raiseNodeFence(nodeID uint32, fence Position) {
 		return (nodeID == allNodes || nodeID == other.NodeId) && !fence.IsBefore(getPosition(other))
 	})
 	if s.nodeFences = nil; len(fences) > 0 {
-		s.nodeFences = append(fences, &wire.NodeFence{NodeId: nodeID, Term: fence.Term, Index: fence.Index})
+		fences = append(fences, &wire.NodeFence{NodeId: nodeID, Term: fence.Term, Index: fence.Index})
+		s.nodeFences = fences
 	}
 	s.raiseFence(fence)
 	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.record.written.IsBefore(required) {
