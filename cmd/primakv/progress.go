@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -14,6 +15,14 @@ const unknownTotal = -1
 // showProgress draws a progress bar while work runs, rarely if output is a log. A bar that cannot be
 // written is no reason to stop.
 func showProgress(output io.Writer, description string, total int64, work func(onProgress func(int)) error, options ...progressbar.Option) error {
+	onProgress, endProgress := startProgress(output, description, total, options...)
+	err := work(onProgress)
+	endProgress(err == nil)
+	return err
+}
+
+// startProgress draws a bar until the first call of endProgress.
+func startProgress(output io.Writer, description string, total int64, options ...progressbar.Option) (onProgress func(int), endProgress func(isComplete bool)) {
 	interval := 5 * time.Second
 	if isTerminal(output) {
 		interval = 100 * time.Millisecond
@@ -25,10 +34,13 @@ func showProgress(output io.Writer, description string, total int64, work func(o
 		progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description), progressbar.OptionShowCount(),
 		progressbar.OptionSetWidth(20), progressbar.OptionThrottle(interval), progressbar.OptionSetSpinnerChangeInterval(0),
 		progressbar.OptionShowTotalBytes(total != unknownTotal), progressbar.OptionSetRenderBlankState(true))...)
-	defer fmt.Fprintln(output)
-	err := work(func(count int) { _ = bar.Add(count) })
-	if err == nil {
-		_ = bar.Finish()
+	var once sync.Once
+	return func(count int) { _ = bar.Add(count) }, func(isComplete bool) {
+		once.Do(func() {
+			if isComplete {
+				_ = bar.Finish()
+			}
+			fmt.Fprintln(output)
+		})
 	}
-	return err
 }

@@ -38,12 +38,13 @@ The cluster refuses applications until the restore has succeeded. If it is inter
 		if *verifyOnly {
 			return flags.printSummary(command.OutOrStdout(), "verified", path, file.Summary, time.Since(start))
 		}
-		if err := flags.transferKeys(command, "restoring", file.KeyCount, file.Restore); errors.Is(err, backup.ErrAlreadyRestored) {
-			fmt.Fprintln(command.ErrOrStderr(), err)
-		} else if err != nil {
-			return explainRestoreError(command.Context(), err)
+		flags.options.OnRestored = func(isAlreadyRestored bool) error {
+			if isAlreadyRestored {
+				fmt.Fprintln(command.ErrOrStderr(), "an earlier run has finished this restore, so nothing was written")
+			}
+			return flags.printSummary(command.OutOrStdout(), "restored", path, file.Summary, time.Since(start))
 		}
-		return flags.printSummary(command.OutOrStdout(), "restored", path, file.Summary, time.Since(start))
+		return explainRestoreError(command.Context(), flags.transferKeys(command, "restoring", file.KeyCount, file.Restore))
 	}
 	return command
 }

@@ -39,11 +39,16 @@ func (t *transferFlags) transferKeys(command *cobra.Command, description string,
 		return err
 	}
 	defer opened.Close()
-	return showProgress(command.ErrOrStderr(), description, keyCount, func(onProgress func(int)) error {
-		options := t.options
-		options.OnProgress = onProgress
-		return transfer(command.Context(), (*client.Client)(opened), options)
-	}, progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+	onProgress, endProgress := startProgress(command.ErrOrStderr(), description, keyCount, progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+	options := t.options
+	options.OnProgress = onProgress
+	options.OnRestored = func(isAlreadyRestored bool) error {
+		endProgress(true)
+		return t.options.OnRestored(isAlreadyRestored)
+	}
+	err = transfer(command.Context(), (*client.Client)(opened), options)
+	endProgress(err == nil)
+	return err
 }
 
 // connectWithinTimeout retries until --timeout. It prints each failed attempt, which takes a few

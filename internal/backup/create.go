@@ -28,6 +28,9 @@ type Options struct {
 	Timeout time.Duration
 	// OnProgress gets the number of keys of each completed step, from any goroutine.
 	OnProgress func(keyCount int)
+	// OnRestored, unless it is nil, reports the success of File.Restore. Until it has returned nil, a rerun
+	// succeeds too, writes nothing and passes isAlreadyRestored.
+	OnRestored func(isAlreadyRestored bool) error
 }
 
 func configureClient(cluster *client.Client, options Options) {

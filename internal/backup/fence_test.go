@@ -148,16 +148,23 @@ func storeRestoreState(t *testing.T, cluster *client.Client, state *wire.Restore
 	require.True(t, proto.Equal(state, current), current)
 }
 
-func TestRerunAfterLostFinalResponseSucceedsOnce(t *testing.T) {
+func TestRerunSucceedsUntilSuccessIsReported(t *testing.T) {
 	endpoints := startNodes(t)
 	restorer, application := openClient(t, endpoints), openClient(t, endpoints)
 	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
-	require.NoError(t, file.Restore(t.Context(), restorer, options))
-	storeRestoreState(t, restorer, &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_LOADED, Checksum: file.Checksum, RunId: "interrupted"})
+	var reports []bool
+	reportErr := errors.New("the process ends before it reports")
+	options.OnRestored = func(isAlreadyRestored bool) error {
+		reports = append(reports, isAlreadyRestored)
+		return reportErr
+	}
+	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), reportErr)
+	reportErr = nil
 	require.NoError(t, writeEntries(t.Context(), application, newEntries("application")))
 
 	require.ErrorIs(t, openEntries(t, newEntries("other")).Restore(t.Context(), restorer, options), ErrNotEmpty)
-	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrAlreadyRestored)
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Equal(t, []bool{false, true}, reports)
 	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrNotEmpty)
 	require.Equal(t, newEntries("application"), backUpEntries(t, restorer, options))
 }

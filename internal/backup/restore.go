@@ -38,8 +38,8 @@ type restoreRun struct {
 }
 
 // Restore loads the backup into cluster, which must be empty or hold an unfinished restore of the
-// same backup. After ErrIncomplete or ErrStateUnknown, it should be called again, and may then return
-// ErrAlreadyRestored. Until it succeeds, other clients get coordinator.ErrUnavailable.
+// same backup. After ErrIncomplete or ErrStateUnknown, it should be called again. Until it succeeds,
+// other clients get coordinator.ErrUnavailable.
 func (f *File) Restore(ctx context.Context, cluster *client.Client, options Options) error {
 	configureClient(cluster, options)
 	run := &restoreRun{cluster: cluster, options: options, checksum: f.Checksum, id: rand.Text(), window: newTransferWindow()}
@@ -47,8 +47,11 @@ func (f *File) Restore(ctx context.Context, cluster *client.Client, options Opti
 	if err == nil {
 		err = run.loadFile(ctx, f)
 	}
+	if err == nil || errors.Is(err, errAlreadyRestored) {
+		return run.reportSuccess(ctx, err != nil)
+	}
 	isClassified := errors.Is(err, errSuperseded) || errors.Is(err, ErrNotEmpty) || errors.Is(err, ErrStateUnknown)
-	if err != nil && !isClassified && run.state.GetIsIncomplete() {
+	if !isClassified && run.state.GetIsIncomplete() {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	return err
@@ -70,11 +73,7 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 	if err := r.loadEntries(ctx, file); err != nil {
 		return err
 	}
-	if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED); err != nil {
-		return err
-	}
-	r.acknowledgeFinish(ctx)
-	return nil
+	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)
 }
 
 func (r *restoreRun) runTxn(ctx context.Context, body func(context.Context, *client.Txn) error) error {

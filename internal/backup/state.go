@@ -20,10 +20,9 @@ var (
 	ErrIncomplete = errors.New("the restore is incomplete")
 	// ErrStateUnknown means that the request that starts or ends a restore got no response.
 	ErrStateUnknown = errors.New("the restore may be incomplete")
-	// ErrAlreadyRestored is the result of the rerun after a run that finished without learning it.
-	ErrAlreadyRestored = errors.New("an earlier run has finished this restore, so nothing was written")
 
-	errSuperseded = errors.New("another restore has taken over")
+	errAlreadyRestored = errors.New("an earlier run has finished the restore without reporting it")
+	errSuperseded      = errors.New("another restore has taken over")
 )
 
 // setPhase replaces r.state, or returns errSuperseded if another run has done so.
@@ -87,8 +86,7 @@ func (r *restoreRun) chooseFirstPhase(ctx context.Context) (phase wire.RestorePh
 		return state.Phase, err
 	}
 	if err = r.checkEmpty(ctx); errors.Is(err, ErrNotEmpty) && isSameBackup && state.Phase == wire.RestorePhase_RESTORE_LOADED {
-		r.acknowledgeFinish(ctx)
-		err = ErrAlreadyRestored
+		err = errAlreadyRestored
 	}
 	return wire.RestorePhase_RESTORE_CHECKING, err
 }
@@ -132,9 +130,15 @@ func (r *restoreRun) checkCurrent(ctx context.Context, txn *client.Txn) error {
 	return err
 }
 
-// acknowledgeFinish makes a later restore of the same backup a new one, and no longer a rerun.
-func (r *restoreRun) acknowledgeFinish(ctx context.Context) {
+// reportSuccess ends RESTORE_LOADED, after which a restore of the same backup is a new one and no longer a rerun.
+func (r *restoreRun) reportSuccess(ctx context.Context, isAlreadyRestored bool) error {
+	if r.options.OnRestored != nil {
+		if err := r.options.OnRestored(isAlreadyRestored); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), coordinator.RequestTimeout)
 	defer cancel()
 	_ = r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE) // The restore has succeeded in any case.
+	return nil
 }
