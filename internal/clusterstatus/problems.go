@@ -39,7 +39,7 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 	}
 	groups := ListGroups(status)
 	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
-		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas))
+		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain))
 }
 
 // diagnoseGroups returns one problem for each distinct diagnosis that is not zero.
@@ -178,7 +178,10 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 	}
 	isCovered := func(nodeID uint32) bool { return !d.isLive[nodeID] || findReplica(group, nodeID).GetDamage() != "" }
 	const action = "wait; if it does not end, read the logs of the group's nodes"
+	stalledIDs := slices.DeleteFunc(slices.Clone(GetLeader(group).GetStalledNodeIds()), isCovered)
 	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), isCovered); {
+	case len(stalledIDs) > 0:
+		return diagnosis{fmt.Sprintf("the copy to %s makes no progress", d.nameNodes(stalledIDs)), stalledCopyAction}
 	case len(nodeIDs) > 0:
 		slices.Sort(nodeIDs)
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}

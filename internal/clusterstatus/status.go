@@ -105,16 +105,19 @@ func findReplica(group *wire.GroupStatus, nodeID uint32) *wire.ReplicaStatus {
 	return nil
 }
 
-// IsConfirmedVoter reports whether replica, which may be nil, is intact, knows a leader and counts
-// toward its quorum.
+// IsConfirmedVoter reports whether replica, which may be nil, is intact, knows a leader, keeps up with it
+// and counts toward its quorum.
 func IsConfirmedVoter(replica *wire.ReplicaStatus) bool {
 	return replica != nil && !replica.Recovering && replica.LeaderNodeId != 0 && slices.Contains(replica.VoterNodeIds, keyspace.GetNodeID(replica.ReplicaId)) &&
-		replica.Role != wire.ReplicaRole_ROLE_LEARNER && replica.Damage == ""
+		replica.Role != wire.ReplicaRole_ROLE_LEARNER && replica.Damage == "" && !replica.IsLagging
 }
 
 // listUnconfirmedNodes returns the nodes that should hold a confirmed voter of group but do not.
 func listUnconfirmedNodes(group *wire.GroupStatus) []uint32 {
-	return slices.DeleteFunc(slices.Clone(group.NodeIds), func(nodeID uint32) bool { return IsConfirmedVoter(findReplica(group, nodeID)) })
+	laggingIDs := GetLeader(group).GetLaggingNodeIds() // A follower on a slow link hears of its lag late.
+	return slices.DeleteFunc(slices.Clone(group.NodeIds), func(nodeID uint32) bool {
+		return IsConfirmedVoter(findReplica(group, nodeID)) && !slices.Contains(laggingIDs, nodeID)
+	})
 }
 
 // countTargets returns the number of nodes that can receive replicas.

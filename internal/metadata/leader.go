@@ -42,6 +42,7 @@ func (l *leader) start() {
 		l.editMap(placement.SetReplicationFactor)
 	}
 	l.beginEpoch()
+	l.inheritDowntimes()
 	l.oracle = oracle.Start(l.config.Loop, l, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
@@ -68,6 +69,7 @@ func (l *leader) tick() {
 	}
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
 	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
+	l.editProposal().Downtimes = l.listDowntimes()
 	l.probeUnresponsiveNodes()
 	l.rebalance()
 }

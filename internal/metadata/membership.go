@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -12,8 +13,12 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// maxMoves bounds the groups that copy a replica at one time.
-const maxMoves = 8
+const (
+	// maxMoves bounds the groups that copy a replica at one time.
+	maxMoves = 8
+	// targetExclusionPeriod follows a stalled copy to a live node. Its moves then go to other nodes.
+	targetExclusionPeriod = 30 * time.Second
+)
 
 // mapWaiter is a call that is answered once the map with version is committed.
 type mapWaiter struct {
@@ -122,10 +127,21 @@ func (l *leader) checkTransition(node *wire.Node, state wire.NodeState) error {
 	}
 }
 
+// excludeTargets starts the targetExclusionPeriod of each live node among nodeIDs.
+func (l *leader) excludeTargets(nodeIDs []uint32) {
+	for _, nodeID := range nodeIDs {
+		if placement.FindNode(l.latestMap, nodeID) != nil && l.isLive(nodeID) {
+			l.nodes[nodeID-1].excludedUntil = l.config.Loop.Now() + targetExclusionPeriod
+		}
+	}
+}
+
 func (l *leader) rebalance() {
 	observation := placement.Observation{GetHealth: l.getHealth}
 	for _, group := range clusterstatus.ListGroups(l.getStatus()) {
-		observation.Leaders = append(observation.Leaders, clusterstatus.GetLeader(group))
+		groupLeader := clusterstatus.GetLeader(group)
+		observation.Leaders = append(observation.Leaders, groupLeader)
+		l.excludeTargets(groupLeader.GetStalledNodeIds())
 	}
 	next := placement.Rebalance(l.latestMap, observation, maxMoves)
 	if next == nil {

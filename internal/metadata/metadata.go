@@ -70,6 +70,9 @@ func (g *Group) Apply(data []byte, _ bool) {
 	if update.Retention != nil {
 		g.state.Retention = update.Retention
 	}
+	if update.Downtimes != nil {
+		g.state.Downtimes = update.Downtimes
+	}
 	if update.Restore.GetVersion() > g.state.Restore.GetVersion() {
 		g.state.Restore = update.Restore
 	}

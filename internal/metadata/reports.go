@@ -14,6 +14,10 @@ type nodeRecord struct {
 	report *wire.NodeReport // nil before the first.
 	// heardAt is the time of report, or else when the term started or the node was added.
 	heardAt time.Duration
+	// earlierDowntime is the time without a report in earlier terms. It is 0 once the node has reported.
+	earlierDowntime time.Duration
+	// excludedUntil ends the time in which the node is the target of no new move.
+	excludedUntil time.Duration
 }
 
 func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
@@ -29,7 +33,8 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		return
 	}
 	if node.State != wire.NodeState_REMOVED {
-		l.nodes[node.Id-1] = nodeRecord{report: report, heardAt: l.config.Loop.Now()}
+		record := &l.nodes[node.Id-1]
+		record.report, record.heardAt, record.earlierDowntime = report, l.config.Loop.Now(), 0
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
 		}
@@ -48,12 +53,42 @@ func (l *leader) getReportAge(nodeID uint32) time.Duration {
 	return l.config.Loop.Now() - l.nodes[nodeID-1].heardAt
 }
 
+func (l *leader) getDowntime(nodeID uint32) time.Duration {
+	return l.nodes[nodeID-1].earlierDowntime + l.getReportAge(nodeID)
+}
+
+func (l *leader) isLive(nodeID uint32) bool {
+	return l.nodes[nodeID-1].report != nil && l.getReportAge(nodeID) < min(l.config.Settings.getLiveTimeout(), l.config.Settings.ReplaceAfter)
+}
+
+// listDowntimes returns the state to replicate.
+func (l *leader) listDowntimes() *wire.NodeDowntimes {
+	downtimes := new(wire.NodeDowntimes)
+	for _, node := range l.latestMap.Nodes {
+		if downtime := l.getDowntime(node.Id); downtime > 0 && node.State != wire.NodeState_REMOVED && !l.isLive(node.Id) {
+			downtimes.Nodes = append(downtimes.Nodes, &wire.NodeDowntime{NodeId: node.Id, DurationNs: int64(downtime)})
+		}
+	}
+	return downtimes
+}
+
+// inheritDowntimes continues the downtimes of the previous term.
+func (l *leader) inheritDowntimes() {
+	for _, downtime := range l.state.Downtimes.GetNodes() {
+		if placement.FindNode(l.latestMap, downtime.NodeId) != nil {
+			l.nodes[downtime.NodeId-1].earlierDowntime = time.Duration(downtime.DurationNs)
+		}
+	}
+}
+
 func (l *leader) getHealth(nodeID uint32) placement.Health {
-	switch reportAge := l.getReportAge(nodeID); {
-	case reportAge >= l.config.Settings.ReplaceAfter:
+	switch {
+	case l.getDowntime(nodeID) >= l.config.Settings.ReplaceAfter:
 		return placement.Dead
-	case reportAge >= l.config.Settings.getLiveTimeout() || l.nodes[nodeID-1].report == nil:
+	case !l.isLive(nodeID):
 		return placement.Suspect
+	case l.config.Loop.Now() < l.nodes[nodeID-1].excludedUntil:
+		return placement.FailedTarget
 	default:
 		return placement.Live
 	}
@@ -71,7 +106,7 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 	var reports []*wire.NodeReport
 	awaitsReports := false
 	for _, node := range l.latestMap.Nodes {
-		if l.getHealth(node.Id) == placement.Live {
+		if l.isLive(node.Id) {
 			reports = append(reports, l.nodes[node.Id-1].report)
 		} else if node.State != wire.NodeState_REMOVED && l.getReportAge(node.Id) < l.config.Settings.getLiveTimeout() {
 			awaitsReports = true
@@ -79,6 +114,11 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 	}
 	status := clusterstatus.Assemble(l.latestMap, reports)
 	status.AwaitsReports = awaitsReports
+	for _, node := range l.latestMap.Nodes {
+		if node.State == wire.NodeState_ACTIVE && l.getHealth(node.Id) == placement.FailedTarget {
+			clusterstatus.AddFailedTarget(status, node)
+		}
+	}
 	if status.Watermarks = l.state.Retention.GetWatermarks(); status.Watermarks == nil {
 		status.Watermarks = new(wire.Watermarks)
 	}

@@ -56,7 +56,8 @@ type peer struct {
 	isTrusted       bool
 	hasApplyBacklog bool
 
-	recovery recovery.Peer
+	lagTracker lagTracker
+	recovery   recovery.Peer
 
 	repairIndex uint64            // From its last response.
 	snapshot    *outgoingSnapshot // nil unless a snapshot is being sent.
@@ -76,7 +77,7 @@ func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.a
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
 	r.recovery.RecordElection(r.store.term)
-	r.leadership = &leadership{}
+	r.leadership, r.isLagging = &leadership{}, false
 	r.updatePeers()
 }
 
@@ -106,7 +107,7 @@ func (r *replica) updatePeers() {
 	})
 	for _, id := range slices.Concat(r.applied.Voters, r.applied.OutgoingVoters, r.applied.Learners) {
 		if id != r.id && l.getPeer(id) == nil {
-			l.peers = append(l.peers, &peer{id: id})
+			l.peers = append(l.peers, &peer{id: id, lagTracker: lagTracker{roundIndex: r.store.commit}})
 		}
 	}
 }
@@ -152,7 +153,9 @@ func (r *replica) tickLeader() {
 	for _, p := range l.peers {
 		p.ticksSinceResponse++
 		p.stableTicks++
-		if !p.isResponsive() || p.repairIndex != 0 || r.getProgress(p.id).Match < l.lastTickCommit {
+		matchIndex := r.getProgress(p.id).Match
+		r.tickLag(p, matchIndex)
+		if !p.isResponsive() || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
 			p.stableTicks = 0
 		}
 		if p.readyTicks++; p.stableTicks == 0 || p.hasApplyBacklog {
@@ -173,8 +176,12 @@ func (r *replica) tickLeader() {
 // sendToFollower sends an append or a heartbeat, which Raft may have queued before a step-down or a removal.
 func (r *replica) sendToFollower(message *wire.RaftMessage) {
 	if r.leadership != nil {
-		if p := r.leadership.getPeer(message.To); p != nil && !p.recovery.PrepareMessage(message) {
+		p := r.leadership.getPeer(message.To)
+		if p != nil && !p.recovery.PrepareMessage(message) {
 			return
+		}
+		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && r.isVoter(p.id) {
+			message.RecipientLag = p.lagTracker.lag
 		}
 	}
 	r.send(message)
@@ -186,6 +193,9 @@ func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 		p.ticksSinceResponse, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
 		p.repairIndex = response.RepairIndex
 		p.recovery.RecordResponse()
+		if response.Type == wire.RaftMessageType_RAFT_APPEND_RESPONSE {
+			p.lagTracker.recordProgress()
+		}
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 			r.leadership.isProbeDue = true

@@ -56,7 +56,8 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 			surplus = p
 		}
 	}
-	if surplus == nil || !r.hasAllVoters(desired) {
+	// The remaining voters must commit the change, and all that follows it.
+	if surplus == nil || !r.hasAllVoters(desired) || r.countResponsiveVoters(surplus) <= (len(r.applied.Voters)-1)/2 {
 		return 0, 0
 	}
 	return raftpb.ConfChangeRemoveNode, surplus.id
@@ -65,13 +66,17 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 // hasQuorumWithout reports whether the responsive voters can commit without excluded. Otherwise its
 // removal commits only if it has not lost state after all, and leaves the group without a majority.
 func (r *replica) hasQuorumWithout(excluded *peer) bool {
+	return r.countResponsiveVoters(excluded) > len(r.applied.Voters)/2
+}
+
+func (r *replica) countResponsiveVoters(excluded *peer) int {
 	count := 1 // The leader.
 	for _, p := range r.leadership.peers {
 		if p != excluded && r.isVoter(p.id) && p.isResponsive() {
 			count++
 		}
 	}
-	return count > len(r.applied.Voters)/2
+	return count
 }
 
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {

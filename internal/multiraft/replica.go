@@ -38,6 +38,7 @@ type replica struct {
 	// tickCommits holds the commit index at the latest ticks, the oldest first.
 	tickCommits [3]uint64
 	entrySample entrySample
+	isLagging   bool // As assessed by a leader.
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
 
@@ -176,6 +177,7 @@ func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
 	if r.recovery.IsTrusted() {
 		r.recovery.EndForce()
 	}
+	r.recordOwnLag(heartbeat.RecipientLag)
 	decoded := decodeMessage(heartbeat)
 	if r.store.lastTerm() != heartbeat.Term || heartbeat.Commit > r.store.lastIndex() {
 		decoded.Commit = nil

@@ -184,6 +184,7 @@ func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.Replic
 		}
 		successor := w.addReplica(installed, r.recovery)
 		successor.allowedBacklogLength, successor.addressedEpoch = successor.countUnappliedEntries(), r.addressedEpoch
+		successor.isLagging = r.isLagging
 		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
 	})
 }

@@ -39,6 +39,7 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	switch {
 	case p == nil || p.snapshot != nil:
 	case r.needsRepair() || !r.worker.host.outgoingSnapshots.tryAcquire():
+		p.lagTracker.recordProgress() // The peer waits for this node.
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:
 		l.snapshotCount++
@@ -109,6 +110,9 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 		return
 	}
 	transfer.waitTicks++
+	if transfer.isReading || transfer.isThrottled {
+		p.lagTracker.recordProgress() // The peer waits for this node.
+	}
 	if p.ticksSinceResponse > 2*r.worker.host.electionTicks {
 		r.endOutgoingSnapshot(p)
 	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= snapshotProbeTicks {
@@ -126,6 +130,7 @@ func (r *replica) receiveSnapshotAck(message *wire.RaftMessage) {
 		return
 	}
 	transfer := p.snapshot
+	p.lagTracker.recordProgress()
 	switch ack.Result {
 	case wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN:
 		transfer.waitTicks, transfer.peerTransferCount = 0, int(min(ack.TransferCount, maxSnapshotsPerNode))

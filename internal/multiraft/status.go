@@ -11,14 +11,18 @@ import (
 
 func (r *replica) getStatus() *wire.ReplicaStatus {
 	voters, learners := r.listSettledMembers()
-	return &wire.ReplicaStatus{
+	status := &wire.ReplicaStatus{
 		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: keyspace.GetNodeID(r.leaderID),
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
-		LastTerm: r.store.lastTerm(), IsForced: r.recovery.IsForced(),
+		LastTerm: r.store.lastTerm(), IsForced: r.recovery.IsForced(), IsLagging: r.isLagging,
 	}
+	if r.leadership != nil {
+		r.describePeerLag(status)
+	}
+	return status
 }
 
 func (r *replica) getRole() wire.ReplicaRole {
@@ -43,7 +47,7 @@ func (r *replica) explainWait() string {
 		return "has no data and no leader to copy it from"
 	case r.leaderID == 0:
 		return "no leader"
-	case r.recovery.IsTrusted():
+	case r.recovery.IsTrusted() && !r.isLagging:
 		return ""
 	case !r.recovery.MayFollow(max(r.store.term, 1)):
 		return fmt.Sprintf("waiting for the leader on node %d to confirm its leadership without this replica", keyspace.GetNodeID(r.leaderID))

@@ -43,7 +43,8 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 		health, isActive := getHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
 		n := &node{
 			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
-			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isLive: health == Live, isActive: isActive,
+			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive,
+			isLive: health == Live || health == FailedTarget,
 		}
 		if isActive {
 			l.activeCount++

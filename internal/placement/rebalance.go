@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
@@ -11,11 +10,13 @@ import (
 // Health is a node's state as judged from its reports.
 type Health int
 
-// A suspect node neither gains nor loses replicas. A dead node loses them.
+// A suspect node neither gains nor loses replicas. A dead node loses them. A failed target is live, but gains
+// no replica, because a recent copy to it has stalled.
 const (
 	Live Health = iota
 	Suspect
 	Dead
+	FailedTarget
 )
 
 // Observation is what the reports say about a cluster.
@@ -32,7 +33,7 @@ func IsSettled(nodeIDs []uint32, leader *wire.ReplicaStatus) bool {
 
 // Rebalance returns a copy of clusterMap with the next moves and the same version, or nil if there
 // is nothing to change now. A group moves one replica at a time, and only while it has a leader. No
-// move starts while maxMoves groups are moving.
+// move starts while maxMoves groups are making progress with one.
 func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves int) *wire.ClusterMap {
 	l := newLayout(clusterMap, observation.GetHealth)
 	var settled []*group
@@ -43,8 +44,8 @@ func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves in
 		case IsSettled(clusterMap.Groups[id].NodeIds, leader):
 			settled = append(settled, g)
 		default:
-			isChanged = l.redirectMove(g, leader) || isChanged
-			if g.findLeavingTarget(leader) == nil {
+			isChanged = l.redirectMove(g, leader) || l.cancelUnsafeRemoval(g, leader) || isChanged
+			if g.findFailedTarget(leader) == nil {
 				maxMoves--
 			}
 		}
@@ -71,36 +72,65 @@ func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves in
 	return next
 }
 
-// findLeavingTarget returns a member that is leaving before it has become a voter, or nil.
-func (g *group) findLeavingTarget(leader *wire.ReplicaStatus) *node {
+// CanShrink reports whether a group of memberCount nodes may lose one without a replacement.
+func CanShrink(memberCount int) bool { return memberCount > shardReplicaCount }
+
+// findFailedTarget returns a member that is leaving or has stalled before it has become a voter, or nil.
+func (g *group) findFailedTarget(leader *wire.ReplicaStatus) *node {
 	for _, member := range g.members {
-		if member.isLeaving && !slices.Contains(leader.VoterNodeIds, member.id) {
+		if (member.isLeaving || slices.Contains(leader.StalledNodeIds, member.id)) && !slices.Contains(leader.VoterNodeIds, member.id) {
 			return member
 		}
 	}
 	return nil
 }
 
-// redirectMove gives up a move whose target is leaving, and reports whether it changed g.
+// redirectMove gives up a move whose target has failed, and reports whether it changed g.
 func (l *layout) redirectMove(g *group, leader *wire.ReplicaStatus) bool {
-	source := g.findLeavingTarget(leader)
+	source := g.findFailedTarget(leader)
 	if source == nil {
 		return false
 	}
-	if target := l.chooseNode(g, source); target != nil {
+	target := l.chooseNode(g, source)
+	switch {
+	case target != nil:
 		g.replaceMember(source, target)
-		return true
-	}
-	if source.isActive && len(leader.VoterNodeIds) < shardReplicaCount {
+	case source.isActive && len(leader.VoterNodeIds) < shardReplicaCount:
 		return false // It may have been promoted since the report, and the group must not lose a voter.
+	case !source.isLeaving && !CanShrink(len(g.members)):
+		return false // The copy may yet resume, and the group has no other.
+	default:
+		l.restoreVoters(g, leader)
 	}
-	// No other node can take the replica, so the group keeps the voters that it has.
+	return true
+}
+
+// cancelUnsafeRemoval gives up the removal of a voter without which g has no live majority, and reports whether
+// it did. The leader of g does not perform such a removal.
+func (l *layout) cancelUnsafeRemoval(g *group, leader *wire.ReplicaStatus) bool {
+	liveCount := 0
+	for _, member := range g.members {
+		if !slices.Contains(leader.VoterNodeIds, member.id) {
+			return false
+		}
+		if member.isLive {
+			liveCount++
+		}
+	}
+	if len(leader.VoterNodeIds) == len(g.members) || !CanShrink(len(g.members)) || liveCount > len(g.members)/2 {
+		return false // With 3 members, a leader has two live ones among its 4 voters.
+	}
+	l.restoreVoters(g, leader)
+	return true
+}
+
+// restoreVoters assigns g to the voters that it has.
+func (l *layout) restoreVoters(g *group, leader *wire.ReplicaStatus) {
 	var voters []*node
 	for _, nodeID := range leader.VoterNodeIds {
 		voters = append(voters, l.nodes[nodeID-1])
 	}
 	g.setMembers(voters)
-	return true
 }
 
 // repairMembers makes one change toward the right number of replicas, none on a leaving node.
@@ -111,22 +141,51 @@ func (l *layout) repairMembers(g *group) bool {
 			source = member
 		}
 	}
-	switch replicaCount := GetReplicaCount(g.id, l.activeCount); {
-	case len(g.members) > max(replicaCount, shardReplicaCount):
-		g.removeMember(cmp.Or(source, g.members[len(g.members)-1]))
+	replicaCount := GetReplicaCount(g.id, l.activeCount)
+	if len(g.members) > max(replicaCount, shardReplicaCount) {
+		g.shrink()
 		return true
-	case source != nil || len(g.members) < replicaCount:
-		target := l.chooseNode(g, source)
-		if len(g.members) < min(replicaCount, shardReplicaCount) {
-			source = nil // It may be alive after all, and the group must not lose a replica.
-		}
-		if target != nil {
-			g.replaceMember(source, target)
-		}
-		return target != nil
+	}
+	if source == nil && len(g.members) >= replicaCount {
+		return false
+	}
+	switch target := l.chooseNode(g, source); {
+	case target != nil && len(g.members) < min(replicaCount, shardReplicaCount):
+		g.addMember(target) // source may be alive after all, and the group must not lose a replica.
+	case target != nil:
+		g.replaceMember(source, target)
+	case CanShrink(len(g.members)) && slices.ContainsFunc(g.members, func(member *node) bool { return !member.isActive }):
+		g.shrink() // replicaCount counts the active nodes that are down, for which a drain must not wait.
 	default:
 		return false
 	}
+	return true
+}
+
+// shrink drops the member with the highest removal priority, and among equals the last.
+func (g *group) shrink() {
+	surplus := g.members[0]
+	for _, member := range g.members {
+		if member.getRemovalPriority() >= surplus.getRemovalPriority() {
+			surplus = member
+		}
+	}
+	g.removeMember(surplus)
+}
+
+// getRemovalPriority puts each node that is down before the live ones, which the quorum may need.
+func (n *node) getRemovalPriority() int {
+	switch {
+	case !n.isLive && !n.isActive:
+		return 4
+	case !n.isLive && n.isLeaving:
+		return 3
+	case !n.isLive:
+		return 2
+	case n.isLeaving:
+		return 1
+	}
+	return 0
 }
 
 // improveMembers moves one replica of a healthy group, if that separates its replicas better, or

@@ -1,0 +1,39 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/placement"
+)
+
+const stalledCopyAction = "check that the other nodes can dial its --advertise address, and that its disk works"
+
+// AddFailedTarget lists node as one that receives no replicas for now.
+func AddFailedTarget(status *wire.ClusterStatus, node *wire.Node) {
+	status.Problems = append(status.Problems, &wire.Problem{
+		Description: fmt.Sprintf("node %d at %s reports, but a copy of a replica to it made no progress", node.Id, node.Address),
+		Action:      stalledCopyAction,
+	})
+}
+
+// diagnoseDrain finds a draining member that the group can neither drop nor replace.
+func (d diagnoser) diagnoseDrain(group *wire.GroupStatus) diagnosis {
+	var drainingIDs []uint32
+	memberTargetCount := 0
+	for _, nodeID := range slices.Sorted(slices.Values(group.NodeIds)) {
+		if placement.FindNode(d.clusterMap, nodeID).State == wire.NodeState_DRAINING {
+			drainingIDs = append(drainingIDs, nodeID)
+		} else if d.isLive[nodeID] {
+			memberTargetCount++
+		}
+	}
+	if len(drainingIDs) == 0 || memberTargetCount < d.targetCount || placement.CanShrink(len(group.NodeIds)) {
+		return diagnosis{}
+	}
+	return diagnosis{
+		"no live, active node can take the replicas on " + d.nameNodes(drainingIDs),
+		"start a node that is down, or add one; the drain then continues",
+	}
+}

@@ -1,0 +1,70 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file measures, for the status reports, how far each peer of a leader is behind.
+
+const (
+	// maxLag is twice the longest supported round trip.
+	maxLag = 2 * time.Second
+	// stallTimeout is the time without progress after which the copy to a learner is stalled.
+	stallTimeout = 10 * time.Second
+)
+
+// lagTracker times rounds. A round ends when the peer has acknowledged the entries that were committed at its start.
+type lagTracker struct {
+	lag        wire.FollowerLag
+	roundIndex uint64
+	roundTicks int
+	// ticksSinceProgress counts from the last event that needed the peer's disk, or that was not the peer's to delay.
+	ticksSinceProgress int
+}
+
+func (t *lagTracker) recordProgress() { t.ticksSinceProgress = 0 }
+
+// tickLag takes the index that p has acknowledged.
+func (r *replica) tickLag(p *peer, matchIndex uint64) {
+	t := &p.lagTracker
+	t.roundTicks++
+	t.ticksSinceProgress++
+	if t.roundTicks > r.worker.config.Timing.countTicks(maxLag) {
+		t.lag = wire.FollowerLag_LAG_EXCESSIVE
+	}
+	if matchIndex < t.roundIndex || p.ticksSinceResponse > maxTicksSinceResponse {
+		return
+	}
+	// After a long round, the peer may lack all that was committed during it.
+	if t.roundTicks <= r.worker.config.Timing.countTicks(maxLag) || matchIndex >= r.store.commit {
+		t.lag = wire.FollowerLag_LAG_NONE
+	}
+	t.roundIndex, t.roundTicks = r.store.commit, 0
+	t.recordProgress()
+}
+
+// recordOwnLag takes the assessment in a heartbeat. That of an earlier leader stays until the current one has its own.
+func (r *replica) recordOwnLag(lag wire.FollowerLag) {
+	if lag != wire.FollowerLag_LAG_UNKNOWN {
+		r.isLagging = lag == wire.FollowerLag_LAG_EXCESSIVE
+	}
+}
+
+// describePeerLag sets the fields of status that only a leader knows.
+func (r *replica) describePeerLag(status *wire.ReplicaStatus) {
+	for _, p := range r.leadership.peers {
+		t, nodeID := p.lagTracker, keyspace.GetNodeID(p.id)
+		if t.lag == wire.FollowerLag_LAG_EXCESSIVE || t.lag == wire.FollowerLag_LAG_UNKNOWN && r.getProgress(p.id).Match < t.roundIndex {
+			status.LaggingNodeIds = append(status.LaggingNodeIds, nodeID)
+		}
+		if r.isLearner(p.id) && t.ticksSinceProgress > r.worker.config.Timing.countTicks(stallTimeout) {
+			status.StalledNodeIds = append(status.StalledNodeIds, nodeID)
+		}
+	}
+	slices.Sort(status.LaggingNodeIds)
+	slices.Sort(status.StalledNodeIds)
+}
