@@ -18,7 +18,7 @@ const (
 	lockFileName   = "LOCK"
 	formatFileName = "FORMAT"
 	formatTemplate = "primakv data format %d\n"
-	formatVersion  = 2
+	formatVersion  = 3
 )
 
 // dataDirectory is a locked directory of the current format:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,13 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDirectoryOfFormat1IsUpgraded(t *testing.T) {
-	formatPath := filepath.Join(t.TempDir(), formatFileName)
-	require.NoError(t, os.WriteFile(formatPath, []byte("primakv data format 1\n"), 0o600))
-	directory, err := openDataDirectory(filepath.Dir(formatPath))
-	require.NoError(t, err)
-	require.NoError(t, directory.lock.Close())
-	content, err := os.ReadFile(formatPath)
-	require.NoError(t, err)
-	require.Equal(t, "primakv data format 2\n", string(content))
+func TestDirectoryOfAnEarlierFormatIsUpgraded(t *testing.T) {
+	for _, version := range []int{1, 2} {
+		formatPath := filepath.Join(t.TempDir(), formatFileName)
+		require.NoError(t, os.WriteFile(formatPath, fmt.Appendf(nil, "primakv data format %d\n", version), 0o600))
+		directory, err := openDataDirectory(filepath.Dir(formatPath))
+		require.NoError(t, err)
+		require.NoError(t, directory.lock.Close())
+		content, err := os.ReadFile(formatPath)
+		require.NoError(t, err)
+		require.Equal(t, "primakv data format 3\n", string(content))
+	}
 }
