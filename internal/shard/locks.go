@@ -40,6 +40,7 @@ type leaderTxnState struct {
 	minCommitTS keyspace.Timestamp
 	expiresAt   time.Duration
 	nextCheckAt time.Duration // When the sweeper next consults the primary.
+	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
 	// release is the outcome, once known. Invariant: its Finalize is queued or proposed, so it

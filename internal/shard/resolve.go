@@ -14,7 +14,7 @@ const (
 	// sweptTxnsPerInterval lengthens the interval, so that sweeps do not add to an overload.
 	sweptTxnsPerInterval = 4096
 	// statusInterval is how often a secondary with an unexpired lock asks for the outcome, so that
-	// a lost Finalize does not keep the lock for a long TTL.
+	// a lost Finalize does not keep the lock for a long TTL, or for as long as heartbeats arrive.
 	statusInterval    = 500 * time.Millisecond
 	resolveTimeout    = time.Second
 	resolveRetryDelay = 50 * time.Millisecond
@@ -22,15 +22,14 @@ const (
 
 // trackTxn starts this term's view of txn, with a full TTL.
 func (l *leader) trackTxn(txn *preparedTxn, minCommitTS keyspace.Timestamp) {
-	txn.minCommitTS = minCommitTS
+	txn.minCommitTS, txn.statusDueAt = minCommitTS, l.config.Loop.Now()+statusInterval
 	l.restartTTL(txn)
 	l.scheduleSweep()
 }
 
 func (l *leader) restartTTL(txn *preparedTxn) {
-	now := l.config.Loop.Now()
-	txn.expiresAt = now + txn.getTTL()
-	txn.nextCheckAt = min(txn.expiresAt, now+statusInterval)
+	txn.expiresAt = l.config.Loop.Now() + txn.getTTL()
+	txn.nextCheckAt = min(txn.expiresAt, txn.statusDueAt)
 }
 
 func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
@@ -110,8 +109,8 @@ func (l *leader) resolve(txn *preparedTxn) {
 
 func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	now := l.config.Loop.Now()
-	txn.isResolving = false
-	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, now+statusInterval))
+	txn.isResolving, txn.statusDueAt = false, now+statusInterval
+	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, txn.statusDueAt))
 
 	finalize := &wire.FinalizeRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, State: wire.TxnState_ABORTED}
 	status := response.GetStatus()
