@@ -1428,7 +1428,9 @@ type AcquireTurnRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The sender's attempt has conflicted on the key, and its rerun may have no ticket. The leader answers at
 	// once, and may then give one turn to all such transactions.
-	Open          bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
+	Open bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
+	// The number of earlier attempts with this ticket.
+	Attempt       uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,11 +1500,20 @@ func (x *AcquireTurnRequest) GetOpen() bool {
 	return false
 }
 
+func (x *AcquireTurnRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 // ReleaseTurnRequest ends the turn of ticket, or refuses its waiting AcquireTurnRequest with CONFLICT.
 type ReleaseTurnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Ticket uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A release that arrives after the AcquireTurnRequest of a later attempt has no effect.
+	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1558,13 @@ func (x *ReleaseTurnRequest) GetKey() []byte {
 func (x *ReleaseTurnRequest) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ReleaseTurnRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -1869,17 +1887,19 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\x89\x01\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xa3\x01\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04open\x18\x05 \x01(\bR\x04open\">\n" +
+	"\x04open\x18\x05 \x01(\bR\x04open\x12\x18\n" +
+	"\aattempt\x18\x06 \x01(\rR\aattempt\"X\n" +
 	"\x12ReleaseTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"K\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"4\n" +

@@ -18,6 +18,7 @@ func (m *commit) cancel(cause error) {
 	case !m.isCommitSent && !m.isShared:
 		m.abortAlone(fmt.Errorf("commit txn %v: %w", m.prepared.ID, cause))
 	case !m.isCommitSent && !m.ownsRecord && !m.isStopped:
+		m.cancelPrewrites()
 		m.stopInDoubt(cause)
 	default:
 		// The response to the Commit or Abort in flight still finalizes the secondaries.

@@ -34,9 +34,12 @@ type commit struct {
 	pendingCount    int                // The unanswered requests of the current step.
 	minCommitTS     keyspace.Timestamp // The highest bound in the prewrite responses.
 
+	pendingChecks list[wire.Request] // The unanswered requests of a checkStep.
+
 	node            listNode[commit]
 	ttl             time.Duration
 	nextHeartbeatAt time.Duration
+	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
 }
 
 func (m *commit) start() {
@@ -283,9 +286,11 @@ func (m *commit) stopInDoubt(cause error) {
 // report hands the transaction back to its caller, unless that has happened.
 func (m *commit) report(state txnState, err error) {
 	m.isStopped = true
+	m.cancelChecks()
 	m.txn.leaveClientWindow()
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
+		m.txn.requestOpenTurns(err)
 		m.txn.canRecycleWrites = state == stateCommitted && m.pendingCount == 0
 		done(err)
 	}

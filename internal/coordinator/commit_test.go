@@ -178,7 +178,7 @@ func TestCancelBeforeCommitAborts(t *testing.T) {
 	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
 	h.skipSent()
 	task.Cancel(context.Canceled)
-	h.answer(emptyResponse, "validate@3")
+	h.expectNoPending("validate@3")
 	h.expectSent("abort@1", "finalize(ABORTED)@2")
 	committed.expect(context.Canceled)
 	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)

@@ -21,6 +21,8 @@ const (
 	progressInterval = rpc.MaxWait / 2
 	// maxForwardDuration ends a forwarded request that waits for a lock, since its client may be gone.
 	maxForwardDuration = RequestTimeout + time.Second
+	// delegatedStatusInterval separates the checks whether the client of a slow commit has aborted it.
+	delegatedStatusInterval = time.Second
 )
 
 // Delegate runs on a node. It forwards the requests and runs the commits of lightly loaded clients, so
@@ -176,8 +178,27 @@ func (d *Delegate) checkProgress() {
 			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED})
 		}
 	}
+	for m := range d.coordinator.commits.iterate {
+		m.failIfAborted()
+	}
 	d.isCheckScheduled = false
 	d.scheduleCheck()
+}
+
+// failIfAborted asks the primary if that is due. A client that gives up aborts its commit there, and the
+// delegate would otherwise wait for a lock on another shard for up to keyspace.MaxLockTTL.
+func (m *commit) failIfAborted() {
+	if m.isStopped || m.isCommitSent || m.loop.Now() < m.statusDueAt {
+		return
+	}
+	m.statusDueAt = m.loop.Now() + delegatedStatusInterval
+	id := m.prepared.ID
+	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
+	m.router.Call(&wire.Request{Group: m.primaryShard, Body: body}, delegatedStatusInterval, func(response *wire.Response) {
+		if decided, ok := readDecision(id, response); ok && decided.outcome.State == Aborted && !m.isStopped && !m.isCommitSent {
+			m.fail(decided.checkState(Committed))
+		}
+	})
 }
 
 func (d *Delegate) startCommit(request *wire.Request, respond func(*wire.Response)) {
@@ -214,13 +235,14 @@ func (r *delegatedCommit) planCommit(c *Coordinator, request *wire.DelegateCommi
 	t, m := &r.txn, &r.commit
 	t.coordinator, t.isResumed, t.primary = c, true, request.Primary
 	t.options = Options{LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
+	t.options.UsesRetry = true // The client handles a conflict.
 	t.options.Retry.Attempt, t.load.mayStart = int(request.Attempt), true
 	t.startTS.Store(request.StartTs)
 	*m = commit{
 		Coordinator: c, txn: t, lastPhase: afterFinalize, primaryShard: c.locateKey(request.Primary), done: done,
 		prepared:     PreparedTxn{ID: c.newTxnID(request.StartTs, request.Primary), Participants: request.Participants},
 		participants: make([]participant, len(request.Participants)),
-		isShared:     true, ownsRecord: true, hasOldStartTS: request.HasOldStartTs,
+		isShared:     true, ownsRecord: true, hasOldStartTS: request.HasOldStartTs, statusDueAt: c.loop.Now() + delegatedStatusInterval,
 	}
 	for index, prewrite := range request.Prewrites {
 		p, shard := &m.participants[index], request.Participants[index]

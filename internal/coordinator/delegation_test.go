@@ -104,6 +104,18 @@ func TestDelegateRunsTheWholeCommit(t *testing.T) {
 	require.Zero(t, d.delegate.memorySize)
 }
 
+func TestDelegateEndsABlockedCommitThatItsClientHasAborted(t *testing.T) {
+	d := startDelegation(t)
+	d.deliverRequest()
+	d.node.answer(preparedResponse, "prewrite@1")
+	d.node.advance(delegatedStatusInterval + progressInterval)
+	d.node.answer(preparedResponse, "getstatus@1")
+	d.node.advance(delegatedStatusInterval + progressInterval)
+	d.node.answer(abortedResponse, "getstatus@1", "abort@1")
+	d.node.expectNoPending("prewrite@2")
+	require.Zero(t, d.delegate.memorySize)
+}
+
 func TestDelegateReportsTheCauseOfAnAbort(t *testing.T) {
 	d := startDelegation(t)
 	d.deliverRequest()
@@ -112,6 +124,7 @@ func TestDelegateReportsTheCauseOfAnAbort(t *testing.T) {
 	d.node.answer(abortedResponse, "abort@1")
 	d.deliverLastResponse()
 	d.committed.expect(ErrConflict)
+	d.client.skipSent()
 	d.txn.Retry(func(error) {})
 	require.Equal(t, key2, unwrapRequest(t, d.client.expectSent("forward@4")[0]).GetAcquireTurn().GetKey())
 }

@@ -94,6 +94,9 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		err = t.predictConflict()
 	}
 	if err != nil {
+		if t.state == stateOpen {
+			t.requestOpenTurns(err)
+		}
 		t.Discard(err)
 		done(err)
 		return finishedTask{}

@@ -65,6 +65,9 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	if finalize := request.GetFinalize(); finalize != nil {
 		name += "(" + finalize.State.String() + ")"
 	}
+	if request.GetAcquireTurn().GetOpen() {
+		name = "openturn"
+	}
 	h.exchanges = append(h.exchanges, &exchange{fmt.Sprintf("%s@%d", name, request.Group), request, done})
 }
 
@@ -127,6 +130,15 @@ func (h *harness) answer(response *wire.Response, names ...string) {
 		done(response)
 	}
 	h.loop.Advance(0)
+}
+
+// expectNoPending requires that every call of each name is answered or cancelled.
+func (h *harness) expectNoPending(names ...string) {
+	h.t.Helper()
+	h.loop.Advance(0)
+	for _, e := range h.exchanges {
+		require.False(h.t, e.done != nil && slices.Contains(names, e.name), "%s is pending", e.name)
+	}
 }
 
 // advance lets duration elapse and forgets the heartbeats and pins that this causes.

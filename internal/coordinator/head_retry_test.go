@@ -26,12 +26,15 @@ func (h *harness) commitHeadDeletion(txn *Txn, isQueued bool) *result {
 	return committed
 }
 
-// retryInQueue requires that the next attempt joins the queue of expectedKey, and grants its turn.
-func (h *harness) retryInQueue(txn *Txn, expectedKey []byte) *Txn {
+// retryInQueue requires that the next attempt joins the queues of expectedKeys, and grants its turns.
+func (h *harness) retryInQueue(txn *Txn, expectedKeys ...[]byte) *Txn {
 	h.skipSent()
 	next := txn.Retry(h.newResult().set)
-	require.Equal(h.t, expectedKey, h.expectSent("acquireturn@1")[0].GetAcquireTurn().Key)
-	h.answer(emptyResponse, "acquireturn@1")
+	for _, key := range expectedKeys {
+		require.Equal(h.t, key, h.expectSent("acquireturn@1")[0].GetAcquireTurn().Key)
+		h.answer(emptyResponse, "acquireturn@1")
+	}
+	h.expectSent()
 	return next
 }
 
@@ -39,11 +42,11 @@ func TestHeadDeletionQueuesAtStartOfRange(t *testing.T) {
 	h := newHarness(t)
 	txn := h.beginLazily()
 	// A conflict despite the turn of the range comes from a writer of that key alone.
-	for _, expectedKey := range [][]byte{queuePrefix, key1, queuePrefix} {
+	for _, expectedKeys := range [][][]byte{{queuePrefix}, {queuePrefix, key1}, {queuePrefix, key1}} {
 		committed := h.commitHeadDeletion(txn, txn.options.Retry.Attempt > 0)
 		h.answer(newConflict(key1), "prewrite@1")
 		committed.expect(ErrConflict)
-		txn = h.retryInQueue(txn, expectedKey)
+		txn = h.retryInQueue(txn, expectedKeys...)
 	}
 }
 

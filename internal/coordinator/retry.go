@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -23,24 +24,24 @@ const (
 
 // RetryState is what an attempt inherits from the earlier ones. The zero value is that of the first.
 type RetryState struct {
-	Attempt  int                // The number of earlier attempts.
-	Ticket   keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
-	QueueKey []byte             // The key whose retry queue the attempt joins, or nil.
-	IsShared bool               // See wire.AcquireTurnRequest.
+	Attempt int                // The number of earlier attempts.
+	Ticket  keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
+	// Queues are those that the attempt joins, one after another. They are in ascending order of key,
+	// so the waits of attempts that hold turns form no cycle.
+	Queues []RetryQueue
+	// TurnDuration is how long the latest attempt with turns held them, or an upper bound.
+	TurnDuration time.Duration
 }
 
-// getTurn returns the turn of an attempt that has left its queue.
-func (s RetryState) getTurn() turn {
-	if s.IsShared {
-		return turn{isGranted: true}
-	}
-	return turn{isGranted: s.QueueKey != nil, heldKey: s.QueueKey}
+// RetryQueue identifies the retry queue of one key.
+type RetryQueue struct {
+	Key      []byte
+	IsShared bool // See wire.AcquireTurnRequest.
 }
 
-// turn is the permission to run that a contended key's retry queue grants to a transaction.
-type turn struct {
-	isGranted bool
-	heldKey   []byte // The key whose other writers wait for the release. Nil for a shared turn.
+func (s RetryState) hasQueue(key []byte) bool {
+	_, found := slices.BinarySearchFunc(s.Queues, key, func(queue RetryQueue, key []byte) int { return bytes.Compare(queue.Key, key) })
+	return found
 }
 
 // IsRetryable reports whether this attempt cannot commit any more and a new one may succeed.
@@ -58,6 +59,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	next := &Txn{coordinator: t.coordinator, options: t.options, primary: t.options.Primary, isLazy: t.isLazy, previousSize: t.keys.writeSize}
 	next.options.Retry = t.GetNextRetryState()
 	t.coordinator.loop.Post(func() {
+		next.options.Retry.TurnDuration, next.turn.callDeadline = cmp.Or(t.turn.duration, t.options.Retry.TurnDuration), cmp.Or(t.turn.callDeadline, t.load.deadline)
 		if err := next.coordinator.checkReplacement(); err != nil {
 			next.state, next.failure = stateAborted, err
 			done(err)
@@ -71,17 +73,25 @@ func (t *Txn) Retry(done func(error)) *Txn {
 // GetNextRetryState returns Options.Retry for the attempt that follows this failed one.
 func (t *Txn) GetNextRetryState() RetryState {
 	next := RetryState{Attempt: t.options.Retry.Attempt + 1, Ticket: cmp.Or(t.options.Retry.Ticket, t.startTS.Load())}
-	if conflict, ok := errors.AsType[*conflictError](t.failure); ok && len(conflict.key) > 0 {
-		next.QueueKey, next.IsShared = t.chooseRetryQueue(conflict.key)
+	if key := getConflictKey(t.failure); key != nil {
+		next.Queues = t.chooseRetryQueues(key)
 	}
 	return next
 }
 
+// getConflictKey returns nil unless err is a conflict on a known key.
+func getConflictKey(err error) []byte {
+	if conflict, ok := errors.AsType[*conflictError](err); ok && len(conflict.key) > 0 {
+		return conflict.key
+	}
+	return nil
+}
+
 func (t *Txn) startWhenDue(done func(error)) {
 	switch retry := t.options.Retry; {
-	case retry.QueueKey != nil:
+	case len(retry.Queues) > 0:
 		t.load = txnLoad{mayStart: true, hasWaited: true} // The holder of a turn delays its whole queue.
-		t.startInTurn(&wire.AcquireTurnRequest{Key: retry.QueueKey, Ticket: retry.Ticket, Shared: retry.IsShared}, done)
+		t.startInTurn(done)
 	case retry.Attempt > 0:
 		t.startAfterBackoff(done)
 	default:
@@ -89,16 +99,48 @@ func (t *Txn) startWhenDue(done func(error)) {
 	}
 }
 
-// chooseRetryQueue returns the key in whose queue the next attempt waits after a conflict on conflictKey.
+// chooseRetryQueues returns RetryState.Queues after a conflict on conflictKey. One turn suffices for most
+// transactions. One that has failed despite a turn keeps its queues, and adds those of all its contended keys.
+func (t *Txn) chooseRetryQueues(conflictKey []byte) []RetryQueue {
+	queues := []RetryQueue{t.chooseRetryQueue(conflictKey)}
+	previous := t.options.Retry
+	if len(previous.Queues) == 0 {
+		return queues
+	}
+	if scanned := t.findDeletedHead(); scanned != nil && previous.hasQueue(scanned.getQueueKey()) {
+		queues = append(queues, RetryQueue{Key: scanned.getQueueKey()})
+	}
+	t.keys.iterate(func(key string, use keyUse) bool {
+		if t.isContended(use) || previous.hasQueue(aliasBytes(key)) {
+			queues = append(queues, RetryQueue{Key: []byte(key), IsShared: use.isOnlyAdded()})
+		}
+		return true
+	})
+	slices.SortStableFunc(queues, func(a, b RetryQueue) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(queues, func(a, b RetryQueue) bool { return bytes.Equal(a.Key, b.Key) })
+}
+
+// isContended reports whether a read of a key has shown other writers, which can make t fail.
+func (t *Txn) isContended(use keyUse) bool {
+	return (use.isQueued || use.isChanged) && t.needsUnchangedKey(use)
+}
+
+func (t *Txn) needsUnchangedKey(use keyUse) bool {
+	return use.isOverwritten() || use.isRead && !t.options.SnapshotIsolation
+}
+
+func (u keyUse) isOnlyAdded() bool { return u.mutation != nil && !u.isOverwritten() && !u.isRead }
+
+// chooseRetryQueue returns the queue in which the next attempt waits after a conflict on conflictKey.
 //
 // The head of a range is another key after each deletion, so its contenders wait at the start of the range
 // instead. If this attempt did, then the conflict came from a writer of conflictKey that is not among them.
-func (t *Txn) chooseRetryQueue(conflictKey []byte) (queueKey []byte, isShared bool) {
+func (t *Txn) chooseRetryQueue(conflictKey []byte) RetryQueue {
 	use := t.keys.get(conflictKey)
-	if scanned := t.findDeletedHead(); scanned != nil && !use.isQueued && !bytes.Equal(scanned.getQueueKey(), t.options.Retry.QueueKey) {
-		return scanned.getQueueKey(), false
+	if scanned := t.findDeletedHead(); scanned != nil && !use.isQueued && !t.options.Retry.hasQueue(scanned.getQueueKey()) {
+		return RetryQueue{Key: scanned.getQueueKey()}
 	}
-	return conflictKey, use.mutation != nil && !use.isOverwritten() && !use.isRead
+	return RetryQueue{Key: conflictKey, IsShared: use.isOnlyAdded()}
 }
 
 // findDeletedHead returns a scanned range whose first entry the transaction deletes, or nil.
@@ -116,29 +158,6 @@ func (r *scannedRange) getQueueKey() []byte { return keyspace.GetLowestKey(r.who
 func (t *Txn) startAfterBackoff(done func(error)) {
 	bound := min(minBackoff<<min(t.options.Retry.Attempt-1, 16), maxBackoff) * time.Duration(min(1+t.previousSize/backoffSizeUnit, maxBackoffFactor))
 	t.coordinator.runAfterRandomDelay(bound, func() { t.start(done) })
-}
-
-// startInTurn takes the StartTS only after the turn is granted, so that the snapshot includes the
-// previous holder's write.
-func (t *Txn) startInTurn(acquire *wire.AcquireTurnRequest, done func(error)) {
-	c := t.coordinator
-	request := &wire.Request{Group: c.locateKey(acquire.Key), Body: &wire.Request_AcquireTurn{AcquireTurn: acquire}}
-	c.call(request, func(response *wire.Response) {
-		if response.Error != nil {
-			t.startAfterBackoff(done)
-			return
-		}
-		t.turn = t.options.Retry.getTurn()
-		t.start(done)
-	})
-}
-
-func (t *Txn) releaseTurn() {
-	if key := t.turn.heldKey; key != nil {
-		t.turn.heldKey = nil
-		body := &wire.ReleaseTurnRequest{Key: key, Ticket: t.options.Retry.Ticket}
-		t.coordinator.router.Send(&wire.Request{Group: t.coordinator.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
-	}
 }
 
 // predictConflict returns the conflict that the reads have shown a prewrite to meet, or nil. It

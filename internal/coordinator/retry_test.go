@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +32,11 @@ func TestPredictedConflict(t *testing.T) {
 				h.expectSent("prewrite@1", "prewrite@2", "prewrite@3")
 				return
 			}
-			h.expectSent()
+			if test.usesRetry {
+				h.expectSent()
+			} else {
+				h.expectSent("openturn@2", "openturn@1", "openturn@3")
+			}
 			conflict, _ := errors.AsType[*conflictError](committed.err)
 			require.Equal(t, test.expected, conflict.key)
 		})
@@ -112,10 +117,50 @@ func TestFailedAcquireSkipsTurn(t *testing.T) {
 func TestTurnGrantedAfterCancelIsReleased(t *testing.T) {
 	h := newHarness(t)
 	second, _ := h.retryAfterConflict(h.put(h.begin(Options{UsesRetry: true}), key1))
+	oracleTS := h.oracleTS
 	second.CancelBegin()
-	h.answer(emptyResponse, "acquireturn@1")
 	h.expectSent("acquireturn@1", "releaseturn@1")
+	h.answer(emptyResponse, "acquireturn@1") // The request has overtaken its release.
+	h.expectSent("releaseturn@1")
+	require.Equal(t, oracleTS, h.oracleTS)
 	require.True(t, h.coordinator.pin.txns.isEmpty())
+}
+
+func TestRetryLeavesItsQueueBeforeTheDeadline(t *testing.T) {
+	h := newHarness(t)
+	second, begun := h.retryAfterConflict(h.put(h.begin(Options{UsesRetry: true, Timeout: 2 * time.Second}), key1))
+	h.advance(1790 * time.Millisecond)
+	h.expectSent("acquireturn@1")
+	h.advance(20 * time.Millisecond)
+	h.expectSent("releaseturn@1")
+	h.answer(newConflict(key1), "acquireturn@1")
+	begun.expect(ErrOverloaded)
+	require.False(t, second.IsRetryable())
+}
+
+func TestRetryAfterAFailedTurnAcquiresAllContendedKeysInOrder(t *testing.T) {
+	h := newHarness(t)
+	first := h.put(h.begin(Options{UsesRetry: true}), key2)
+	h.commit(first)
+	h.answer(newConflict(key2), "prewrite@2")
+	h.answer(abortedResponse, "abort@2")
+	second := first.Retry(h.newResult().set)
+	h.answer(emptyResponse, "acquireturn@2")
+	h.read(second, key3, &wire.Value{Queued: true})
+	h.read(second, key4, &wire.Value{})
+	h.commit(h.put(second, key1, key2))
+	h.answer(newConflict(key1), "prewrite@1")
+	h.skipSent()
+
+	begun := h.newResult()
+	third := second.Retry(begun.set)
+	for _, name := range []string{"acquireturn@1", "acquireturn@2", "acquireturn@3"} {
+		require.EqualValues(t, 200, h.expectSent(name)[0].GetAcquireTurn().TimeoutMs)
+		h.answer(emptyResponse, name)
+	}
+	begun.expect()
+	third.Discard(errRolledBack)
+	h.expectSent("releaseturn@1", "releaseturn@2", "releaseturn@3")
 }
 
 func TestRollbackIsNotRetried(t *testing.T) {

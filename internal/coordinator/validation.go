@@ -38,7 +38,10 @@ func (s *checkStep) sendValidations() {
 func (s *checkStep) call(request *wire.Request, getFailure func(*wire.Response) *wire.Error) {
 	shard, size := request.Group, request.SizeVT()
 	s.pendingCount, s.pendingSize = s.pendingCount+1, s.pendingSize+size
+	node := new(listNode[wire.Request])
+	s.commit.pendingChecks.pushBack(node, request)
 	s.commit.call(request, func(response *wire.Response) {
+		s.commit.pendingChecks.remove(node)
 		s.pendingCount, s.pendingSize = s.pendingCount-1, s.pendingSize-size
 		switch failure := getFailure(response); {
 		case s.commit.isStopped:
@@ -48,6 +51,13 @@ func (s *checkStep) call(request *wire.Request, getFailure func(*wire.Response) 
 			s.sendValidations()
 		}
 	})
+}
+
+// cancelChecks keeps the router from repeating requests that could wait for a lock for up to keyspace.MaxLockTTL.
+func (m *commit) cancelChecks() {
+	for request := range m.pendingChecks.iterate {
+		m.router.Cancel(request)
+	}
 }
 
 // isValueFailure reports whether failure describes the latest value of a key, and not the transaction's snapshot.

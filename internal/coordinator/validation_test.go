@@ -61,7 +61,7 @@ func TestCancelledCommitReportsNoUnconfirmedCondition(t *testing.T) {
 	h := newHarness(t)
 	_, committed, task := h.reachValueFailure()
 	task.Cancel(context.Canceled)
-	h.answer(emptyResponse, "validate@1", "validate@3")
+	h.expectNoPending("validate@1", "validate@3")
 	committed.expect(context.Canceled)
 	h.expectSent("abort@1", "finalize(ABORTED)@2")
 }
@@ -86,7 +86,7 @@ func TestRefusedAddIsConfirmedAtAFreshTimestamp(t *testing.T) {
 		{&wire.Value{}, ErrConflict},
 	} {
 		h := newHarness(t)
-		txn := h.begin(Options{Primary: key1})
+		txn := h.begin(Options{Primary: key1, UsesRetry: true})
 		require.NoError(t, txn.Add(key2, 1))
 		committed, _ := h.commit(txn)
 		h.skipSent()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -15,6 +16,13 @@ import (
 
 // nextTxnTimeout is how long a commit's response waits for next_txn while the oracle is unavailable.
 const nextTxnTimeout = time.Second
+
+// maxRetryTokenSize is half of the metadata that gRPC clients accept by default.
+const maxRetryTokenSize = 4 << 10
+
+// defaultLockTTL outlasts a stall of a node, which would abort a commit whose caller may not rerun it. The locks of a
+// node that fails wait this long only if the caller does not repeat its Commit.
+const defaultLockTTL = coordinator.MaxAdaptiveTTL
 
 func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.Outcome, error) {
 	// A cancelled commit would abort the transaction, and so the retry of a caller that timed out.
@@ -68,7 +76,7 @@ func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest
 		return nil, err
 	}
 	txn, err := cluster.Resume(ctx, handle.id, reads, coordinator.Options{
-		LockTTL: time.Duration(request.LockTtlMs) * time.Millisecond, Retry: handle.retry, HasOldStartTS: handle.isWriteOnly,
+		LockTTL: cmp.Or(time.Duration(request.LockTtlMs)*time.Millisecond, defaultLockTTL), Retry: handle.retry, HasOldStartTS: handle.isWriteOnly,
 		SnapshotIsolation: request.SnapshotIsolation,
 	})
 	if err != nil {
@@ -147,8 +155,13 @@ func explainCommitError(err error, retry coordinator.RetryState) error {
 	if !isTransient || errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return err
 	}
-	if len(retry.QueueKey) > maxMetadataKeySize {
-		retry.QueueKey, retry.IsShared = nil, false
-	}
+	tokenSize := 0
+	retry.Queues = slices.DeleteFunc(retry.Queues, func(queue coordinator.RetryQueue) bool {
+		if len(queue.Key) > maxMetadataKeySize {
+			return true
+		}
+		tokenSize += len(encodeAttemptSegment(attemptHeader{}, queue.Key))
+		return tokenSize > maxRetryTokenSize
+	})
 	return &retryError{fmt.Errorf("%w; %w", err, errRestart), attemptState{retry: retry}.encode()}
 }

@@ -82,7 +82,7 @@ func TestOutcomeIsAvailableAfterLostReply(t *testing.T) {
 	}))
 	defer proxy.Close()
 	keys, mutations := newAdds("counter", 5)
-	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, LockTtlMs: 10_000, Mutations: mutations}
+	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: mutations}
 	require.Equal(t, api.State_PENDING, h.getState(request.Txn))
 	_, err := api.NewGatewayClient(proxy.Client(), proxy.URL).Commit(t.Context(), request)
 	requireCode(t, connect.CodeUnavailable, err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -11,7 +12,10 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-const attemptSeparator = "~"
+const (
+	attemptSeparator = "~"
+	segmentSeparator = "."
+)
 
 // txnHandle is the content of a txn field: the state that the Go client keeps in memory for an attempt.
 type txnHandle struct {
@@ -25,7 +29,7 @@ type attemptState struct {
 	isWriteOnly bool // The ID is a next_txn. See coordinator.Options.HasOldStartTS.
 }
 
-// attemptHeader is the part of an encoded attemptState that has a fixed size.
+// attemptHeader is the part of a segment of an encoded attemptState that has a fixed size.
 type attemptHeader struct {
 	Ticket                keyspace.Timestamp
 	Attempt               uint8
@@ -61,23 +65,41 @@ func (h txnHandle) checkSnapshot() error {
 	return nil
 }
 
+// encode returns one segment per retry queue, and at least one.
 func (s attemptState) encode() string {
-	header := attemptHeader{s.retry.Ticket, uint8(min(s.retry.Attempt, math.MaxUint8)), s.retry.IsShared, s.isWriteOnly}
-	payload, _ := binary.Append(nil, binary.LittleEndian, header) // It fails only for a type without a fixed size.
-	return base64.RawURLEncoding.EncodeToString(attemptFormat.encode(append(payload, s.retry.QueueKey...)))
+	header := attemptHeader{Ticket: s.retry.Ticket, Attempt: uint8(min(s.retry.Attempt, math.MaxUint8)), IsWriteOnly: s.isWriteOnly}
+	if len(s.retry.Queues) == 0 {
+		return encodeAttemptSegment(header, nil)
+	}
+	var segments []string
+	for _, queue := range s.retry.Queues {
+		header.IsShared = queue.IsShared
+		segments = append(segments, encodeAttemptSegment(header, queue.Key))
+	}
+	return strings.Join(segments, segmentSeparator)
 }
 
-func decodeAttemptState(fieldName, text string) (attemptState, error) {
-	token, textErr := base64.RawURLEncoding.Strict().DecodeString(text)
-	payload, ok := attemptFormat.decode(token)
-	var header attemptHeader
-	size, headerErr := binary.Decode(payload, binary.LittleEndian, &header)
-	if textErr != nil || !ok || headerErr != nil {
-		return attemptState{}, newArgumentError("%s is damaged or not one that the gateway returned", fieldName)
+func encodeAttemptSegment(header attemptHeader, queueKey []byte) string {
+	payload, _ := binary.Append(nil, binary.LittleEndian, header) // It fails only for a type without a fixed size.
+	return base64.RawURLEncoding.EncodeToString(attemptFormat.encode(append(payload, queueKey...)))
+}
+
+func decodeAttemptState(fieldName, text string) (state attemptState, err error) {
+	var previousKey []byte
+	for segment := range strings.SplitSeq(text, segmentSeparator) {
+		token, textErr := base64.RawURLEncoding.Strict().DecodeString(segment)
+		payload, ok := attemptFormat.decode(token)
+		var header attemptHeader
+		size, headerErr := binary.Decode(payload, binary.LittleEndian, &header)
+		key := payload[size:]
+		isOrdered := previousKey == nil || bytes.Compare(previousKey, key) < 0
+		if textErr != nil || !ok || headerErr != nil || !isOrdered {
+			return attemptState{}, newArgumentError("%s is damaged or not one that the gateway returned", fieldName)
+		}
+		state.retry.Attempt, state.retry.Ticket, state.isWriteOnly = int(header.Attempt), header.Ticket, header.IsWriteOnly
+		if previousKey = key; len(key) > 0 {
+			state.retry.Queues = append(state.retry.Queues, coordinator.RetryQueue{Key: key, IsShared: header.IsShared})
+		}
 	}
-	retry := coordinator.RetryState{Attempt: int(header.Attempt), Ticket: header.Ticket, IsShared: header.IsShared}
-	if len(payload) > size {
-		retry.QueueKey = payload[size:]
-	}
-	return attemptState{retry, header.IsWriteOnly}, nil
+	return state, nil
 }

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/gateway"
@@ -35,24 +33,12 @@ func startHarness(t *testing.T) *harness {
 	protocols.SetUnencryptedHTTP2(true)
 	http2Client := &http.Client{Transport: &http.Transport{Protocols: &protocols}}
 	h := &harness{t: t, endpoints: cluster.Endpoints()}
-	longTTL := connect.WithInterceptors(connect.UnaryInterceptorFunc(setLongLockTTL))
 	h.nodes = []api.GatewayClient{
-		api.NewGatewayClient(http2Client, "http://"+h.endpoints[0], longTTL, connect.WithGRPC()),
-		api.NewGatewayClient(http.DefaultClient, "http://"+h.endpoints[1], longTTL, connect.WithProtoJSON()),
-		api.NewGatewayClient(http2Client, "http://"+h.endpoints[2], longTTL, connect.WithGRPC()),
+		api.NewGatewayClient(http2Client, "http://"+h.endpoints[0], connect.WithGRPC()),
+		api.NewGatewayClient(http.DefaultClient, "http://"+h.endpoints[1], connect.WithProtoJSON()),
+		api.NewGatewayClient(http2Client, "http://"+h.endpoints[2], connect.WithGRPC()),
 	}
 	return h
-}
-
-// setLongLockTTL keeps a stall of the machine from aborting a Commit.
-func setLongLockTTL(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if commit, ok := request.(*connect.Request[api.CommitRequest]); ok {
-			commit.Msg = proto.CloneOf(commit.Msg) // Concurrent calls share it.
-			commit.Msg.LockTtlMs = 10_000
-		}
-		return next(ctx, request)
-	}
 }
 
 func (h *harness) begin() string {

@@ -10,7 +10,7 @@ import (
 func TestNullConditionIsRefused(t *testing.T) {
 	h := startHarness(t)
 	commit := func(mutation string) string {
-		return h.post("Commit", fmt.Sprintf(`{"txn": %q, "noReads": true, "lockTtlMs": 10000, "mutations": [{"key": "other", "put": "null"}, %s]}`, h.begin(), mutation))
+		return h.post("Commit", fmt.Sprintf(`{"txn": %q, "noReads": true, "mutations": [{"key": "other", "put": "null"}, %s]}`, h.begin(), mutation))
 	}
 	for _, field := range []string{"expected", "expectedBytes", "expected_bytes", "expectAbsent", "expect_absent", `\u0065xpected`} {
 		response := commit(fmt.Sprintf(`{"key": "lease", "put": "holder", "%s": null}`, field))

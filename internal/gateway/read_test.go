@@ -17,7 +17,7 @@ import (
 func TestJSONFormats(t *testing.T) {
 	h := startHarness(t)
 	txn := getField(t, h.post("Begin", `{"primary": "text"}`), "txn")
-	outcome := h.post("Commit", `{"txn": `+txn+`, "noReads": true, "lockTtlMs": 10000, "mutations": [
+	outcome := h.post("Commit", `{"txn": `+txn+`, "noReads": true, "mutations": [
 		{"key": "text", "put": "grüß"}, {"key": "empty", "put": ""}, {"keyBytes": "/w==", "putBytes": "/v8="},
 		{"key": "count", "add": -3}, {"key": "gone", "put": "x"}, {"key": "gone", "delete": true}]}`)
 	require.Equal(t, `"COMMITTED"`, getField(t, outcome, "state"), outcome)

@@ -4,11 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 )
+
+// maxTurnDuration replaces a duration that no node can measure. A turn may last twice as long, like a snapshot.
+const maxTurnDuration = 5 * time.Second
 
 // service implements api.GatewayHandler. Its errors pass through convertError.
 type service struct{ *Gateway }
@@ -34,7 +38,7 @@ func (s service) createQueuedState(ctx context.Context, key []byte) (coordinator
 		return coordinator.RetryState{}, newArgumentError("wait_for_turn is set without primary")
 	}
 	first, err := s.createHandle(ctx, key, attemptState{})
-	return coordinator.RetryState{Attempt: 1, Ticket: first.id.StartTS, QueueKey: key}, err
+	return coordinator.RetryState{Attempt: 1, Ticket: first.id.StartTS, Queues: []coordinator.RetryQueue{{Key: key}}}, err
 }
 
 // createHandle takes a start timestamp, once state allows. A nil primary selects a key on a random shard.
@@ -46,6 +50,7 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if primary == nil {
 		primary = binary.BigEndian.AppendUint32(nil, rand.Uint32())
 	}
+	state.retry.TurnDuration = maxTurnDuration
 	txn, err := cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
 	if err != nil {
 		return txnHandle{}, err

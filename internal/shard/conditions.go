@@ -19,6 +19,9 @@ import (
 func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) bool {
 	keys := appendConditionKeys(make([][]byte, 0, 4), prewrite)
 	if l.intents.coversKeys(math.MaxUint64, keys...) {
+		for _, key := range keys {
+			l.intents.conditionKeys[aliasKey(key)] = true
+		}
 		l.waitForIntents(r)
 		return false
 	}

@@ -307,9 +307,12 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "heartbeat":
 		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":
-		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared")}}
+		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{
+			Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared"), Open: a.data.HasArg("open"), TimeoutMs: uint32(a.getNumber("timeout")),
+			Attempt: uint32(a.getNumber("attempt")),
+		}}
 	case "release-turn":
-		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS}}
+		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS, Attempt: uint32(a.getNumber("attempt"))}}
 	case "watch":
 		request.Body = &wire.Request_Watch{Watch: a.buildWatchRequest()}
 	case "release-reservations":

@@ -31,6 +31,7 @@ type leader struct {
 	oracle       oracleSync
 	intents      intentTable
 	turns        turnTable
+	openTurns    openTurnTable
 	reservations reservationTable
 	watches      watchTable
 	contention   contentionSummary
@@ -48,11 +49,12 @@ type leader struct {
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
 	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable()}
+	l.openTurns.byKeyHash, l.intents.conditionKeys = map[uint64]*openTurn{}, map[string]bool{}
 	s.leader = l
 	for _, txn := range s.locks.txns {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
 		l.trackTxn(txn, txn.prewrite.StartTs+1)
-		txn.nextCheckAt = 0 // Its Finalize may have gone to the earlier leader.
+		txn.nextCheckAt, txn.statusDueAt = 0, 0 // Its Finalize may have gone to the earlier leader.
 	}
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.

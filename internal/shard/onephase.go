@@ -17,6 +17,9 @@ const maxIntentCount = 128
 type intentTable struct {
 	commands []*wire.ShardCommand // In log order, which is also the order of their timestamps.
 	waiters  []request
+	// conditionKeys holds the keys of the conditions in waiters. Later one-phase prewrites of these keys wait
+	// behind them, because their intents would extend that wait without a bound.
+	conditionKeys map[string]bool
 }
 
 // planOnePhase makes command commit when it is applied, if its coordinator allows that and the
@@ -47,10 +50,16 @@ func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp
 
 func (l *leader) removeOldestIntent() {
 	l.intents.commands = slices.Delete(l.intents.commands, 0, 1)
+	clear(l.intents.conditionKeys)
 	l.wake(&l.intents.waiters)
 }
 
 func (l *leader) waitForIntents(r request) { l.park(&l.intents.waiters, len(l.intents.waiters), r) }
+
+// delaysCondition reports whether prewrite writes one of conditionKeys.
+func (t *intentTable) delaysCondition(prewrite *wire.PrewriteRequest) bool {
+	return len(t.conditionKeys) > 0 && slices.ContainsFunc(prewrite.Mutations, func(m *wire.Mutation) bool { return t.conditionKeys[aliasKey(m.Key)] })
+}
 
 // coversRange reports whether an intent may write a key in [start, end) at or below ts.
 func (t *intentTable) coversRange(ts keyspace.Timestamp, start, end []byte) bool {

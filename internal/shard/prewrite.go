@@ -42,7 +42,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
-		if _, hasTurn := l.turns.Get(aliasKey(mutation.Key)); hasTurn && prewrite.TurnTicket == 0 {
+		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(prewrite) {
 			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))
 			return
 		}
@@ -60,6 +60,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		}
 	}
 	if l.startPrewritePreload(r, prewrite) {
+		return
+	}
+	if prewrite.OnePhase && l.intents.delaysCondition(prewrite) {
+		l.waitForIntents(r)
 		return
 	}
 	conditions := prewrite.Conditions

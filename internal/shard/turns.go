@@ -9,36 +9,60 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
-
-// turnTimeout ends a turn whose holder has not released it.
-const turnTimeout = 100 * time.Millisecond
 
 // turnQueue serializes the retries of one contended key, oldest first. While it exists,
 // prewrites without a turn fail into it. It is advisory: a lost queue costs conflicts.
 type turnQueue struct {
 	holder    uint64
+	attempt   uint32 // Of the holder.
 	expiresAt time.Duration
 	waiters   []request // Invariant: in ascending order of ticket.
+	// open is nil unless the current turn is an open one, and nextOpen unless the next is.
+	open, nextOpen *openTurn
 }
 
 // turnTable holds the keys whose turn is taken.
 type turnTable = btree.Map[string, *turnQueue]
 
+// admits reports whether prewrite may write the key of q. A ticket that is older than the holder's
+// passes, so the oldest transaction is refused by no queue and overtaken in none.
+func (q *turnQueue) admits(prewrite *wire.PrewriteRequest) bool {
+	if q.open != nil {
+		return usesOpenTurn(prewrite)
+	}
+	return prewrite.TurnTicket != 0 && prewrite.TurnTicket <= q.holder
+}
+
+func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
+	return slices.BinarySearchFunc(q.waiters, ticket, func(waiting request, ticket uint64) int {
+		return cmp.Compare(waiting.Request.GetAcquireTurn().Ticket, ticket)
+	})
+}
+
 func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
 	queue, exists := l.turns.Get(aliasKey(acquire.Key))
+	if exists && !acquire.Open && queue.nextOpen.isRequestedBy(acquire.Ticket) {
+		queue.nextOpen = nil
+	}
 	switch {
+	case acquire.Open:
+		l.requestOpenTurn(acquire)
+		r.Reply(new(wire.Response))
 	case !exists && !acquire.Shared:
-		queue = new(turnQueue)
-		l.turns.Set(string(acquire.Key), queue)
-		l.grantTurn(queue, r)
+		l.grantTurn(l.createTurnQueue(acquire.Key), r)
+	case exists && queue.open.isRequestedBy(acquire.Ticket):
+		// The rerun has a ticket after all.
+		queue.open.isUsed = true
+		l.replaceTurn(queue, r)
+	case exists && queue.holder == acquire.Ticket && queue.attempt < acquire.Attempt:
+		// The release of the previous attempt is late or lost.
+		l.replaceTurn(queue, r)
 	case !exists, queue.holder == acquire.Ticket:
 		r.Reply(new(wire.Response))
 	default:
-		index, isRepeat := slices.BinarySearchFunc(queue.waiters, acquire.Ticket, func(waiting request, ticket uint64) int {
-			return cmp.Compare(waiting.Request.GetAcquireTurn().Ticket, ticket)
-		})
-		if isRepeat {
+		if index, isRepeat := queue.findWaiter(acquire.Ticket); isRepeat {
 			queue.waiters[index] = r
 		} else {
 			l.contention.record(acquire.Key, l.config.Loop.Now())
@@ -47,23 +71,54 @@ func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) 
 	}
 }
 
+// replaceTurn ends the current turn, and serves r ahead of the waiters.
+func (l *leader) replaceTurn(queue *turnQueue, r request) {
+	queue.waiters, queue.nextOpen = slices.Insert(queue.waiters, 0, r), nil
+	l.waiterCount++
+	l.endTurn(aliasKey(r.Request.GetAcquireTurn().Key), queue)
+}
+
+func (l *leader) createTurnQueue(key []byte) *turnQueue {
+	queue := new(turnQueue)
+	l.turns.Set(string(key), queue)
+	l.scheduleSweep()
+	return queue
+}
+
 func (l *leader) grantTurn(queue *turnQueue, r request) {
 	l.counters.Turns++
-	queue.holder, queue.expiresAt = r.Request.GetAcquireTurn().Ticket, l.config.Loop.Now()+turnTimeout
-	l.scheduleSweep()
+	acquire := r.Request.GetAcquireTurn()
+	timeout := min(max(time.Duration(acquire.TimeoutMs)*time.Millisecond, rpc.MinTurnTimeout), keyspace.MaxLockTTL)
+	queue.holder, queue.attempt, queue.expiresAt = acquire.Ticket, acquire.Attempt, l.config.Loop.Now()+timeout
 	r.Reply(new(wire.Response))
 }
 
 func (l *leader) handleReleaseTurn(r request, release *wire.ReleaseTurnRequest) {
-	if queue, exists := l.turns.Get(aliasKey(release.Key)); exists && queue.holder == release.Ticket {
-		l.endTurn(aliasKey(release.Key), queue)
+	if queue, exists := l.turns.Get(aliasKey(release.Key)); exists {
+		index, isWaiting := queue.findWaiter(release.Ticket)
+		if isWaiting && queue.waiters[index].Request.GetAcquireTurn().Attempt <= release.Attempt {
+			// The response ends the call in a delegate, which would otherwise repeat it.
+			queue.waiters[index].Fail(newConflictError(release.Ticket, release.Key, "has a retry queue that the transaction has left"))
+			queue.waiters = slices.Delete(queue.waiters, index, index+1)
+			l.waiterCount--
+		} else if queue.open == nil && queue.holder == release.Ticket && queue.attempt <= release.Attempt {
+			l.endTurn(aliasKey(release.Key), queue)
+		}
 	}
 	r.Reply(new(wire.Response))
 }
 
-// endTurn grants turns to the waiters up to and including the first exclusive one. Shared waiters take no
-// turn, or a single conflict on a busy counter would serialize all later adds.
+// endTurn starts a requested open turn, or grants turns to the waiters up to and including the first exclusive
+// one. Shared waiters take no turn, or a single conflict on a busy counter would serialize all later adds.
 func (l *leader) endTurn(key string, queue *turnQueue) {
+	if queue.open != nil {
+		queue.open.recordEnd(l.config.Loop.Now())
+		queue.open = nil
+	}
+	if queue.nextOpen != nil {
+		l.startOpenTurn(queue)
+		return
+	}
 	for len(queue.waiters) > 0 {
 		next := queue.waiters[0]
 		queue.waiters[0], queue.waiters = request{}, queue.waiters[1:]

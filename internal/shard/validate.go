@@ -29,6 +29,9 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 		l.waitForIntents(r)
 		return
 	}
+	for _, key := range validate.Keys {
+		l.markOpenTurnUsed(key)
+	}
 	l.validateRanges(r, validate.Ranges)
 }
 

@@ -18,7 +18,7 @@ func (f fixture) expectCode(nodeIndex int, method string, request object, expect
 }
 
 func (f fixture) buildCommitRequest(mutations ...object) object {
-	return object{"txn": f.expectCode(0, "Begin", object{}, "").Txn, "noReads": true, "lockTtlMs": 2000, "mutations": mutations}
+	return object{"txn": f.expectCode(0, "Begin", object{}, "").Txn, "noReads": true, "mutations": mutations}
 }
 
 func testGatewayErrors(f fixture) {
@@ -46,9 +46,9 @@ func testGatewayRetries(f fixture) {
 		f.commit(operation{Kind: deleteKind, Key: "retry/n"})
 		id := f.expectCode(0, "Begin", object{"primary": primary}, "").Txn
 		for nodeIndex := range 3 {
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "lockTtlMs": 2000, "mutations": []object{{"key": "retry/n", "add": 1}}}, "")
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "lockTtlMs": 2000, "mutations": []object{{"key": "retry/n", "add": 2}}}, "already_exists")
-			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "lockTtlMs": 2000, "mutations": []object{{"key": "retry/other", "put": ""}}}, "already_exists")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/n", "add": 1}}}, "")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/n", "add": 2}}}, "already_exists")
+			f.expectCode(nodeIndex, "Commit", object{"txn": id, "noReads": true, "mutations": []object{{"key": "retry/other", "put": ""}}}, "already_exists")
 			f.expectCode(nodeIndex, "Abort", object{"txn": id}, "failed_precondition")
 		}
 		f.expectValue("retry/n", encodeInteger(1))

@@ -30,7 +30,7 @@ func TestGatewayRequiresCertificateUnderMutualTLS(t *testing.T) {
 
 	begun, err := newClient(0, tlsConfig, false, connect.WithProtoJSON()).Begin(newContext(t), &gateway.BeginRequest{})
 	require.NoError(t, err)
-	commit := &gateway.CommitRequest{Txn: begun.Txn, NoReads: true, LockTtlMs: 2000, Mutations: []*gateway.Mutation{{Key: "key", Operation: &gateway.Mutation_Put{Put: "value"}}}}
+	commit := &gateway.CommitRequest{Txn: begun.Txn, NoReads: true, Mutations: []*gateway.Mutation{{Key: "key", Operation: &gateway.Mutation_Put{Put: "value"}}}}
 	_, err = newClient(1, &tls.Config{RootCAs: tlsConfig.RootCAs}, false, connect.WithProtoJSON()).Commit(newContext(t), commit)
 	require.Error(t, err)
 	run.cli.requireFailure(exitNotFound, "key", "get", "key", "--cert-dir", directory)

@@ -1,0 +1,6 @@
+package rpc
+
+import "time"
+
+// MinTurnTimeout is the shortest time after which a leader ends a turn whose holder has not released it.
+const MinTurnTimeout = 100 * time.Millisecond

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+const contentionRoundTrip = time.Millisecond
+
+func startContentionCluster(t *testing.T) *simulation {
+	s := newSimulation(1, nil)
+	s.settings = settings{
+		nodeCount: 3, shardCount: 8, loopCount: 1, memoryLimit: 64 << 20,
+		versionRetention: time.Minute, outcomeRetention: time.Hour, reportInterval: time.Second, replaceAfter: time.Hour,
+	}
+	s.network.minLatency, s.network.latency = contentionRoundTrip/4, contentionRoundTrip/2
+	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
+	require.NoError(t, s.createCluster())
+	require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
+	return s
+}
+
+// contender repeats one kind of call, with the steps of package client.
+type contender struct {
+	*client
+	keys [][]byte
+	// write buffers the mutation of one key. Nil selects a read followed by a put.
+	write        func(txn *coordinator.Txn, key []byte) error
+	functionTime time.Duration
+	timeout      time.Duration // 0 means none.
+	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
+	ownRetryDelay time.Duration
+
+	isStopped                               bool
+	attemptCount, commitCount, failureCount int
+}
+
+// contenderCall is one call of Update, or one retry loop.
+type contenderCall struct {
+	*contender
+	cancel  func() // Cancels the current step.
+	isEnded bool
+}
+
+func makeCounterKeys(count int) (keys [][]byte) {
+	for index := range count {
+		keys = append(keys, fmt.Append(nil, "hot/", index))
+	}
+	return keys
+}
+
+func (c *contender) startWorkers(workerCount int) *contender {
+	for range workerCount {
+		c.After(drawDuration(c.Rand(), 100*time.Millisecond), c.startCall)
+	}
+	return c
+}
+
+func (c *contender) startCall() {
+	if c.isStopped {
+		return
+	}
+	call := &contenderCall{contender: c}
+	if c.timeout > 0 {
+		c.After(c.timeout, func() {
+			if !call.isEnded {
+				call.cancel()
+				call.endCall(errCancelled)
+			}
+		})
+	}
+	if c.ownRetryDelay > 0 {
+		call.beginAttempt(func(done func(error)) *coordinator.Txn { return c.coordinator.Begin(coordinator.Options{}, done) })
+		return
+	}
+	txn, err := c.coordinator.BeginLazily(coordinator.Options{UsesRetry: true, Timeout: c.timeout})
+	mustSucceed(err)
+	call.runBody(txn, c.keys)
+}
+
+func (c *contenderCall) beginAttempt(begin func(done func(error)) *coordinator.Txn) {
+	var txn *coordinator.Txn
+	txn = begin(c.continueWith(&txn, func() { c.runBody(txn, c.keys) }))
+	c.cancel = txn.CancelBegin
+}
+
+// continueWith returns the callback of a step of *txn.
+func (c *contenderCall) continueWith(txn **coordinator.Txn, nextStep func()) func(error) {
+	return func(err error) {
+		c.Post(func() {
+			switch {
+			case c.isEnded:
+			case err != nil:
+				c.handleFailure(*txn, err)
+			default:
+				nextStep()
+			}
+		})
+	}
+}
+
+func (c *contenderCall) runBody(txn *coordinator.Txn, keys [][]byte) {
+	c.cancel = func() { txn.Discard(errCancelled) }
+	switch {
+	case len(keys) == 0:
+		c.After(c.functionTime, func() {
+			if !c.isEnded {
+				c.attemptCount++
+				task := txn.Commit(c.continueWith(&txn, func() { c.endCall(nil) }))
+				c.cancel = func() { task.Cancel(errCancelled) }
+			}
+		})
+	case c.write != nil:
+		mustSucceed(c.write(txn, keys[0]))
+		c.runBody(txn, keys[1:])
+	default:
+		read, err := txn.NewRead(keys[:1])
+		mustSucceed(err)
+		read.Fetch(c.continueWith(&txn, func() {
+			values, err := read.TakeValues()
+			mustSucceed(err)
+			count := binary.LittleEndian.Uint64(append(values[0], make([]byte, 8)...))
+			mustSucceed(txn.Put(keys[0], binary.LittleEndian.AppendUint64(nil, count+1)))
+			c.runBody(txn, keys[1:])
+		}))
+	}
+}
+
+func (c *contenderCall) handleFailure(txn *coordinator.Txn, err error) {
+	switch txn.Discard(err); {
+	case !txn.IsRetryable():
+		c.endCall(err)
+	case c.ownRetryDelay > 0:
+		c.After(c.ownRetryDelay, c.startCall)
+	default:
+		c.beginAttempt(txn.Retry)
+	}
+}
+
+func (c *contenderCall) endCall(err error) {
+	if c.isEnded = true; err == nil || errors.Is(err, coordinator.ErrConditionFailed) {
+		c.commitCount++
+	} else {
+		c.failureCount++
+	}
+	c.After(time.Microsecond, c.startCall)
+}
+
+// measureRate returns the commits per second during the next two seconds.
+func (c *contender) measureRate() int {
+	before := c.commitCount
+	c.sim.scheduler.Advance(2 * time.Second)
+	return (c.commitCount - before) / 2
+}
+
+func TestContendedKeyKeepsCommittingWhileCallsTimeOut(t *testing.T) {
+	for name, nodeCount := range map[string]int{"direct": neverDelegate, "delegated": alwaysDelegate} {
+		for _, timeout := range []time.Duration{100 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(name, "/", timeout), func(t *testing.T) {
+				t.Parallel()
+				s, keys := startContentionCluster(t), makeCounterKeys(1)
+				few := (&contender{client: s.startClientWithShare(nodeCount), keys: keys}).startWorkers(4)
+				capacity := few.measureRate()
+				few.isStopped = true
+
+				many := (&contender{client: few.client, keys: keys, timeout: timeout}).startWorkers(2 * capacity * int(timeout) / int(time.Second))
+				s.scheduler.Advance(2 * time.Second)
+				require.Greater(t, many.measureRate(), capacity*2/3)
+				require.NotZero(t, many.failureCount)
+
+				many.isStopped = true
+				s.scheduler.Advance(timeout)
+				single := &contender{client: s.startClientWithShare(nodeCount), keys: keys}
+				single.startCall()
+				s.scheduler.Advance(50 * contentionRoundTrip)
+				require.NotZero(t, single.commitCount)
+			})
+		}
+	}
+}
+
+func TestNoContenderStarves(t *testing.T) {
+	addOne := func(txn *coordinator.Txn, key []byte) error { return txn.Add(key, 1) }
+	putIfAbsent := func(txn *coordinator.Txn, key []byte) error { return txn.PutIf(key, make([]byte, 8), nil) }
+	for name, test := range map[string]struct {
+		contender
+		keyCount, workersPerKey int
+		workerWrite             func(*coordinator.Txn, []byte) error
+	}{
+		"Update of 8 keys":        {contender{}, 8, 2, nil},
+		"slow Update":             {contender{functionTime: 300 * time.Millisecond}, 1, 2, nil},
+		"very slow Update":        {contender{functionTime: 2500 * time.Millisecond}, 1, 2, nil},
+		"slow Update of 3 keys":   {contender{functionTime: 150 * time.Millisecond}, 3, 2, nil},
+		"Update beside adds":      {contender{functionTime: 20 * time.Millisecond}, 1, 8, addOne},
+		"Begin":                   {contender{ownRetryDelay: 10 * time.Millisecond}, 1, 4, nil},
+		"Begin beside one worker": {contender{ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Millisecond}, 1, 1, nil},
+		"Begin with a long delay": {contender{ownRetryDelay: 500 * time.Millisecond}, 1, 4, nil},
+		"slow Begin":              {contender{ownRetryDelay: 10 * time.Millisecond, functionTime: 300 * time.Millisecond}, 1, 4, nil},
+		"Begin of 8 keys":         {contender{ownRetryDelay: 10 * time.Millisecond}, 8, 2, nil},
+		"condition beside adds":   {contender{write: putIfAbsent}, 1, 16, addOne},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, keys := startContentionCluster(t), makeCounterKeys(test.keyCount)
+			workerClient := s.startClientWithShare(neverDelegate)
+			for _, key := range keys {
+				(&contender{client: workerClient, keys: [][]byte{key}, write: test.workerWrite}).startWorkers(test.workersPerKey)
+			}
+			s.scheduler.Advance(300 * time.Millisecond)
+			c := &test.contender
+			c.client, c.keys = s.startClientWithShare(neverDelegate), keys
+			c.startCall()
+			for deadline := s.scheduler.Now() + 5*time.Second + 30*(c.functionTime+c.ownRetryDelay); c.commitCount < 3; {
+				require.Less(t, s.scheduler.Now(), deadline, "%d commits in %d attempts", c.commitCount, c.attemptCount)
+				s.scheduler.Advance(10 * time.Millisecond)
+			}
+			t.Logf("%d commits in %d attempts", c.commitCount, c.attemptCount)
+			if c.ownRetryDelay == 0 {
+				require.LessOrEqual(t, c.attemptCount, 10*c.commitCount)
+			}
+		})
+	}
+}
+
+func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
+	measureRate := func(write func(*coordinator.Txn, []byte) error) int {
+		s := startContentionCluster(t)
+		workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), write: write}).startWorkers(200)
+		s.scheduler.Advance(time.Second)
+		return workers.measureRate()
+	}
+	blindRate, readRate := measureRate(func(txn *coordinator.Txn, key []byte) error { return txn.Put(key, nil) }), measureRate(nil)
+	t.Logf("%d blind commits per second, and %d with a read", blindRate, readRate)
+	require.GreaterOrEqual(t, blindRate, readRate)
+}
