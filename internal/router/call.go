@@ -31,6 +31,8 @@ type call struct {
 	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
 	resendCount int
 	isInWindow  bool // route.window counts the call.
+
+	hasEnteredWindow bool
 }
 
 // addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.

@@ -12,9 +12,11 @@ func (r *Router) GetWindow(group keyspace.GroupID) *loadcontrol.Window {
 	return r.findRoute(group).window
 }
 
+// enterWindow counts c only at its first dispatch. A leader answers a lock waiter with BLOCKED every rpc.MaxWait,
+// and the repeats of enough waiters would keep the window of an idle shard full.
 func (c *call) enterWindow() {
-	if !c.isInWindow && loadcontrol.IsNewWork(c.request) {
-		c.isInWindow = true
+	if !c.hasEnteredWindow && loadcontrol.IsNewWork(c.request) {
+		c.isInWindow, c.hasEnteredWindow = true, true
 		c.route.window.Enter()
 	}
 }

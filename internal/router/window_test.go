@@ -83,3 +83,21 @@ func TestIdleClientSearchesSlowlyUntilItGetsBusy(t *testing.T) {
 	c.Advance(100 * time.Millisecond)
 	requireSuccess(t, reads...)
 }
+
+func TestRepeatsOfBlockedCallsDoNotFillTheWindow(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(call rpc.Call) {
+		c.After(rpc.MaxWait, func() { call.Fail(&wire.Error{Code: wire.ErrorCode_BLOCKED}) })
+	}
+	const readCount = 1000
+	for range readCount {
+		c.call(newRead(), longTimeout)
+		c.Advance(2 * time.Millisecond)
+	}
+	c.Advance(rpc.MaxWait)
+	for range 1000 {
+		require.Zero(t, c.router.GetWindow(1).GetUsage())
+		c.Advance(time.Millisecond)
+	}
+	require.Greater(t, c.countSent(isRead), 3*readCount)
+}
