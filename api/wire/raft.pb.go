@@ -377,9 +377,11 @@ type RaftMessage struct {
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
 	RepairIndex uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
 	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
-	RecipientLag  FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
+	// In a RAFT_HEARTBEAT: the sender has committed its fence's position, so any later fence is higher.
+	IsFenceCommitted bool `protobuf:"varint,27,opt,name=is_fence_committed,json=isFenceCommitted,proto3" json:"is_fence_committed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -620,6 +622,13 @@ func (x *RaftMessage) GetRecipientLag() FollowerLag {
 		return x.RecipientLag
 	}
 	return FollowerLag_LAG_UNKNOWN
+}
+
+func (x *RaftMessage) GetIsFenceCommitted() bool {
+	if x != nil {
+		return x.IsFenceCommitted
+	}
+	return false
 }
 
 // NodeFence is a log position that a trusted replica on one node must have reached.
@@ -1429,7 +1438,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xbc\b\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xea\b\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1467,7 +1476,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
-	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\"N\n" +
+	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
+	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

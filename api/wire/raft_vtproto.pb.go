@@ -52,6 +52,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
+	r.IsFenceCommitted = m.IsFenceCommitted
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -367,6 +368,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IsFenceCommitted {
+		i--
+		if m.IsFenceCommitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RecipientLag != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecipientLag))
@@ -1395,6 +1408,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.RecipientLag != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientLag))
 	}
+	if m.IsFenceCommitted {
+		n += 3
+	}
 	if m.Probe != nil {
 		l = m.Probe.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2354,6 +2370,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceCommitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceCommitted = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
@@ -5167,6 +5203,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceCommitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceCommitted = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
