@@ -954,8 +954,7 @@ type CommitRequest struct {
 	// As BeginRequest.primary, for the next_txn of the response.
 	NextPrimary      string `protobuf:"bytes,6,opt,name=next_primary,json=nextPrimary,proto3" json:"next_primary,omitempty"`
 	NextPrimaryBytes []byte `protobuf:"bytes,7,opt,name=next_primary_bytes,json=nextPrimaryBytes,proto3" json:"next_primary_bytes,omitempty"`
-	// How long the locks outlast a node that fails during the commit, up to 600,000. The default is 50,
-	// more under load and after a retry_token, and at most 2,000.
+	// How long the locks outlast a node that fails during the commit, up to 600,000. The default is 2,000.
 	LockTtlMs     uint32 `protobuf:"varint,8,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -17,9 +17,10 @@ const (
 	preparedTTL    = 10 * time.Second
 	// latencyFactor is the TTL under load, in round trips of a Commit request.
 	latencyFactor = 8
-	// A large prewrite or validation delays the heartbeats that follow it.
+	// A large prewrite or validation delays the heartbeats that follow it: by its keys on the loops, and by
+	// its bytes in the buffers of the network, which may drain at only 2 Mbit/s.
 	ttlPerKey  = 10 * time.Microsecond
-	ttlPerByte = 100 * time.Nanosecond
+	ttlPerByte = 4 * time.Microsecond
 
 	// heartbeatTick is the resolution of the one timer that all commits share.
 	heartbeatTick = 10 * time.Millisecond
