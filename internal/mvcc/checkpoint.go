@@ -9,12 +9,6 @@ import (
 // maxUnstoredBytes is the amount of unstored data at which a store requests a checkpoint.
 const maxUnstoredBytes = 80 << 20
 
-// getExtraBytes returns the limit of itemWriter.extraBytes for a checkpoint of estimatedSize. It is at least that
-// size, so that a checkpoint that defers most items again still makes progress in proportion to its cost.
-func (s *Store) getExtraBytes(estimatedSize int) int {
-	return max(estimatedSize, int(min(s.budget.limit/8, maxUnstoredBytes)), 1)
-}
-
 // getWritableBytes returns the dirty bytes that a checkpoint should release. The others await a higher safe
 // point, which a full store does not receive: the items with an unreadable base, and, while they are a small
 // part of the budget, those with a base that is far more costly to copy than they are to keep.
@@ -59,6 +53,11 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.budget.checkpointCount.Add(1)
 	s.cleanup.beginCheckpoint(s.safePoint)
 	estimatedSize := s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
+	// extraBytes is at least the dirty bytes, so that a checkpoint that defers most items again makes progress in
+	// proportion to that cost. A large batch reserves minExtraBytes, because its buffer would otherwise double.
+	minExtraBytes := int(min(s.budget.limit/8+1, maxUnstoredBytes))
+	extraBytes := max(s.cache.dirtyBytes, minExtraBytes)
+	estimatedSize += min(minExtraBytes, estimatedSize/4)
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
@@ -69,7 +68,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
 		deferral:         s.planDeferral(s.lastDeferral),
 		segments:         s.cache.freeze(),
-		extraBytes:       s.getExtraBytes(estimatedSize),
+		extraBytes:       extraBytes,
 	}
 	manifest := s.encodeManifest()
 
