@@ -29,6 +29,8 @@ const (
 	// The node was slow recently, or stalls intermittently.
 	HealthCondition_HEALTH_COOLDOWN HealthCondition = 1
 	HealthCondition_HEALTH_SLOW     HealthCondition = 2
+	// The node cannot serve, however fast it is.
+	HealthCondition_HEALTH_BLOCKED HealthCondition = 3
 )
 
 // Enum value maps for HealthCondition.
@@ -37,11 +39,13 @@ var (
 		0: "HEALTH_NORMAL",
 		1: "HEALTH_COOLDOWN",
 		2: "HEALTH_SLOW",
+		3: "HEALTH_BLOCKED",
 	}
 	HealthCondition_value = map[string]int32{
 		"HEALTH_NORMAL":   0,
 		"HEALTH_COOLDOWN": 1,
 		"HEALTH_SLOW":     2,
+		"HEALTH_BLOCKED":  3,
 	}
 )
 
@@ -82,6 +86,12 @@ const (
 	DelayCause_DELAY_DISK DelayCause = 2
 	// Round trips to most peers were slow.
 	DelayCause_DELAY_NETWORK DelayCause = 3
+	// The remaining causes block a node. One of its replicas has made no progress.
+	DelayCause_DELAY_STORAGE DelayCause = 4
+	// Its peers reach the metadata leader, but it does not.
+	DelayCause_DELAY_ORACLE DelayCause = 5
+	// New connections refuse its certificate.
+	DelayCause_DELAY_CERTIFICATE DelayCause = 6
 )
 
 // Enum value maps for DelayCause.
@@ -91,12 +101,18 @@ var (
 		1: "DELAY_CPU",
 		2: "DELAY_DISK",
 		3: "DELAY_NETWORK",
+		4: "DELAY_STORAGE",
+		5: "DELAY_ORACLE",
+		6: "DELAY_CERTIFICATE",
 	}
 	DelayCause_value = map[string]int32{
-		"DELAY_NONE":    0,
-		"DELAY_CPU":     1,
-		"DELAY_DISK":    2,
-		"DELAY_NETWORK": 3,
+		"DELAY_NONE":        0,
+		"DELAY_CPU":         1,
+		"DELAY_DISK":        2,
+		"DELAY_NETWORK":     3,
+		"DELAY_STORAGE":     4,
+		"DELAY_ORACLE":      5,
+		"DELAY_CERTIFICATE": 6,
 	}
 )
 
@@ -131,10 +147,12 @@ func (DelayCause) EnumDescriptor() ([]byte, []int) {
 type NodeHealth struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Condition HealthCondition        `protobuf:"varint,1,opt,name=condition,proto3,enum=primakv.wire.HealthCondition" json:"condition,omitempty"`
-	// These describe the latest time at which the node was slow. They are 0 with HEALTH_NORMAL.
-	Cause         DelayCause `protobuf:"varint,2,opt,name=cause,proto3,enum=primakv.wire.DelayCause" json:"cause,omitempty"`
-	DelayUs       uint64     `protobuf:"varint,3,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
-	PeerDelayUs   uint64     `protobuf:"varint,4,opt,name=peer_delay_us,json=peerDelayUs,proto3" json:"peer_delay_us,omitempty"`
+	// These describe the latest time at which the node was slow or blocked. They are 0 with HEALTH_NORMAL.
+	Cause       DelayCause `protobuf:"varint,2,opt,name=cause,proto3,enum=primakv.wire.DelayCause" json:"cause,omitempty"`
+	DelayUs     uint64     `protobuf:"varint,3,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	PeerDelayUs uint64     `protobuf:"varint,4,opt,name=peer_delay_us,json=peerDelayUs,proto3" json:"peer_delay_us,omitempty"`
+	// Replaces the delays if cause blocks the node.
+	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +215,13 @@ func (x *NodeHealth) GetPeerDelayUs() uint64 {
 	return 0
 }
 
+func (x *NodeHealth) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // HealthProbe measures the round trip between two nodes.
 type HealthProbe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -211,7 +236,9 @@ type HealthProbe struct {
 	// It has synced its log recently.
 	IsWriting bool `protobuf:"varint,6,opt,name=is_writing,json=isWriting,proto3" json:"is_writing,omitempty"`
 	// It leads a group.
-	IsLeading     bool `protobuf:"varint,7,opt,name=is_leading,json=isLeading,proto3" json:"is_leading,omitempty"`
+	IsLeading bool `protobuf:"varint,7,opt,name=is_leading,json=isLeading,proto3" json:"is_leading,omitempty"`
+	// The metadata leader does not answer it.
+	LacksOracle   bool `protobuf:"varint,8,opt,name=lacks_oracle,json=lacksOracle,proto3" json:"lacks_oracle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,17 +322,25 @@ func (x *HealthProbe) GetIsLeading() bool {
 	return false
 }
 
+func (x *HealthProbe) GetLacksOracle() bool {
+	if x != nil {
+		return x.LacksOracle
+	}
+	return false
+}
+
 var File_wire_health_proto protoreflect.FileDescriptor
 
 const file_wire_health_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/health.proto\x12\fprimakv.wire\"\xb8\x01\n" +
+	"\x11wire/health.proto\x12\fprimakv.wire\"\xd0\x01\n" +
 	"\n" +
 	"NodeHealth\x12;\n" +
 	"\tcondition\x18\x01 \x01(\x0e2\x1d.primakv.wire.HealthConditionR\tcondition\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
-	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\"\x84\x02\n" +
+	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xa7\x02\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -317,11 +352,13 @@ const file_wire_health_proto_rawDesc = "" +
 	"\n" +
 	"is_writing\x18\x06 \x01(\bR\tisWriting\x12\x1d\n" +
 	"\n" +
-	"is_leading\x18\a \x01(\bR\tisLeading*J\n" +
+	"is_leading\x18\a \x01(\bR\tisLeading\x12!\n" +
+	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle*^\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +
-	"\vHEALTH_SLOW\x10\x02*N\n" +
+	"\vHEALTH_SLOW\x10\x02\x12\x12\n" +
+	"\x0eHEALTH_BLOCKED\x10\x03*\x8a\x01\n" +
 	"\n" +
 	"DelayCause\x12\x0e\n" +
 	"\n" +
@@ -329,7 +366,10 @@ const file_wire_health_proto_rawDesc = "" +
 	"\tDELAY_CPU\x10\x01\x12\x0e\n" +
 	"\n" +
 	"DELAY_DISK\x10\x02\x12\x11\n" +
-	"\rDELAY_NETWORK\x10\x03B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\rDELAY_NETWORK\x10\x03\x12\x11\n" +
+	"\rDELAY_STORAGE\x10\x04\x12\x10\n" +
+	"\fDELAY_ORACLE\x10\x05\x12\x15\n" +
+	"\x11DELAY_CERTIFICATE\x10\x06B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_health_proto_rawDescOnce sync.Once

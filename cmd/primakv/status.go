@@ -16,7 +16,9 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // maxStatusRows keeps each section of the status of a large cluster within a screen.
@@ -72,7 +74,18 @@ func checkAvailability(status *wire.ClusterStatus) error {
 	if servingCount := countFunc(status.Shards, hasLeader); servingCount < len(status.Shards) {
 		return fmt.Errorf("%d of %d shards have no leader: %w", len(status.Shards)-servingCount, len(status.Shards), primakv.ErrUnavailable)
 	}
+	for _, group := range clusterstatus.ListGroups(status) {
+		if hasBlockedLeader(status, group) {
+			return fmt.Errorf("the leader of %s is blocked: %w", clusterstatus.NameGroups([]keyspace.GroupID{group.Group}), primakv.ErrUnavailable)
+		}
+	}
 	return nil
+}
+
+func hasBlockedLeader(status *wire.ClusterStatus, group *wire.GroupStatus) bool {
+	return slices.ContainsFunc(status.Nodes, func(node *wire.NodeStatus) bool {
+		return node.Id == group.LeaderNodeId && health.IsBlocked(node.Health)
+	})
 }
 
 func hasLeader(group *wire.GroupStatus) bool { return group.GetLeaderNodeId() != 0 }
@@ -120,10 +133,11 @@ func writeSummary(table io.Writer, status *wire.ClusterStatus) {
 	if lockCount > 0 {
 		locks += fmt.Sprintf(", the oldest for %v", time.Duration(oldestLockAgeMs)*time.Millisecond)
 	}
+	isServing := func(shard *wire.GroupStatus) bool { return hasLeader(shard) && !hasBlockedLeader(status, shard) }
 	fmt.Fprintf(table, "cluster:\t%s is %s\n", status.ClusterId, health)
 	fmt.Fprintf(table, "nodes:\t%d of %d live\n", countFunc(status.Nodes, (*wire.NodeStatus).GetLive), len(status.Nodes))
 	fmt.Fprintf(table, "shards:\t%d of %d serving, %d fully replicated\n",
-		countFunc(status.Shards, hasLeader), len(status.Shards), countFunc(status.Shards, (*wire.GroupStatus).GetReady))
+		countFunc(status.Shards, isServing), len(status.Shards), countFunc(status.Shards, (*wire.GroupStatus).GetReady))
 	fmt.Fprintf(table, "metadata:\t%s\n", metadata)
 	fmt.Fprintf(table, "locks:\t%s\n", locks)
 }
@@ -154,7 +168,9 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	if node.Live {
 		state = "live"
 	}
-	if cause := health.GetCauseName(node.Health.GetCause()); cause != "" {
+	if cause := health.GetCauseName(node.Health.GetCause()); node.Health.GetDetail() != "" {
+		state += ", blocked " + cause
+	} else if cause != "" {
 		state += ", slow " + cause
 	}
 	if node.State == wire.NodeState_DRAINING {

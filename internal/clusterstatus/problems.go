@@ -30,16 +30,24 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 				Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
 				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
 			})
-		} else if node.Health.GetCondition() == wire.HealthCondition_HEALTH_SLOW {
+		} else if node.Health.GetCondition() >= wire.HealthCondition_HEALTH_SLOW {
 			nodeProblems = append(nodeProblems, &wire.Problem{
 				Description: fmt.Sprintf("node %d at %s %s", node.Id, node.Address, health.DescribeHealth(node.Health)),
-				Action:      fmt.Sprintf("faster nodes lead in its place; if this lasts, repair its machine or run `primakv node remove %s`", node.Address),
+				Action:      adviseRepair(node),
 			})
 		}
 	}
 	groups := ListGroups(status)
 	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
 		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain))
+}
+
+func adviseRepair(node *wire.NodeStatus) string {
+	repair := health.GetRepairAction(node.Health.Cause)
+	if health.IsBlocked(node.Health) {
+		return repair + "; meanwhile, other replicas lead in its place if they can"
+	}
+	return fmt.Sprintf("faster nodes lead in its place; if this lasts, %s or run `primakv node remove %s`", repair, node.Address)
 }
 
 // diagnoseGroups returns one problem for each distinct diagnosis that is not zero.

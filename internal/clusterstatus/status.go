@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 )
@@ -27,6 +28,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	for _, report := range reports {
 		if node := placement.FindNode(clusterMap, report.GetNodeId()); node != nil {
 			nodes[node.Id-1].Live, nodes[node.Id-1].Health = true, report.Health
+			status.Ready = status.Ready && !health.IsBlocked(report.Health)
 			addReplicas(groups, node, report)
 		}
 	}

@@ -62,6 +62,7 @@ func (m *Monitor) findReference(s signal, excluded *peer) (reference time.Durati
 			continue
 		}
 		switch rank, peak := getLoadRank(p.report), time.Duration(p.report.PeakDelaysNs[s]); {
+		case s == distance && peak == 0: // The peer has just started, and has no measurement.
 		case rank > highestRank:
 			highestRank, peaks = rank, append(peaks[:0], peak)
 		case rank == highestRank:

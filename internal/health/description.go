@@ -2,22 +2,35 @@ package health
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
 )
 
-// Causes lists the causes that a slow node can report.
-var Causes = []wire.DelayCause{wire.DelayCause_DELAY_CPU, wire.DelayCause_DELAY_DISK, wire.DelayCause_DELAY_NETWORK}
+// Causes lists the causes that a slow or blocked node can report.
+var Causes = slices.Sorted(maps.Keys(causeTexts))
 
-var causeTexts = map[wire.DelayCause]struct{ name, symptom string }{
-	wire.DelayCause_DELAY_CPU:     {"cpu", "its event loops ran late by"},
-	wire.DelayCause_DELAY_DISK:    {"disk", "syncs of its log took"},
-	wire.DelayCause_DELAY_NETWORK: {"network", "round trips to most of its peers took"},
+var causeTexts = map[wire.DelayCause]struct{ name, symptom, repair string }{
+	wire.DelayCause_DELAY_CPU:         {name: "cpu", symptom: "its event loops ran late by", repair: "repair its machine"},
+	wire.DelayCause_DELAY_DISK:        {name: "disk", symptom: "syncs of its log took", repair: "repair its machine"},
+	wire.DelayCause_DELAY_NETWORK:     {name: "network", symptom: "round trips to most of its peers took", repair: "repair its machine"},
+	wire.DelayCause_DELAY_STORAGE:     {name: "storage", repair: "repair its disk"},
+	wire.DelayCause_DELAY_ORACLE:      {name: "oracle", repair: "repair its links to the nodes that hold the metadata"},
+	wire.DelayCause_DELAY_CERTIFICATE: {name: "certificate", repair: "renew node.crt and send the node SIGHUP, or restart it if ca.crt changes too"},
 }
 
-// GetCauseName returns "cpu", "disk" or "network", or "" for any other cause.
+// GetCauseName returns one word for each of Causes, and "" for any other cause.
 func GetCauseName(cause wire.DelayCause) string { return causeTexts[cause].name }
+
+// GetRepairAction returns what an operator does to end cause.
+func GetRepairAction(cause wire.DelayCause) string { return causeTexts[cause].repair }
+
+// IsBlocked reports whether the node of health cannot serve.
+func IsBlocked(health *wire.NodeHealth) bool {
+	return health.GetCondition() == wire.HealthCondition_HEALTH_BLOCKED
+}
 
 func getDelay(health *wire.NodeHealth) time.Duration {
 	return time.Duration(health.GetDelayUs()) * time.Microsecond
@@ -32,17 +45,19 @@ func DescribeHealth(health *wire.NodeHealth) string {
 	if health.GetCondition() == wire.HealthCondition_HEALTH_NORMAL {
 		return ""
 	}
-	state := "is slow"
+	verb, texts := "is", causeTexts[health.Cause]
 	if health.Condition == wire.HealthCondition_HEALTH_COOLDOWN {
-		state = "was recently slow"
+		verb = "was recently"
 	}
-	texts := causeTexts[health.Cause]
-	return fmt.Sprintf("%s (%s): %s %v, against a reference of %v from its peers",
-		state, texts.name, texts.symptom, roundDelay(health.DelayUs), roundDelay(health.PeerDelayUs))
+	if health.Detail != "" {
+		return fmt.Sprintf("%s blocked (%s): %s", verb, texts.name, health.Detail)
+	}
+	return fmt.Sprintf("%s slow (%s): %s %v, against a reference of %v from its peers",
+		verb, texts.name, texts.symptom, roundDelay(health.DelayUs), roundDelay(health.PeerDelayUs))
 }
 
-// IsStalled reports whether the node of health is so slow that its groups cannot serve without all of their
-// other replicas.
+// IsStalled reports whether the node of health is blocked, or so slow that its groups cannot serve without all of
+// their other replicas.
 func IsStalled(health *wire.NodeHealth) bool {
-	return health.GetCondition() == wire.HealthCondition_HEALTH_SLOW && getDelay(health) >= time.Second
+	return IsBlocked(health) || health.GetCondition() == wire.HealthCondition_HEALTH_SLOW && getDelay(health) >= time.Second
 }

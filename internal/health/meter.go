@@ -18,6 +18,7 @@ type LoopMeter struct {
 	mutex       sync.Mutex // Guards the remaining fields, which are as of the last tick.
 	delays      [timescaleCount]nodeDelays
 	leaderCount int
+	stall       string
 }
 
 // BeginSync records the start of a sync of the log.

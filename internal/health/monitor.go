@@ -1,9 +1,10 @@
-// Package health decides which nodes are too slow to lead.
+// Package health decides which nodes are too slow to lead, or cannot serve at all.
 //
 // A node measures what a request to it would wait for: its event loops, the syncs of its log, and the
 // round trips to its peers. It is slow if its sustained delay far exceeds the peak delay of the median
 // leader among its peers, so a load that delays all leaders makes none slow.
 // A stalled node cannot report, so each node also judges its peers by their round trips.
+// A node is blocked while a replica makes no progress, or while it lacks one of its Dependencies.
 // See journal/slow-nodes.md and journal/leadership-stability.md.
 //
 // The package performs no I/O, and is deterministic under eventloop.Scheduler.
@@ -38,29 +39,33 @@ type Config struct {
 	Interval  time.Duration // The period of Tick.
 	SendProbe func(nodeID uint32, probe *wire.HealthProbe)
 	Logger    *slog.Logger
+	Dependencies
 }
 
 // Monitor assesses one node and its peers. Its methods run on Config.Loop, unless they state otherwise.
 type Monitor struct {
-	config         Config
-	runID          uint64 // Random, and 0 before the first probe.
-	meters         []*LoopMeter
-	peers          []*peer
-	distances      distanceWindow
-	tracker        conditionTracker
-	saturatedUntil time.Duration
+	config             Config
+	runID              uint64 // Random, and 0 before the first probe.
+	meters             []*LoopMeter
+	peers              []*peer
+	distances          distanceWindow
+	tracker            conditionTracker
+	saturatedUntil     time.Duration
+	ticksWithoutOracle int
 
 	// As of the last tick.
 	readings             [signalCount]reading
 	isWriting, isLeading bool
+	lacksOracle          bool
 
 	assessment atomic.Pointer[assessment]
 }
 
 // assessment is the immutable result of one tick.
 type assessment struct {
-	own        *wire.NodeHealth
-	conditions map[uint32]wire.HealthCondition // By node ID.
+	own                *wire.NodeHealth
+	conditions         map[uint32]wire.HealthCondition // By node ID.
+	peersWithoutOracle []uint32
 }
 
 // nodeDelays holds the delays of one node by cause.
@@ -95,7 +100,7 @@ func (d nodeDelays) findCause() wire.DelayCause {
 
 // NewMonitor returns a monitor without peers.
 func NewMonitor(config Config) *Monitor {
-	m := &Monitor{config: config}
+	m := &Monitor{config: config, lacksOracle: config.IsOracleReachable != nil}
 	m.assessment.Store(&assessment{own: new(wire.NodeHealth)})
 	return m
 }
@@ -121,11 +126,15 @@ func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own 
 func (m *Monitor) Tick() {
 	now := m.config.Loop.Now()
 	m.updateReadings(now)
+	m.trackOracle()
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID] = next.own.Condition
 	for _, p := range m.peers {
 		p.tracker.recordTick(m.findPeerExcess(p, now))
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
+		if p.report.GetLacksOracle() {
+			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)
+		}
 	}
 	m.assessment.Store(next)
 	// At a fixed phase, the probes would meet a periodic stall either always or never.
@@ -187,13 +196,20 @@ func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays node
 func (m *Monitor) assessLocalNode() *wire.NodeHealth {
 	current, intermittent, previous := m.findExcess(currentStalls), cmp.Or(m.findExcess(recurringStalls), m.findExcess(distance)), m.GetHealth()
 	m.tracker.recordTick(getDelay(current))
-	if intermittent != nil {
+	blockage := m.findBlockage()
+	if intermittent != nil || blockage != nil {
 		m.tracker.restartCooldown()
+	}
+	if blockage != nil {
+		if blockage.Condition = wire.HealthCondition_HEALTH_BLOCKED; previous.Condition != blockage.Condition {
+			m.config.Logger.Error("this node is blocked, and transfers its leaderships", "cause", GetCauseName(blockage.Cause), "detail", blockage.Detail)
+		}
+		return blockage
 	}
 	condition, wasNormal := m.tracker.getCondition(), previous.Condition == wire.HealthCondition_HEALTH_NORMAL
 	if condition == wire.HealthCondition_HEALTH_NORMAL {
 		if !wasNormal {
-			m.config.Logger.Info("this node is no longer slow, and accepts leaderships")
+			m.config.Logger.Info("this node is no longer slow or blocked, and accepts leaderships")
 		}
 		return new(wire.NodeHealth)
 	}

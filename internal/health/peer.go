@@ -69,7 +69,10 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	if m.runID == 0 {
 		m.runID = m.config.Loop.Rand().Uint64() | 1
 	}
-	probe := &wire.HealthProbe{SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.tracker.getCondition(), IsWriting: m.isWriting, IsLeading: m.isLeading}
+	probe := &wire.HealthProbe{
+		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.GetHealth().Condition,
+		IsWriting: m.isWriting, IsLeading: m.isLeading, LacksOracle: m.lacksOracle,
+	}
 	for _, own := range m.readings {
 		probe.PeakDelaysNs = append(probe.PeakDelaysNs, int64(own.peak))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
@@ -26,6 +27,8 @@ type Config struct {
 	MemoryLimit int64
 	Logger      *slog.Logger
 	Timing      Timing
+	// Dependencies run on the first loop.
+	Dependencies health.Dependencies
 }
 
 // Timing sets the intervals and sizes that drive background work. A zero field takes its default.

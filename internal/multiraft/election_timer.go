@@ -67,10 +67,10 @@ func (r *replica) expireLeader() {
 	}
 }
 
-// shouldReplaceLeader reports whether the leader's node is slow, and this replica would serve faster.
+// shouldReplaceLeader reports whether the leader's node is slow or blocked, and this replica would serve faster.
 func (r *replica) shouldReplaceLeader() bool {
-	const slow = wire.HealthCondition_HEALTH_SLOW
-	return r.getCondition(r.leaderID) == slow && r.getCondition(r.id) != slow && r.isReadyToLead()
+	condition := r.getCondition(r.leaderID)
+	return condition >= wire.HealthCondition_HEALTH_SLOW && r.getCondition(r.id) < condition && r.isReadyToLead()
 }
 
 func (r *replica) isReadyToLead() bool {

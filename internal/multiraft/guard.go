@@ -18,6 +18,7 @@ type guardedMachine struct {
 	isLeading     bool
 	isClosed      bool
 	isInterrupted atomic.Bool // May be set outside the loop.
+	progress      progress
 }
 
 // catch reports whether work ran to its end. It may be called outside the loop.
@@ -123,8 +124,13 @@ func (l MachineLoop) After(delay time.Duration, callback func()) {
 }
 
 // Go implements eventloop.Loop. If work is interrupted, the state machine is closed before done.
+// work must be short: the node is blocked while it exceeds health.ProgressTimeoutTicks.
 func (l MachineLoop) Go(work, done func()) {
-	l.Loop.Go(func() { l.machine.catch(work) }, func() { l.Run(done) })
+	startTick := l.machine.progress.beginWork()
+	l.Loop.Go(func() { l.machine.catch(work) }, func() {
+		l.machine.progress.endWork(startTick)
+		l.Run(done)
+	})
 }
 
 func (r *replica) getMachineLoop() MachineLoop { return MachineLoop{r.worker.loop, r.machine} }

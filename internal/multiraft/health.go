@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 func (h *Host) newHealthMonitor() *health.Monitor {
 	return health.NewMonitor(health.Config{
 		NodeID: h.config.NodeID, Loop: h.config.Loops[0], Interval: h.config.Timing.HeartbeatInterval, Logger: h.config.Logger,
+		Dependencies: h.config.Dependencies,
 		SendProbe: func(nodeID uint32, probe *wire.HealthProbe) {
 			h.workers[0].send(&wire.RaftMessage{
 				Group: keyspace.MetadataGroup, From: keyspace.MakeReplicaID(0, h.config.NodeID), To: keyspace.MakeReplicaID(0, nodeID), Probe: probe,
@@ -51,13 +53,15 @@ func (w *worker) tickHealth() {
 	}
 	w.bulkCostExcess = min(w.bulkCostExcess, 0) * 9 / 10 // The small writes of about a second must be outweighed.
 	w.writer.meter.RecordQueueing(w.queue.GetDelay())
-	leaderCount := 0
+	leaderCount, stall := 0, ""
 	for _, r := range w.replicas {
 		r.recordEntryDelay()
+		stall = cmp.Or(stall, r.tickProgress())
 		if r.leadership != nil {
 			leaderCount++
 		}
 	}
+	w.writer.meter.RecordStall(stall)
 	if w.writer.meter.RecordTick(w.nextTickAt, leaderCount); w.index == 0 {
 		w.host.health.Tick()
 	}

@@ -19,10 +19,10 @@ const maxHeldPingCount = 4096
 func (r *replica) transferIfSlow() bool {
 	condition := r.getCondition(r.id)
 	if !r.leadership.isServing && r.hasApplyBacklog() {
-		condition = wire.HealthCondition_HEALTH_SLOW
+		condition = max(condition, wire.HealthCondition_HEALTH_SLOW)
 	}
 	return r.transferToBest(func(p *peer) bool {
-		isReady := r.isSettled(p) || p.readyTicks > 0 && condition == wire.HealthCondition_HEALTH_SLOW
+		isReady := r.isSettled(p) || p.readyTicks > 0 && condition >= wire.HealthCondition_HEALTH_SLOW
 		return isReady && r.getCondition(p.id) < condition && r.isDesired(p.id)
 	})
 }
@@ -37,14 +37,15 @@ func (r *replica) isSettled(p *peer) bool {
 // transferToPreferred returns the leadership to the node preferredNodeID.
 func (r *replica) transferToPreferred(preferredNodeID uint32) {
 	r.transferToBest(func(p *peer) bool {
-		return keyspace.GetNodeID(p.id) == preferredNodeID && r.isSettled(p) && r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL
+		return keyspace.GetNodeID(p.id) == preferredNodeID && r.isSettled(p) && r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL &&
+			!r.worker.host.health.LacksOracle(preferredNodeID) // A restarted node is settled before it is blocked.
 	})
 }
 
 // resign transfers the leadership to the best responsive voter, and reports whether there is one.
 func (r *replica) resign() bool {
 	isEligible := func(p *peer) bool { return r.isDesired(p.id) || r.worker.isShuttingDown || r.needsRepair() }
-	isSettled := func(p *peer) bool { return r.isSettled(p) && r.getCondition(p.id) != wire.HealthCondition_HEALTH_SLOW }
+	isSettled := func(p *peer) bool { return r.isSettled(p) && r.getCondition(p.id) < wire.HealthCondition_HEALTH_SLOW }
 	return r.transferToBest(func(p *peer) bool { return isSettled(p) && isEligible(p) }) ||
 		r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && isEligible(p) }) || r.transferToBest(isEligible)
 }

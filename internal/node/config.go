@@ -37,6 +37,8 @@ type Config struct {
 	// MarkOnlyCopy, unless it is nil, is told that no peer can rebuild the node's storage. It runs outside
 	// the loops before each write of such a node's identity.
 	MarkOnlyCopy func()
+	// CheckCertificate is that of health.Dependencies.
+	CheckCertificate func() error
 
 	Timing           multiraft.Timing
 	VersionRetention time.Duration

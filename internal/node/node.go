@@ -17,6 +17,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/metadata"
@@ -132,6 +133,10 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit,
 		Logger: n.config.Logger, Timing: n.config.Timing,
+		Dependencies: health.Dependencies{
+			IsOracleReachable: func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
+			CheckCertificate:  n.config.CheckCertificate,
+		},
 	}, record.ClusterMap)
 	if err != nil {
 		return fmt.Errorf("open the replicas of node %d: %w", record.NodeId, err)

@@ -53,6 +53,11 @@ func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 	return route.isSearching && r.loop.Now()-route.awaitedSince >= r.getUnreachableDelay()
 }
 
+// IsReachable reports whether a leader of group has answered, and the group has not become unreachable since.
+func (r *Router) IsReachable(group keyspace.GroupID) bool {
+	return int(group) < len(r.routes) && r.routes[group].latestAnsweredSend > 0 && !r.IsUnreachable(group)
+}
+
 // findRoute returns the route of group, or nil if the cluster map has no such group.
 func (r *Router) findRoute(group keyspace.GroupID) *route {
 	if int(group) >= len(r.routes) {

@@ -19,6 +19,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
+	"github.com/primakv/primakv/internal/security"
 	"github.com/primakv/primakv/internal/transport"
 )
 
@@ -120,6 +121,10 @@ func (s *Server) startNode() error {
 		loops[index] = s.loops[index]
 	}
 	memory := splitMemory(s.config.MemoryLimit)
+	var checkCertificate func() error
+	if s.config.TLS != nil {
+		checkCertificate = security.NewValidityCheck(s.config.TLS)
+	}
 	s.node, err = node.Start(node.Config{
 		Address:            s.address,
 		Zone:               s.config.Zone,
@@ -134,6 +139,7 @@ func (s *Server) startNode() error {
 		OnFailure:          s.reportFailure,
 		OpenMarker:         s.openMarker,
 		MarkOnlyCopy:       s.markOnlyCopy,
+		CheckCertificate:   checkCertificate,
 		OutcomeRetention:   s.config.OutcomeRetention,
 		ReplaceAfter:       s.config.ReplaceAfter,
 	})

@@ -1,0 +1,51 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/internal/health"
+)
+
+// progress times what a state machine waits for, whatever the cause. It counts ticks, so a pause of the
+// process is no stall. See journal/bug-leader-with-hung-storage.md.
+type progress struct {
+	tick int
+	// appliedTick is the last tick at which appliedIndex rose, or no entry waited.
+	appliedTick  int
+	appliedIndex uint64
+	// workStartTicks holds the start of each unfinished call of MachineLoop.Go, the oldest first.
+	workStartTicks []int
+}
+
+func (p *progress) beginWork() (startTick int) {
+	p.workStartTicks = append(p.workStartTicks, p.tick)
+	return p.tick
+}
+
+func (p *progress) endWork(startTick int) {
+	index := slices.Index(p.workStartTicks, startTick)
+	p.workStartTicks = slices.Delete(p.workStartTicks, index, index+1)
+}
+
+// tickProgress describes the replica if it has stalled, and otherwise returns "".
+func (r *replica) tickProgress() string {
+	if r.machine == nil {
+		return ""
+	}
+	p := &r.machine.progress
+	p.tick++
+	if len(r.pendingApplies) == 0 || r.applied.AppliedIndex != p.appliedIndex {
+		p.appliedTick, p.appliedIndex = p.tick, r.applied.AppliedIndex
+	}
+	symptom, tickCount := "has applied no committed entry", p.tick-p.appliedTick
+	if len(p.workStartTicks) > 0 && p.tick-p.workStartTicks[0] > tickCount {
+		symptom, tickCount = "has waited for the storage engine", p.tick-p.workStartTicks[0]
+	}
+	if tickCount < health.ProgressTimeoutTicks {
+		return ""
+	}
+	duration := time.Duration(tickCount) * r.worker.config.Timing.HeartbeatInterval
+	return fmt.Sprintf("its replica of group %d %s for %v", r.group, symptom, duration.Round(time.Second))
+}
