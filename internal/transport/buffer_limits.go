@@ -16,20 +16,19 @@ const (
 	sendShareOverdraft = 4
 )
 
-// readBody returns the size bytes after a frame's header. On a Server, a frame that no batch of small
-// messages explains first waits for memory.
-func (c *connection) readBody(reader io.Reader, size int) ([]byte, error) {
-	if c.receiveBudget != nil && size > targetFrameSize {
-		reservation := c.receiveBudget.NewReservation(func() { c.abort(errStalledFrame) })
-		defer reservation.Release()
-		if err := reservation.Grow(c.ctx, int64(size)); err != nil {
-			return nil, err
-		}
-		reader = reservation.WatchReader(reader)
+// reserveMemory makes a Server wait for the memory of a frame of size bytes that no batch of small messages
+// explains. A medium frame shares the reservation of the large one that it interrupts.
+func (c *connection) reserveMemory(reader io.Reader, size int) error {
+	r := &c.reassembly
+	if c.receiveBudget == nil || size <= targetFrameSize || r.reservation != nil {
+		return nil
 	}
-	buffer := make([]byte, size)
-	_, err := io.ReadFull(reader, buffer)
-	return buffer, err
+	r.reservation = c.receiveBudget.NewReservation(func() { c.abort(errStalledFrame) })
+	if err := r.reservation.Grow(c.ctx, int64(size)); err != nil {
+		return err
+	}
+	r.watchedReader = r.reservation.WatchReader(reader)
+	return nil
 }
 
 // divideSendMemory shares the memory for unsent responses among the connections that have a backlog.

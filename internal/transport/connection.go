@@ -26,6 +26,8 @@ const (
 	// acknowledgmentTimeout closes a connection whose peer acknowledges no data. Without it, TCP's
 	// retransmission backoff would stall the connection long after a partition has healed.
 	acknowledgmentTimeout = 2 * time.Second
+	// maxKernelBacklog bounds the unsent bytes in a socket, which no heartbeat can overtake. It does not limit those in flight.
+	maxKernelBacklog = 64 << 10
 )
 
 var errClosed = errors.New("the transport is closed")
@@ -49,6 +51,7 @@ type connection struct {
 	activity      activity
 	pacer         pacer
 	receiveBudget *bufferbudget.Budget // Nil on a Pool that receives only what it has asked for.
+	reassembly    reassembly           // It belongs to the reader.
 
 	// The remaining fields belong to the holder of the write token, which is run at the start.
 	socket       net.Conn
@@ -108,7 +111,7 @@ func (c *connection) attach(socket net.Conn) error {
 	if !ok {
 		return nil
 	}
-	if err := errors.Join(tcp.SetKeepAliveConfig(keepAlive), setAcknowledgmentTimeout(tcp, acknowledgmentTimeout)); err != nil {
+	if err := errors.Join(tcp.SetKeepAliveConfig(keepAlive), setSendLimits(tcp, acknowledgmentTimeout, maxKernelBacklog)); err != nil {
 		return fmt.Errorf("configure socket: %w", err)
 	}
 	return nil
@@ -124,11 +127,12 @@ func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func
 	c.startWriter()
 	c.abort(c.readFrames(reader, handleFrame))
 	c.close()
-	c.queue.take(nil) // A retained rpc.Responder must not retain the unsent frames.
+	c.queue.discard() // A retained rpc.Responder must not retain the unsent frames.
 	return context.Cause(c.ctx)
 }
 
 func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
+	defer c.reassembly.reset()
 	for c.ctx.Err() == nil {
 		frame, err := c.readFrame(reader)
 		if errors.Is(err, io.EOF) {
@@ -147,11 +151,11 @@ func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) 
 	return context.Cause(c.ctx)
 }
 
-// flush writes what the socket accepts without blocking, and leaves the rest, and any failure, to
+// flush writes what the socket accepts without blocking, and leaves the rest, a backlog and any failure to
 // a writer goroutine. It consumes the caller's write token.
 func (c *connection) flush() {
 	if c.direct != nil {
-		if isClosed, err := c.writeQueued(c.direct.tryWrite); err == nil && !isClosed {
+		if state, err := c.writeQueued(c.direct.tryWrite); err == nil && state == queueEmpty {
 			c.releaseToken()
 			return
 		}
@@ -165,11 +169,11 @@ func (c *connection) releaseToken() {
 	}
 }
 
-// writeQueued passes the unsent and the queued frames to write. A later call resumes after an error.
-func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool, err error) {
+// writeQueued passes the unsent frames and those of one sendQueue.take to write. A later call resumes after an error.
+func (c *connection) writeQueued(write func([]byte) (int, error)) (state queueState, err error) {
 	resumedCount, now := len(c.unsent), time.Since(clockOrigin)
 	var hasCalls bool
-	c.unsent, hasCalls, isClosed = c.queue.take(c.unsent)
+	c.unsent, hasCalls, state = c.queue.take(c.unsent)
 	for _, frame := range c.unsent[resumedCount:] {
 		setTimes(frame.bytes, c.pacer.takeTimes(now))
 	}
@@ -179,7 +183,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 		count, err := write(frame.bytes[c.unsentOffset:])
 		if err != nil {
 			c.unsent, c.unsentOffset = slices.Delete(c.unsent, 0, index), c.unsentOffset+count
-			return isClosed, err
+			return state, err
 		}
 		byteCount, c.unsentOffset = byteCount+count, 0
 		c.queue.unsentSize.Add(int64(frameHeaderSize - len(frame.bytes)))
@@ -191,7 +195,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (isClosed bool
 	if hasCalls && byteCount < fullWriteSize {
 		c.pacer.startLinger(now)
 	}
-	return isClosed, nil
+	return state, nil
 }
 
 // startWriter passes the caller's write token to a writer goroutine. A direct socket rarely needs one, and so
@@ -218,14 +222,17 @@ func (c *connection) runPermanentWriter() {
 
 // runWriter is flush with writes that may block.
 func (c *connection) runWriter() {
-	isClosed, err := c.writeQueued(c.socket.Write)
-	if err == nil && isClosed {
+	state, err := c.writeQueued(c.socket.Write)
+	for err == nil && state == queueBacklogged {
+		state, err = c.writeQueued(c.socket.Write)
+	}
+	if err == nil && state == queueClosed {
 		err = closeWrite(c.socket)
 	}
 	if err != nil {
 		c.unsent = nil
 		c.abort(err)
-	} else if !isClosed {
+	} else if state != queueClosed {
 		c.releaseToken()
 	}
 }

@@ -3,7 +3,7 @@
 // A connection starts as an HTTP/1.1 Upgrade of a request for Path, so it shares a node's only
 // listener with the HTTP endpoints. After that, each direction consists of frames: three big-endian uint32
 // (the length and the frameTimes) and an encoded wire.Frame. A Pool sends requests and Raft messages;
-// a Server sends responses.
+// a Server sends responses. On a busy link, streams of messages take turns, and large frames travel in fragments.
 //
 // Sending never blocks. Any failure closes only the affected connection and drops its queued
 // messages, and a Pool reports this to its Receiver after the last message that it dropped.
@@ -86,25 +86,50 @@ func getTimes(header []byte) frameTimes {
 	return frameTimes{frameTime(binary.BigEndian.Uint32(header[4:])), frameTime(binary.BigEndian.Uint32(header[8:]))}
 }
 
-// readFrame decodes one frame into a new buffer, which the messages alias. It returns io.EOF only
-// at a frame boundary.
+func checkFrameSize(size uint32) error {
+	if size > MaxFrameSize {
+		return fmt.Errorf("%w: frame has %d bytes, the limit is %d", errProtocol, size, MaxFrameSize)
+	}
+	return nil
+}
+
+// readBody reads what follows a header with length. It returns nil for a fragment that completes no frame.
+func (c *connection) readBody(reader io.Reader, length uint32) ([]byte, error) {
+	size := length &^ fragmentFlag
+	switch err := checkFrameSize(size); {
+	case err != nil:
+		return nil, err
+	case length&fragmentFlag != 0:
+		return c.readFragment(reader, int(size))
+	case size > targetFrameSize:
+		return c.readPart(reader, int(size), int(size))
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(reader, body)
+	return body, err
+}
+
+// NewFrameDecoder returns a function that decodes the next frame of one direction of a connection, for a proxy
+// that observes it. The result for a fragment is empty, unless that completes a frame.
+func NewFrameDecoder() func(io.Reader) (*wire.Frame, error) { return new(connection).readFrame }
+
+// readFrame decodes one frame into a new buffer, which the messages alias. A fragment that completes no frame
+// yields an empty one. It returns io.EOF only before a header.
 func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
 	}
 	c.pacer.recordRead(getTimes(header[:]), time.Since(clockOrigin))
-	size := binary.BigEndian.Uint32(header[:])
-	if size > MaxFrameSize {
-		return nil, fmt.Errorf("%w: frame has %d bytes, the limit is %d", errProtocol, size, MaxFrameSize)
-	}
-	buffer, err := c.readBody(reader, int(size))
+	length := binary.BigEndian.Uint32(header[:])
+	buffer, err := c.readBody(reader, length)
 	if err != nil {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
-		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+		return nil, fmt.Errorf("read frame of %d bytes: %w", length&^fragmentFlag, err)
 	}
+	size := len(buffer)
 	frame := &wire.Frame{}
 	if err := checkMessageCount(buffer); err != nil {
 		return nil, fmt.Errorf("%w: frame of %d bytes: %w", errProtocol, size, err)

@@ -13,6 +13,8 @@ const (
 	// targetFrameSize is exceeded only by a frame with one message. A receiver that retains one
 	// message retains its whole frame.
 	targetFrameSize = 128 << 10
+	// maxDirectSize bounds the unsent bytes ahead of a heartbeat. Further messages wait in the backlog.
+	maxDirectSize = targetFrameSize
 	// maxQueuedBytes holds a burst of a dozen transactions of the maximum size.
 	maxQueuedBytes = 128 << 20
 )
@@ -25,6 +27,8 @@ type frameBuffer struct{ bytes []byte }
 // frameBuffers is shared by all connections, so that an idle one holds no send buffer.
 var frameBuffers = sync.Pool{New: func() any { return &frameBuffer{bytes: make([]byte, frameHeaderSize, 1024)} }}
 
+func (b *frameBuffer) getBody() []byte { return b.bytes[frameHeaderSize:] }
+
 func (b *frameBuffer) release() {
 	if cap(b.bytes) <= 2*targetFrameSize {
 		b.bytes = b.bytes[:frameHeaderSize]
@@ -36,9 +40,10 @@ func (b *frameBuffer) release() {
 // write token: the exclusive right to take frames and write them.
 type sendQueue struct {
 	mutex       sync.Mutex
-	frames      []*frameBuffer // Only the last one is appended to.
-	queuedBytes int
-	hasToken    bool // The queue holds the write token. Invariant: false if frames is not empty or isClosed.
+	frames      []*frameBuffer // They precede the backlog. Only the last one is appended to.
+	backlog     backlog
+	queuedBytes int  // In frames and in the backlog.
+	hasToken    bool // The queue holds the write token. Invariant: false if a frame is queued or isClosed.
 	isClosed    bool
 	hasCalls    bool // frames holds more than Raft messages.
 	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
@@ -64,11 +69,11 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	if ok, err := q.reserve(fieldSize); !ok {
 		return false, err
 	}
-	q.hasCalls = q.hasCalls || field != raftMessageField
+	frames, frameSize := q.selectFrames(getStreamID(field, body), field != raftMessageField)
 	if ownFrame != nil {
-		q.frames = append(q.frames, ownFrame)
+		*frames = append(*frames, ownFrame)
 	} else {
-		last := q.getOpenFrame(fieldSize)
+		last := getOpenFrame(frames, frameSize-fieldSize)
 		last.bytes = appendMessage(last.bytes, field, body, size)
 	}
 	return q.takeToken(), nil
@@ -81,8 +86,12 @@ func (q *sendQueue) addFields(fields []byte) (bool, error) {
 	if ok, err := q.reserve(len(fields)); !ok {
 		return false, err
 	}
-	q.hasCalls = q.hasCalls || len(fields) > 0
-	last := q.getOpenFrame(len(fields))
+	id := callStream
+	if len(fields) == 0 {
+		id = controlStream
+	}
+	frames, frameSize := q.selectFrames(id, len(fields) > 0)
+	last := getOpenFrame(frames, frameSize-len(fields))
 	last.bytes = updateHeader(append(last.bytes, fields...))
 	return q.takeToken(), nil
 }
@@ -100,29 +109,69 @@ func (q *sendQueue) reserve(size int) (bool, error) {
 	return true, nil
 }
 
-// getOpenFrame returns the last frame, after adding one unless it has room for size bytes.
-func (q *sendQueue) getOpenFrame(size int) *frameBuffer {
-	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].bytes)+size > frameHeaderSize+targetFrameSize {
-		q.frames = append(q.frames, frameBuffers.Get().(*frameBuffer))
+// selectFrames returns the frames that get a reserved message of the stream id, and the size up to which they are filled.
+func (q *sendQueue) selectFrames(id streamID, isCall bool) (frames *[]*frameBuffer, frameSize int) {
+	if id != controlStream && (q.unsentSize.Load() > maxDirectSize || q.backlog.streamsByID[id] != nil) {
+		return &q.backlog.getStream(id).frames, maxFragmentSize
 	}
-	return q.frames[len(q.frames)-1]
+	q.hasCalls = q.hasCalls || isCall
+	return &q.frames, targetFrameSize
 }
 
-// take appends the queued frames to frames, and reports whether they hold a request or a response.
-func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls, isClosed bool) {
+// getOpenFrame returns the last of frames, after adding one unless its body has at most maxSize bytes.
+func getOpenFrame(frames *[]*frameBuffer, maxSize int) *frameBuffer {
+	if len(*frames) == 0 || len((*frames)[len(*frames)-1].getBody()) > maxSize {
+		*frames = append(*frames, frameBuffers.Get().(*frameBuffer))
+	}
+	return (*frames)[len(*frames)-1]
+}
+
+// queueState describes a sendQueue at the end of take.
+type queueState int
+
+const (
+	queueEmpty queueState = iota
+	queueBacklogged
+	queueClosed // It is also empty.
+)
+
+// take appends the direct frames and one turn of the backlog to frames, and reports whether the former hold a
+// request or a response.
+func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls bool, state queueState) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames, hasCalls = append(frames, q.frames...), q.hasCalls
+	for _, frame := range q.frames {
+		q.queuedBytes -= len(frame.getBody())
+	}
 	clear(q.frames)
-	q.frames, q.queuedBytes, q.hasCalls = q.frames[:0], 0, false
-	return frames, hasCalls, q.isClosed
+	q.frames, q.hasCalls = q.frames[:0], false
+	if !q.backlog.isEmpty() {
+		next, size := q.backlog.takeNext()
+		frames, q.queuedBytes = append(frames, next), q.queuedBytes-size
+		q.unsentSize.Add(int64(len(next.getBody()) - size))
+	}
+	switch {
+	case !q.backlog.isEmpty():
+		state = queueBacklogged
+	case q.isClosed:
+		state = queueClosed
+	}
+	return frames, hasCalls, state
+}
+
+// discard drops the frames of a closed queue.
+func (q *sendQueue) discard() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.frames, q.backlog, q.queuedBytes = nil, backlog{}, 0
 }
 
 // tryReturnToken takes the caller's write token, unless the queue has frames or is closed.
 func (q *sendQueue) tryReturnToken() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.hasToken = len(q.frames) == 0 && !q.isClosed
+	q.hasToken = len(q.frames) == 0 && q.backlog.isEmpty() && !q.isClosed
 	return q.hasToken
 }
 

@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// setAcknowledgmentTimeout does nothing, so a stalled connection lasts until TCP's default timeout.
-func setAcknowledgmentTimeout(*net.TCPConn, time.Duration) error { return nil }
+// setSendLimits does nothing, so a stalled connection lasts until TCP's default timeout, and heartbeats wait for
+// the socket's send buffer.
+func setSendLimits(*net.TCPConn, time.Duration, int) error { return nil }
 
 const supportsDirectSockets = false
 

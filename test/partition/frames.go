@@ -2,20 +2,19 @@ package partition
 
 import (
 	"bytes"
-	"encoding/binary"
 	"io"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/transport"
 )
 
-// frameHeaderSize is the size of a transport frame's header, which starts with the size of the payload.
-const frameHeaderSize = 12
-
-// frameReader passes each frame of source to onFrame before Read returns any byte of that frame.
+// frameReader passes each frame of source to onFrame before Read returns any byte of that frame, or of its
+// last fragment.
 type frameReader struct {
-	source  io.Reader
-	onFrame func(*wire.Frame)
-	pending bytes.Buffer
+	source      io.Reader
+	onFrame     func(*wire.Frame)
+	pending     bytes.Buffer
+	decodeFrame func(io.Reader) (*wire.Frame, error) // Nil until the first Read.
 }
 
 func (r *frameReader) Read(buffer []byte) (int, error) {
@@ -28,14 +27,11 @@ func (r *frameReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *frameReader) readFrame() error {
-	if _, err := io.CopyN(&r.pending, r.source, frameHeaderSize); err != nil {
-		return err
+	if r.decodeFrame == nil {
+		r.decodeFrame = transport.NewFrameDecoder()
 	}
-	if _, err := io.CopyN(&r.pending, r.source, int64(binary.BigEndian.Uint32(r.pending.Bytes()))); err != nil {
-		return err
-	}
-	frame := &wire.Frame{}
-	if err := frame.UnmarshalVT(r.pending.Bytes()[frameHeaderSize:]); err != nil {
+	frame, err := r.decodeFrame(io.TeeReader(r.source, &r.pending))
+	if err != nil {
 		return err
 	}
 	r.onFrame(frame)
