@@ -26,6 +26,8 @@ type txnLoad struct {
 
 	window         *loadcontrol.Window // One that the latest step needs, or nil.
 	hasReservation bool                // See reserveWindow.
+
+	readMemory ReadMemory // Nil without LimitReads.
 }
 
 // anyShard is the shard of a bottleneck that affects all of them.
@@ -44,6 +46,8 @@ type bottleneck struct {
 }
 
 // enterClientWindow may be repeated. Unless the result has a gate, the window counts t until it is released.
+// It neither counts nor measures a resumed transaction, whose repetitions bypass it: those for an unavailable
+// shard would keep it closed for all others.
 func (t *Txn) enterClientWindow() bottleneck {
 	load, window := &t.load, t.coordinator.clientWindow
 	if load.isCounted || t.isReleased {
@@ -56,8 +60,9 @@ func (t *Txn) enterClientWindow() bottleneck {
 	if !load.mayStart && !window.IsOpen() {
 		return bottleneck{anyShard, window}
 	}
-	load.mayStart, load.isCounted = true, true
-	window.Enter()
+	if load.mayStart, load.isCounted = true, !t.isResumed; load.isCounted {
+		window.Enter()
+	}
 	return bottleneck{}
 }
 
@@ -79,7 +84,7 @@ func (t *Txn) getRemainingTime() time.Duration {
 // beginStep may be repeated until endStep. The step has begun unless the result has a gate.
 func (t *Txn) beginStep() bottleneck {
 	b := t.enterClientWindow()
-	if b.gate == nil && !t.load.isInStep {
+	if b.gate == nil && !t.load.isInStep && !t.isResumed {
 		t.load.isInStep, t.load.stepStart = true, t.coordinator.loop.Now()
 		t.coordinator.clientWindow.BeginStep()
 	}

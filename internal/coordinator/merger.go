@@ -21,11 +21,12 @@ const prefetchWidth = 32
 
 // shardMerger merges the pages of a range from all its shards in scan order.
 type shardMerger struct {
-	txn      *Txn
-	options  ScanOptions
-	ready    []*shardCursor // Invariant: each has an entry, and they are ordered by it.
-	drained  []*shardCursor // These need another page before the merge can continue.
-	isQueued bool           // See wire.ScanResponse.
+	txn        *Txn
+	options    ScanOptions
+	ready      []*shardCursor // Invariant: each has an entry, and they are ordered by it.
+	drained    []*shardCursor // These need another page before the merge can continue.
+	isQueued   bool           // See wire.ScanResponse.
+	shardCount int            // Of the range.
 
 	prefetchSum byte // Keeps the compiler from removing the loads of prefetchKeys.
 }
@@ -36,6 +37,8 @@ type shardCursor struct {
 	remainder      *wire.KeyRange // Nil after the last page.
 	pageSize       int
 	lastPageLength int
+	// hasPlaceholder means that the last of entries has only a key, at which remainder starts. See retainPage.
+	hasPlaceholder bool
 }
 
 // locateRange returns the lowest and the highest of the shards that can hold keys of keyRange.
@@ -49,7 +52,8 @@ func (c *Coordinator) locateRange(keyRange KeyRange) (first, last keyspace.Group
 func (m *shardMerger) open(txn *Txn, keyRange KeyRange, options ScanOptions) {
 	m.txn, m.options = txn, options
 	first, last := txn.coordinator.locateRange(keyRange)
-	pageSize := chooseFirstPageSize(options.Limit, int(last-first+1))
+	m.shardCount = int(last - first + 1)
+	pageSize := chooseFirstPageSize(options.Limit, m.shardCount)
 	whole := &wire.KeyRange{Start: keyRange.Start, End: keyRange.End}
 	for shard := first; shard <= last; shard++ {
 		m.drained = append(m.drained, &shardCursor{shard: shard, remainder: whole, pageSize: pageSize})
@@ -66,7 +70,11 @@ func chooseFirstPageSize(limit, shardCount int) int {
 	return int(min(share+3*math.Sqrt(share)+pageSlack, maxPageSize))
 }
 
-func (m *shardMerger) needsFetch() bool { return len(m.drained) > 0 }
+func (m *shardMerger) needsFetch() bool { return len(m.drained) > 0 || m.isAtPlaceholder() }
+
+func (m *shardMerger) isAtPlaceholder() bool {
+	return len(m.ready) > 0 && m.ready[0].hasPlaceholder && len(m.ready[0].entries) == 1
+}
 
 // peek returns the next entry, or nil at the end. It requires that needsFetch is false.
 func (m *shardMerger) peek() *wire.KeyValue {
@@ -111,9 +119,13 @@ func (m *shardMerger) insert(cursor *shardCursor) {
 // entries, unless it is 0.
 func (m *shardMerger) fetch(limit int, done func(error)) {
 	cursors := m.drained
-	m.drained = nil
+	if m.drained = nil; len(cursors) == 0 && m.isAtPlaceholder() {
+		m.ready[0].entries = nil
+		cursors = append(cursors, m.ready[0])
+		m.ready = slices.Delete(m.ready, 0, 1)
+	}
 	m.ready = slices.DeleteFunc(m.ready, func(cursor *shardCursor) bool {
-		isLow := cursor.remainder != nil && 2*len(cursor.entries) < cursor.lastPageLength && !m.options.SkipLocked
+		isLow := cursor.remainder != nil && 2*len(cursor.entries) < cursor.lastPageLength && !m.options.SkipLocked && !cursor.hasPlaceholder
 		if isLow {
 			cursors = append(cursors, cursor)
 		}
@@ -122,9 +134,13 @@ func (m *shardMerger) fetch(limit int, done func(error)) {
 	m.fetchPages(cursors, limit, done)
 }
 
-// addPage continues cursor, which is neither ready nor drained, with page.
-func (m *shardMerger) addPage(cursor *shardCursor, page *wire.ScanResponse) {
+// addPage continues p.cursor, which is neither ready nor drained.
+func (m *shardMerger) addPage(p *page) {
+	cursor, page := p.cursor, p.response
 	entries := page.GetEntries()
+	if cursor.hasPlaceholder = p.droppedKey != nil; cursor.hasPlaceholder {
+		entries = append(entries, &wire.KeyValue{Key: p.droppedKey})
+	}
 	cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, entries...), page.GetRemainder(), len(entries)
 	cursor.pageSize = min(2*cursor.pageSize, maxPageSize)
 	m.isQueued = m.isQueued || page.GetQueued()

@@ -18,17 +18,21 @@ type page struct {
 	limit    int
 	node     listNode[wire.Request]
 	response *wire.ScanResponse
+	// isNeeded means that the page's first entry is the next of the scan.
+	isNeeded bool
+	// droppedKey is the key of the first entry that retainPage has dropped, or nil.
+	droppedKey []byte
 }
 
 // fetchPages continues each of cursors by at most limit entries, unless it is 0.
 func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, done func(error)) {
 	r := &pageReader{merger: m, pages: make([]page, len(cursors))}
 	for index, cursor := range cursors {
-		r.pages[index] = page{cursor: cursor, limit: min(cmp.Or(limit, cursor.pageSize), cursor.pageSize)}
+		r.pages[index] = page{cursor: cursor, limit: min(cmp.Or(limit, cursor.pageSize), cursor.pageSize), isNeeded: cursor.hasPlaceholder}
 	}
 	r.round = readRound{txn: m.txn, reader: r, done: func(err error) {
 		for index := 0; index < len(r.pages) && err == nil; index++ {
-			m.addPage(r.pages[index].cursor, r.pages[index].response)
+			m.addPage(&r.pages[index])
 		}
 		done(err)
 	}}
@@ -77,10 +81,12 @@ func (r *pageReader) fetchPage(p *page) {
 	}
 	t.coordinator.call(request, func(response *wire.Response) {
 		t.pendingReads.remove(&p.node)
-		if p.response = response.GetScan(); options.SkipLocked {
+		p.response = response.GetScan()
+		memoryErr := r.merger.retainPage(p)
+		if options.SkipLocked {
 			t.recordReservations(p.response.GetEntries())
 		}
 		r.round.recordValidity(p.response.GetValidity())
-		r.round.complete(convertError(p.cursor.shard, response.Error))
+		r.round.complete(cmp.Or(convertError(p.cursor.shard, response.Error), memoryErr))
 	})
 }

@@ -158,6 +158,9 @@ func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 	case len(values) == 0 || len(values) > len(s.read.Keys):
 		return fmt.Errorf("%w: shard %d returned %d values for %d keys", errInternal, s.request.Group, len(values), len(s.read.Keys))
 	}
+	if err := r.txn.retainValues(values); err != nil {
+		return err
+	}
 	for index, value := range values {
 		r.items[s.pendingSlots[index].getIndex()].value = value
 	}
