@@ -52,8 +52,8 @@ func (g *originGuard) checkRequest(request *http.Request) error {
 	if err := g.protection.Check(&asPost); err != nil {
 		return fmt.Errorf("requests from another site's page are refused: %w", err)
 	}
-	if strings.HasPrefix(request.URL.Path, profilerPath) && mayBeUnmarkedCrossSite(request) {
-		return errors.New("a browser may open a profile at this address only through a link on the status page")
+	if err := checkUnmarkedRequest(request); err != nil {
+		return err
 	}
 	// A page cannot send the transport's Upgrade header, so clients may dial any name.
 	if g.hostNames == nil || request.URL.Path == transport.Path {
@@ -67,13 +67,22 @@ func (g *originGuard) checkRequest(request *http.Request) error {
 	return nil
 }
 
-// mayBeUnmarkedCrossSite reports whether request comes from a browser and may stem from another site's page.
+// checkUnmarkedRequest refuses a browser's request that may stem from another site's page, although no header says so.
 // Browsers send Sec-Fetch-Site only to HTTPS and loopback URLs, not to http://0.0.0.0 for example, and no Origin
 // for an image. A page can suppress Referer, but cannot forge it, or User-Agent in such a request.
-func mayBeUnmarkedCrossSite(request *http.Request) bool {
+func checkUnmarkedRequest(request *http.Request) error {
 	if request.Header.Get("Sec-Fetch-Site") != "" || !strings.HasPrefix(request.UserAgent(), "Mozilla/") {
-		return false
+		return nil
 	}
-	referrer, err := url.Parse(request.Referer())
-	return err != nil || referrer.Host != request.Host
+	if net.ParseIP(getHostName(request.Host)).IsUnspecified() {
+		return fmt.Errorf("host %q is refused for browsers, since any site's page can reach it: use localhost", request.Host)
+	}
+	switch referrer, err := url.Parse(request.Referer()); {
+	case err == nil && referrer.Host == request.Host:
+	case request.Referer() != "":
+		return errors.New("requests from another site's page are refused")
+	case strings.HasPrefix(request.URL.Path, profilerPath):
+		return errors.New("a browser may open a profile at this address only through a link on the status page")
+	}
+	return nil
 }
