@@ -21,6 +21,9 @@ const (
 
 // Budget is a number of bytes that reservations share. It is safe for concurrent use.
 type Budget struct {
+	// orderedSize is the size of a budget from NewOrdered, and otherwise 0.
+	orderedSize int64
+
 	mutex       sync.Mutex
 	freeSize    int64
 	holders     map[*Reservation]struct{} // Those that have memory and have not been aborted.
@@ -40,27 +43,41 @@ type Reservation struct {
 	abort  func()
 	size   int64 // Guarded by budget.mutex.
 	// stalledAt is the time at which the transfer counts as stalled, or nil while it does not depend on its peer.
-	stalledAt atomic.Pointer[time.Time]
+	// Siblings share it.
+	stalledAt *atomic.Pointer[time.Time]
 }
 
 // New returns a budget of size bytes.
 func New(size int64) *Budget { return &Budget{freeSize: size, holders: map[*Reservation]struct{}{}} }
 
+// NewOrdered returns a budget of size bytes that grants all of them, in order of arrival, so that no reservation starves.
+// It grants more than size to a reservation that would be the only one.
+func NewOrdered(size int64) *Budget {
+	b := New(size)
+	b.orderedSize = size
+	return b
+}
+
 // NewReservation returns an empty reservation. abort makes its transfer fail and must not block. It is
 // called from another goroutine, and never after Release.
 func (b *Budget) NewReservation(abort func()) *Reservation {
-	return &Reservation{budget: b, abort: abort}
+	return &Reservation{budget: b, abort: abort, stalledAt: new(atomic.Pointer[time.Time])}
+}
+
+// NewSibling returns an empty reservation in budget for the transfer of r.
+func (r *Reservation) NewSibling(budget *Budget) *Reservation {
+	return &Reservation{budget: budget, abort: r.abort, stalledAt: r.stalledAt}
 }
 
 // TryGrow is Grow without a wait, and reports whether it succeeded.
 func (r *Reservation) TryGrow(size int64) bool {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	return r.budget.tryGrant(r, size)
+	return r.budget.tryGrant(r, size, len(r.budget.waiters) > 0)
 }
 
-// Grow waits until size more bytes are reserved, or until ctx ends. It takes at most half of the free memory,
-// so that large messages leave room for smaller ones, and size must not exceed half of the budget.
+// Grow waits until size more bytes are reserved, or until ctx ends. Unless the budget is ordered, it takes at most half
+// of the free memory, so that large messages leave room for smaller ones, and size must not exceed half of the budget.
 func (r *Reservation) Grow(ctx context.Context, size int64) error {
 	b, w := r.budget, r.budget.growOrEnqueue(r, size)
 	if w == nil {
@@ -89,10 +106,27 @@ func (r *Reservation) Release() {
 	defer b.mutex.Unlock()
 	b.freeSize, r.size = b.freeSize+r.size, 0
 	delete(b.holders, r)
+	b.grantWaiters()
+}
+
+// Shrink returns size bytes of the reservation.
+func (r *Reservation) Shrink(size int64) {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.freeSize, r.size = b.freeSize+size, r.size-size
+	b.grantWaiters()
+}
+
+// grantWaiters requires b.mutex.
+func (b *Budget) grantWaiters() {
+	hasEarlierWaiter := false
 	b.waiters = slices.DeleteFunc(b.waiters, func(w *waiter) bool {
-		isGranted := b.tryGrant(w.reservation, w.size)
+		isGranted := b.tryGrant(w.reservation, w.size, hasEarlierWaiter)
 		if isGranted {
 			close(w.granted)
+		} else {
+			hasEarlierWaiter = true
 		}
 		return isGranted
 	})
@@ -143,7 +177,7 @@ func (w *watchedReader) Read(buffer []byte) (int, error) {
 func (b *Budget) growOrEnqueue(r *Reservation, size int64) *waiter {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.tryGrant(r, size) {
+	if b.tryGrant(r, size, len(b.waiters) > 0) {
 		return nil
 	}
 	w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
@@ -155,15 +189,19 @@ func (b *Budget) removeWaiter(removed *waiter) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.waiters = slices.DeleteFunc(b.waiters, func(w *waiter) bool { return w == removed })
+	b.grantWaiters()
 }
 
 // tryGrant and grant require b.mutex.
-func (b *Budget) tryGrant(r *Reservation, size int64) bool {
-	if 2*size > b.freeSize {
-		return false
+func (b *Budget) tryGrant(r *Reservation, size int64, hasEarlierWaiter bool) bool {
+	isGranted := 2*size <= b.freeSize
+	if b.orderedSize > 0 {
+		isGranted = !hasEarlierWaiter && min(size, b.orderedSize) <= b.freeSize
 	}
-	b.grant(r, size)
-	return true
+	if isGranted {
+		b.grant(r, size)
+	}
+	return isGranted
 }
 
 func (b *Budget) grant(r *Reservation, size int64) {

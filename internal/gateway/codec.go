@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -68,7 +69,7 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
-		return err
+		return errors.New(shortenMessage(err.Error())) // It may quote a field of any size.
 	}
 	if commit, ok := message.(*api.CommitRequest); ok && bytes.Contains(data, []byte("null")) {
 		return checkNullConditions(data, commit)

@@ -20,8 +20,22 @@ const (
 	conditionKeyHeader = "primakv-condition-key-bin"
 )
 
-// maxMetadataKeySize keeps an error's metadata below 8 KiB, the default limit of gRPC clients.
-const maxMetadataKeySize = 1 << 10
+// These keep an error's metadata below 8 KiB, the default limit of gRPC clients. It includes the message, once
+// percent-encoded at up to 3 times its size and once in base64.
+const (
+	maxMetadataKeySize = 1 << 10
+	maxMessageSize     = 1 << 10
+)
+
+// shortenMessage returns valid UTF-8 of at most maxMessageSize bytes. It omits the middle, where a message quotes its keys.
+func shortenMessage(message string) string {
+	const ellipsis = "..."
+	if message = strings.ToValidUTF8(message, "\uFFFD"); len(message) <= maxMessageSize {
+		return message
+	}
+	const partSize = (maxMessageSize - len(ellipsis)) / 2
+	return strings.ToValidUTF8(message[:partSize]+ellipsis+message[len(message)-partSize:], "")
+}
 
 // retryError matches errRestart and holds the BeginRequest.retry_token of the next attempt.
 type retryError struct {
@@ -60,7 +74,7 @@ var errorCodes = []struct {
 // convertError keeps only the message of err, since Connect would replace the code of an error that
 // wraps a context's.
 func convertError(err error) *connect.Error {
-	code, message := connect.CodeInternal, strings.ToValidUTF8(err.Error(), "\uFFFD")
+	code, message := connect.CodeInternal, err.Error()
 	for _, entry := range errorCodes {
 		if errors.Is(err, entry.sentinel) {
 			code = entry.code
@@ -70,7 +84,7 @@ func convertError(err error) *connect.Error {
 	if code == connect.CodeUnavailable {
 		message += "; send the same request again, to any node"
 	}
-	converted := connect.NewError(code, errors.New(message))
+	converted := connect.NewError(code, errors.New(shortenMessage(message)))
 	if retry, ok := errors.AsType[*retryError](err); ok {
 		converted.Meta().Set(retryTokenHeader, retry.token)
 	}

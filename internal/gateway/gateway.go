@@ -13,11 +13,9 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	api "github.com/primakv/primakv/api/gateway"
-	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/transport"
@@ -28,8 +26,10 @@ const Path = "/" + api.GatewayName + "/"
 
 // Config configures a Gateway.
 type Config struct {
-	Address string      // The advertised host:port of this node.
-	TLS     *tls.Config // For the connections to the nodes. Nil selects plain TCP.
+	Address       string      // The advertised host:port of this node.
+	ListenAddress string      // The bound ip:port of this node.
+	TLS           *tls.Config // For the connections to the nodes. Nil selects plain TCP.
+	MemoryLimit   int64       // Of the whole node, in bytes.
 }
 
 // Gateway is the http.Handler for Path.
@@ -37,8 +37,7 @@ type Gateway struct {
 	config      Config
 	handler     http.Handler
 	errorWriter *connect.ErrorWriter
-	budget      *bufferbudget.Budget
-	waitBudget  *semaphore.Weighted // Of waitBudgetSize bytes.
+	budgets     *budgets
 
 	ctx     context.Context // Ends in Close.
 	cancel  context.CancelFunc
@@ -49,15 +48,13 @@ type Gateway struct {
 
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budget: bufferbudget.New(budgetSize)}
-	g.waitBudget = semaphore.NewWeighted(waitBudgetSize)
+	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budgets: newBudgets(config.MemoryLimit)}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil), // A compressed request would escape the budget.
-		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptCall)),
 	)
 	return g
@@ -87,7 +84,9 @@ func (g *Gateway) openClient() (_ *client.Client, err error) {
 		return nil, coordinator.ErrClosed
 	}
 	if g.client == nil {
-		g.client, err = client.Open(g.ctx, []string{g.config.Address}, transport.PoolConfig{Name: g.config.Address, TLS: g.config.TLS})
+		g.client, err = client.Open(g.ctx, []string{g.config.Address}, transport.PoolConfig{
+			Name: g.config.Address, ListenAddress: g.config.ListenAddress, TLS: g.config.TLS,
+		})
 	}
 	return g.client, err
 }

@@ -3,109 +3,104 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/security"
 )
 
 const (
-	// maxRequestSize holds the largest transaction as JSON with base64 values.
-	maxRequestSize = 24 << 20
-	// budgetSize bounds the bodies of the requests and responses in flight, plus requestOverhead for each request.
-	budgetSize      = 64 << 20
-	requestOverhead = 16 << 10
-	// budgetTimeout is long enough for the budget to abort stalled transfers.
-	budgetTimeout = time.Second
-
 	// callTimeout exceeds coordinator.RequestTimeout, whose error names the shard that is unresponsive.
 	callTimeout = 15 * time.Second
 	// transferTimeout ends a stalled transfer whose memory no other request needs.
 	transferTimeout = time.Minute
+
+	// streamWindowSize is the part of a body that an HTTP/2 caller may send before the gateway reads it.
+	streamWindowSize = 256 << 10
+	// connectionWindowSize exceeds budgets.unread, so calls that wait for memory never block the others of their connection.
+	connectionWindowSize = 2 * maxRequestMemoryBase / 32
+	// maxFrameSize is the minimum of HTTP/2. Each connection keeps a buffer for its largest frame.
+	maxFrameSize = 16 << 10
 )
 
-var errBudgetExhausted = fmt.Errorf("the gateway is overloaded: its requests in flight exceed %d MiB", budgetSize>>20)
+// NewHTTP2Config returns the configuration of the http.Server that serves g. It allows more streams than g admits,
+// because a gRPC client queues the calls above that limit instead of opening another connection.
+func (g *Gateway) NewHTTP2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams: 2 * g.budgets.countMaxCalls(), MaxReadFrameSize: maxFrameSize,
+		MaxReceiveBufferPerStream: streamWindowSize, MaxReceiveBufferPerConnection: connectionWindowSize,
+	}
+}
 
-// reservationKey is the context key of a request's *bufferbudget.Reservation.
-type reservationKey struct{}
-
-// ServeHTTP implements http.Handler.
+// ServeHTTP implements http.Handler. Setting a deadline fails only on a closed connection, as do the transfers that follow.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
-	setDeadline := func(deadline time.Time) {
-		// These fail only on a closed connection, as do the reads and writes that follow.
-		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+	var isReceived atomic.Bool
+	abortTransfer := func() {
+		if isReceived.Load() {
+			_ = controller.SetWriteDeadline(time.Unix(0, 0))
+		} else { // The caller still gets the error's code.
+			_ = controller.SetReadDeadline(time.Unix(0, 0))
+		}
 	}
-	setDeadline(time.Now().Add(transferTimeout))
-	reservation := g.budget.NewReservation(func() { setDeadline(time.Unix(0, 0)) })
-	defer reservation.Release()
-	body := &meteredBody{Closer: request.Body, reservation: reservation}
-	err := checkHeaders(request)
-	if err == nil {
-		err = body.charge(requestOverhead)
-	}
-	if err != nil {
-		_ = g.errorWriter.Write(writer, request, err) // The caller may have disconnected.
+	a := &admission{budgets: g.budgets, hasUnreadStream: request.ProtoMajor > 1, call: g.budgets.calls.NewReservation(abortTransfer)}
+	defer a.release()
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	if request.TLS != nil && security.RoleOf(request.TLS) == security.RoleNone {
+		g.refuse(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("the connection has no verified node, admin or client certificate")))
 		return
 	}
-	body.source = reservation.WatchReader(request.Body)
-	metered := request.WithContext(context.WithValue(request.Context(), reservationKey{}, reservation))
-	metered.Body = body
-	g.handler.ServeHTTP(meteredWriter{writer, reservation}, metered)
+	body, err := a.admit(request)
+	if err != nil {
+		a.release()
+		g.refuse(writer, request, convertError(err))
+		return
+	}
+	isReceived.Store(true)
+	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+	admitted := request.WithContext(context.WithValue(request.Context(), admissionKey{}, a))
+	admitted.Body = &receivedBody{body}
+	g.handler.ServeHTTP(meteredWriter{writer, a}, admitted)
 }
 
-func checkHeaders(request *http.Request) error {
-	switch {
-	case request.TLS != nil && security.RoleOf(request.TLS) == security.RoleNone:
-		return connect.NewError(connect.CodePermissionDenied, errors.New("the connection has no verified node, admin or client certificate"))
-	case request.ContentLength > maxRequestSize:
-		return connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("request is too large: %d bytes, the limit is %d", request.ContentLength, maxRequestSize))
+// admit returns the body of request once the memory for running it is reserved.
+func (a *admission) admit(request *http.Request) ([]byte, error) {
+	ctx := request.Context()
+	if err := a.reserve(ctx, a.call, callOverhead); err != nil {
+		return nil, err
 	}
-	return nil
+	body, err := a.receiveBody(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	a.hasUnreadStream, a.requestCost = false, estimateRequestCost(request, body)
+	return body, a.reserveWork(ctx, 0)
 }
 
-// meteredBody charges a request's bytes as they arrive, since gRPC declares no Content-Length.
-type meteredBody struct {
-	io.Closer
-	source      io.Reader
-	reservation *bufferbudget.Reservation
-	err         error // Set once the budget was exhausted, which loses bytes.
-}
-
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	if b.err != nil {
-		return 0, b.err
+// refuse answers a request whose body may be unread. An HTTP/1 server would close the connection under
+// a caller that reads only after it has sent its body, so refuse discards that first.
+func (g *Gateway) refuse(writer http.ResponseWriter, request *http.Request, reason *connect.Error) {
+	isBodyWithheld := strings.EqualFold(request.Header.Get("Expect"), "100-continue") && request.ContentLength >= 0
+	if request.ProtoMajor == 1 && !isBodyWithheld {
+		_, _ = io.Copy(io.Discard, request.Body) // After a failure, the connection is closed behind the response.
 	}
-	count, err := b.source.Read(buffer)
-	if b.err = b.charge(int64(count)); b.err != nil {
-		return 0, b.err
-	}
-	return count, err
-}
-
-func (b *meteredBody) charge(size int64) error {
-	if size == 0 || b.reservation.TryGrow(size) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeoutCause(context.Background(), budgetTimeout, connect.NewError(connect.CodeUnavailable, errBudgetExhausted))
-	defer cancel()
-	return b.reservation.Grow(ctx, size)
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(budgetTimeout))
+	_ = g.errorWriter.Write(writer, request, reason) // The caller may have disconnected.
 }
 
 // meteredWriter charges a response until the caller has received it.
 type meteredWriter struct {
 	http.ResponseWriter
-	reservation *bufferbudget.Reservation
+	admission *admission
 }
 
 func (w meteredWriter) Write(data []byte) (int, error) {
-	return w.reservation.Write(w.ResponseWriter, data)
+	return w.admission.getResponseReservation().Write(w.ResponseWriter, data)
 }
 
 // Flush implements http.Flusher, which gRPC needs for its trailers.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -9,44 +10,77 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/coordinator"
 )
+
+const testMemoryLimit = 128 << 20
 
 func TestRequestIsRefusedBeforeItIsBuffered(t *testing.T) {
 	const bodySize = 4 << 20
 	for name, test := range map[string]struct {
-		freeSize, contentLength int64
-		tlsState                *tls.ConnectionState
-		expectedCode            string
-		maxReadSize             int
+		selectFullBudget func(*budgets) *bufferbudget.Budget
+		contentLength    int64
+		tlsState         *tls.ConnectionState
+		expectedCode     string
+		maxReadSize      int
 	}{
-		"declared size": {budgetSize, maxRequestSize + 1, nil, "resource_exhausted", 0},
-		"no budget":     {0, bodySize, nil, "unavailable", 0},
-		"streamed size": {1 << 20, -1, nil, "unavailable", bodySize / 2},
-		"no role":       {budgetSize, bodySize, &tls.ConnectionState{}, "permission_denied", 0},
+		"declared size":  {nil, maxRequestSize + 1, nil, "resource_exhausted", 0},
+		"no call budget": {func(b *budgets) *bufferbudget.Budget { return b.calls }, bodySize, nil, "unavailable", 0},
+		"no body budget": {func(b *budgets) *bufferbudget.Budget { return b.bodies.large }, bodySize, nil, "unavailable", 0},
+		"streamed size":  {func(b *budgets) *bufferbudget.Budget { return b.bodies.large }, -1, nil, "unavailable", inlineSize},
+		"no work budget": {func(b *budgets) *bufferbudget.Budget { return b.work.large }, bodySize, nil, "unavailable", bodySize},
+		"no role":        {nil, bodySize, &tls.ConnectionState{}, "permission_denied", 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := New(Config{})
+		synctest.Test(t, func(t *testing.T) {
+			g := New(Config{MemoryLimit: testMemoryLimit})
 			defer g.Close()
-			_, err := g.budget.NewReservation(nil).Write(io.Discard, make([]byte, budgetSize-test.freeSize))
-			require.NoError(t, err)
+			other := bufferbudget.NewOrdered(testMemoryLimit).NewReservation(nil)
+			if test.selectFullBudget != nil {
+				other = test.selectFullBudget(g.budgets).NewReservation(nil)
+			}
+			require.True(t, other.TryGrow(testMemoryLimit))
 			body, recorder := strings.NewReader(strings.Repeat(" ", bodySize)), httptest.NewRecorder()
 			request := httptest.NewRequest(http.MethodPost, Path+"Begin", io.NopCloser(body))
 			request.Header.Set("Content-Type", "application/json")
 			request.ContentLength, request.TLS = test.contentLength, test.tlsState
+			request.ProtoMajor = 2 // Over HTTP/1, a refusal also reads the body, to discard it.
 			g.ServeHTTP(recorder, request)
 
-			require.Contains(t, recorder.Body.String(), fmt.Sprintf(`"code":%q`, test.expectedCode))
-			require.LessOrEqual(t, bodySize-body.Len(), test.maxReadSize)
-			require.True(t, g.budget.NewReservation(nil).TryGrow(test.freeSize/2), "the request returned its part of the budget")
-			require.Nil(t, g.client)
+			require.Contains(t, recorder.Body.String(), fmt.Sprintf(`"code":%q`, test.expectedCode), name)
+			require.LessOrEqual(t, bodySize-body.Len(), test.maxReadSize, name)
+			other.Release()
+			b := g.budgets
+			for _, budget := range []*bufferbudget.Budget{b.calls, b.bodies.small, b.bodies.large, b.work.small, b.work.large} {
+				require.True(t, budget.NewReservation(nil).TryGrow(testMemoryLimit), "%s: the request has kept memory", name)
+			}
+			require.Nil(t, g.client, name)
 		})
 	}
+}
+
+func TestReadWithoutFreeMemoryWaitsForItsLargestResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudgets(testMemoryLimit)
+		other := b.work.large.NewReservation(nil)
+		require.True(t, other.TryGrow(testMemoryLimit))
+		time.AfterFunc(time.Second, other.Release)
+		a, start := &admission{budgets: b, call: b.calls.NewReservation(nil)}, time.Now()
+		var results []error
+		require.NoError(t, a.runRead(t.Context(), resultLimit{size: maxReadSize, isEnforced: true}, func(memory coordinator.ReadMemory) error {
+			results = append(results, cmp.Or(memory.Reserve(1<<20), memory.Reserve(maxReadSize-1<<20)))
+			return results[len(results)-1]
+		}))
+		require.Equal(t, []error{errNeedsMemory, nil}, results)
+		require.Equal(t, time.Second, time.Since(start))
+		require.False(t, other.TryGrow(1), "the result is reserved until the response is sent")
+	})
 }
 
 func TestCommitInDoubtIsNeverReportedAsAborted(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 const (
 	maxKeysPerRead = 1000
 	maxReadSize    = keyspace.MaxTxnSize
-	// readBatchSize is the most values that a Read fetches before it checks maxReadSize.
+	// readBatchSize is the most values that a Read fetches at once.
 	readBatchSize = 64
 
 	defaultScanLimit = 100
@@ -29,6 +29,8 @@ const (
 	maxGRPCResponseSize = 4 << 20
 	// fullPageSize keeps a page with one more entry, and its read token, below maxGRPCResponseSize.
 	fullPageSize = 2 << 20
+	// maxScanResultSize is a page with one more entry, and what the coordinator buffers beyond it.
+	maxScanResultSize = fullPageSize + keyspace.MaxValueSize + coordinator.ScanBufferSize
 )
 
 func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
@@ -37,7 +39,8 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 		return nil, err
 	}
 	response := &api.ReadResponse{}
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(txn *client.Txn) (err error) {
+	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, limit, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
@@ -72,16 +75,13 @@ func selectKeys(request *api.ReadRequest) ([][]byte, error) {
 }
 
 func readEntries(ctx context.Context, txn *client.Txn, keys [][]byte, format api.Format) ([]*api.Entry, error) {
-	entries, size := make([]*api.Entry, 0, len(keys)), 0
+	entries := make([]*api.Entry, 0, len(keys))
 	for batch := range slices.Chunk(keys, readBatchSize) {
 		values, err := txn.BatchGet(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
 		for index, value := range values {
-			if size += len(value); size > maxReadSize {
-				return nil, fmt.Errorf("read is %w: its values exceed %d bytes; request fewer keys", coordinator.ErrTooLarge, maxReadSize)
-			}
 			entries = append(entries, newEntry(format, batch[index], value))
 		}
 	}
@@ -99,7 +99,7 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 		return nil, newArgumentError("cursor is set without the txn of the previous page")
 	}
 	response := &api.ScanResponse{}
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, resultLimit{size: maxScanResultSize}, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err
 	})
@@ -173,9 +173,9 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 	return entries, nil, nil
 }
 
-// readSnapshot calls read with the transaction txnText, or with a new one if that is empty. It
-// returns the transaction's ID and the token for what was read.
-func (s service) readSnapshot(ctx context.Context, txnText string, read func(*client.Txn) error) (string, []byte, error) {
+// readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
+// again if its result had no memory. It returns the transaction's ID and the token for what was read.
+func (s service) readSnapshot(ctx context.Context, txnText string, limit resultLimit, read func(*client.Txn) error) (string, []byte, error) {
 	if txnText == "" {
 		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
@@ -187,16 +187,22 @@ func (s service) readSnapshot(ctx context.Context, txnText string, read func(*cl
 	if err := cmp.Or(err, handle.checkSnapshot()); err != nil {
 		return "", nil, err
 	}
-	txn, err := cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{})
-	if err != nil {
-		return "", nil, err
-	}
-	if err := read(txn); err != nil {
-		// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
-		txn.Release()
-		if errors.Is(err, coordinator.ErrTxnTooOld) {
-			err = fmt.Errorf("%w; %w", err, errRestart)
+	var txn *client.Txn
+	err = getAdmission(ctx).runRead(ctx, limit, func(memory coordinator.ReadMemory) (err error) {
+		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{}); err != nil {
+			return err
 		}
+		txn.LimitReads(memory)
+		if err = read(txn); err != nil {
+			// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
+			txn.Release()
+			if txn = nil; errors.Is(err, coordinator.ErrTxnTooOld) {
+				err = fmt.Errorf("%w; %w", err, errRestart)
+			}
+		}
+		return err
+	})
+	if err != nil {
 		return "", nil, err
 	}
 	token, err := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, txn.ExportReadSet())

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/primakv/primakv/api/gateway"
-	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -21,10 +20,10 @@ const (
 	// maxWaitTimeout leaves time for the response within transferTimeout.
 	maxWaitTimeout = 50 * time.Second
 
-	// waitBudgetSize bounds the calls of Wait in progress, in bytes. Each counts as its request, plus
-	// requestOverhead, plus watchOverhead for each shard of each watch.
-	waitBudgetSize = 256 << 20
-	watchOverhead  = 256
+	// A Wait counts as waitOverhead and requestCopyCount times its request. Each shard of each watch adds watchOverhead
+	// and the bounds, which its leader stores.
+	waitOverhead  = 32 << 10
+	watchOverhead = 256
 )
 
 func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitResponse, error) {
@@ -37,19 +36,24 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	if err != nil {
 		return nil, err
 	}
-	conditions, size := make([]coordinator.WatchCondition, len(request.Watches)), proto.Size(request)+requestOverhead
+	conditions, size := make([]coordinator.WatchCondition, len(request.Watches)), requestCopyCount*proto.Size(request)+waitOverhead
 	for index, watch := range request.Watches {
 		if conditions[index], err = convertWatch(ctx, cluster, watch); err != nil {
 			return nil, fmt.Errorf("watches[%d]: %w", index, err)
 		}
-		size += watchOverhead * countShards(conditions[index].Range, cluster.ShardCount())
+		keyRange := conditions[index].Range
+		size += (watchOverhead + len(keyRange.Start) + len(keyRange.End)) * countShards(keyRange, cluster.ShardCount())
 	}
-	if !s.waitBudget.TryAcquire(int64(size)) {
-		return nil, fmt.Errorf("the gateway is %w: its calls of Wait exceed %d MiB", coordinator.ErrOverloaded, waitBudgetSize>>20)
+	if int64(size) > s.budgets.waitsSize {
+		return nil, fmt.Errorf("wait is %w: its watches need %d bytes on their shards, and --memory-limit allows %d; use fewer or shorter ranges, or a {tag}",
+			coordinator.ErrTooLarge, size, s.budgets.waitsSize)
 	}
-	defer s.waitBudget.Release(int64(size))
+	if !s.budgets.waits.TryAcquire(int64(size)) {
+		return nil, fmt.Errorf("the gateway is %w: its calls of Wait exceed %d MiB", coordinator.ErrOverloaded, s.budgets.waitsSize>>20)
+	}
+	defer s.budgets.waits.Release(int64(size))
 	// Idle workers would otherwise exhaust the budget of the commits that wake them.
-	ctx.Value(reservationKey{}).(*bufferbudget.Reservation).Release()
+	getAdmission(ctx).release()
 
 	index, err := cluster.WaitWithTimeout(ctx, conditions, timeout)
 	if index == coordinator.NoCondition {

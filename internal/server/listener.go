@@ -20,6 +20,9 @@ import (
 // clientHandshakesPerProcessor is the TLS handshakes per second that use about a third of a processor.
 const clientHandshakesPerProcessor = 400
 
+// memoryPerConnection is the part of the memory limit that allows one accepted connection. An idle one takes about a third of it.
+const memoryPerConnection = 64 << 10
+
 // refusalFilter drops the line that net/http logs for each handshake above the budget.
 type refusalFilter struct{ slog.Handler }
 
@@ -31,7 +34,7 @@ func (f refusalFilter) Handle(ctx context.Context, record slog.Record) error {
 	return f.Handler.Handle(ctx, record)
 }
 
-// nodeListener accepts as many connections as leave the storage its file descriptors.
+// nodeListener accepts as many connections as fit into the memory limit and leave the storage its file descriptors.
 type nodeListener struct {
 	net.Listener
 	limiter *transport.ConnectionLimiter
@@ -57,7 +60,9 @@ func listen(config Config) (*nodeListener, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	limiter := transport.NewConnectionLimiter(descriptors.GetConnectionLimit) // prlimit can change it at any time.
+	limiter := transport.NewConnectionLimiter(func() int { // prlimit can change the descriptor limit at any time.
+		return min(descriptors.GetConnectionLimit(), int(config.MemoryLimit/memoryPerConnection))
+	})
 	listener := limiter.WrapListener(tcp)
 	port = cmp.Or(port, listener.Addr().(*net.TCPAddr).Port)
 	if config.TLS != nil {

@@ -24,6 +24,8 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
+	// maxHeaderSize bounds what a connection buffers before any budget sees its request.
+	maxHeaderSize = 16 << 10
 )
 
 // network is a node's listener and its connections to other nodes. It runs before the node exists,
@@ -67,8 +69,9 @@ func startNetwork(listener *nodeListener, address string, config Config, onFailu
 	n.refusalLog.Interval = time.Second
 	n.pool = transport.NewPool(transport.PoolConfig{
 		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, HasPriority: true,
+		ListenAddress: listener.Addr().String(),
 	})
-	n.gateway = gateway.New(gateway.Config{Address: address, TLS: config.TLS})
+	n.gateway = gateway.New(gateway.Config{Address: address, ListenAddress: listener.Addr().String(), TLS: config.TLS, MemoryLimit: config.MemoryLimit})
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -76,6 +79,8 @@ func startNetwork(listener *nodeListener, address string, config Config, onFailu
 	n.httpServer = &http.Server{
 		Handler:           newOriginGuard(config, listener.Addr(), n),
 		Protocols:         &protocols,
+		HTTP2:             n.gateway.NewHTTP2Config(),
+		MaxHeaderBytes:    maxHeaderSize,
 		ConnState:         n.limiter.RecordState,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,

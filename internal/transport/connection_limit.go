@@ -13,7 +13,7 @@ import (
 const priorityHeader = "Primakv-Priority"
 
 // ErrTooManyConnections refuses a client of a node whose ConnectionLimiter is full.
-var ErrTooManyConnections = errors.New("the node has no file descriptor for another client: raise its RLIMIT_NOFILE, or use fewer connections")
+var ErrTooManyConnections = errors.New("the node has no file descriptor or memory for another client: raise its RLIMIT_NOFILE or --memory-limit, or use fewer connections")
 
 // ConnectionLimiter bounds the open connections of an http.Server's listener. At the limit, a new connection
 // replaces the oldest one that serves no request. A quarter of the limit is reserved for connections that

@@ -64,7 +64,10 @@ type upgradedSocket struct {
 func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error) {
 	targets, err := lookUpAddress(c.ctx, p.config.Resolver, address)
 	close(c.lookupEnded)
-	if err != nil {
+	if address == p.config.Name && p.config.ListenAddress != "" {
+		// It comes last, so that a process with a copied address still reaches the node that owns it.
+		targets = append(targets, p.config.ListenAddress)
+	} else if err != nil {
 		return upgradedSocket{}, err
 	}
 	socket, err := dialAny(c.ctx, targets)

@@ -26,6 +26,8 @@ type Resolver interface {
 type PoolConfig struct {
 	// Name identifies the sender to proxies and in the peer's log. A node gives its advertised address.
 	Name string
+	// ListenAddress, unless it is empty, is the last address of Name, whose others may be unreachable from its own host.
+	ListenAddress string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Receiver delays its connection's reads while it runs, and may be called from within SendRequest.
