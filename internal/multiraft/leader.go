@@ -181,7 +181,7 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 			return
 		}
 		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && r.isVoter(p.id) {
-			message.RecipientLag = p.lagTracker.lag
+			message.RecipientLag, message.IsFenceCommitted = p.lagTracker.lag, r.recovery.IsFenceCommitted(&p.recovery)
 		}
 	}
 	r.send(message)

@@ -21,9 +21,9 @@
 //  4. Empty voter (election.go). An empty voter counts only if the group's desired nodes know of no committed entry
 //     that the candidate lacks, such as the removal of that voter.
 //  5. Fence (state.go). Before a replica without a valid marker affects the group, a quorum raises the fence to
-//     a log position that did not exist when that replica started. A marker is valid only if its log has reached
-//     the fence, so one that a node has left on another host is void. The fence also ends the trust of a process that
-//     still runs there (node_fence.go), which the model does not cover.
+//     a log position that did not exist when that replica started. A marker is valid only if its process has written
+//     that position or was trusted after its commit, so one that a node has left on another host is void. The fence also
+//     ends the trust of a process that still runs there (node_fence.go), which the model does not cover.
 //  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //

@@ -23,7 +23,7 @@ type MarkerSlot struct {
 // markerRecord bounds what the disk of a replica can hold after a crash.
 type markerRecord struct {
 	durable DiskState // Covers every vote and acknowledgement that the replica has sent.
-	written Position  // The last entry that may have reached the disk.
+	written Position  // At or after each entry that may have reached the disk.
 	fence   Position
 }
 

@@ -10,10 +10,10 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 		disk = modelDisk{isEmpty: true}
 	}
 	if m.hasMarkers() && r.hasMarker() {
-		r.otherHost = modelHost{r.modelDisk, r.fence}
+		r.otherHost = s.makeHost(r, r.modelDisk)
 	}
 	r.modelDisk, r.role, r.isRecovering, r.targetIndexes = disk, modelFollower, true, [maxModelTerm + 1]uint8{}
-	r.isResumed, r.fence, r.pendingFence = false, logPosition{}, logPosition{}
+	r.isResumed, r.fence, r.pendingFence, r.reached = false, logPosition{}, logPosition{}, logPosition{}
 	for number := range r.grants {
 		r.grants[number].hasRestarted = number > 0 && number <= int(s.used.campaigns)
 	}
@@ -24,7 +24,7 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 func (m *modelSearch) resume(s modelState, id int, host modelHost) modelState {
 	s = m.restart(s, id, host.disk)
 	s.used.resumes++
-	s.replicas[id].isResumed = true
+	s.replicas[id].isResumed, s.replicas[id].reached = true, host.reached
 	s.replicas[id].raiseFence(host.fence)
 	return s
 }
@@ -40,9 +40,11 @@ func (m *modelSearch) restartReplica(s *modelState, id int) {
 			m.visit(&next, modelStep{"replica %d restarts with last index %d", id, disk.last.index})
 		}
 		if s.used.resumes < m.limits.resumes && (r.hasMarker() || !r.isEmpty && m.mutant == recoveringReplicaHasAMarker) {
-			next := m.resume(*s, id, modelHost{disk, r.fence})
-			next.replicas[id].otherHost = r.otherHost
-			m.visit(&next, modelStep{"replica %d resumes with last index %d", id, disk.last.index})
+			for _, host := range s.makeHost(r, disk).listBounds() {
+				next := m.resume(*s, id, host)
+				next.replicas[id].otherHost = r.otherHost
+				m.visit(&next, modelStep{"replica %d resumes with last index %d", id, disk.last.index})
+			}
 		}
 		if r.role != modelLeader || disk.last.term != r.term || disk.last.index <= s.terms[r.term].commit {
 			return
@@ -56,16 +58,23 @@ func (m *modelSearch) mayLoseDisk(s *modelState, id int) bool {
 
 // returnToOtherHost is the loss that no marker shows: the replica id resumes from a stale disk and its stale marker.
 func (m *modelSearch) returnToOtherHost(s *modelState, id int) {
-	if host := s.replicas[id].otherHost; host != (modelHost{}) && s.used.resumes < m.limits.resumes && m.mayLoseDisk(s, id) {
-		next := m.resume(*s, id, host)
+	host := s.replicas[id].otherHost
+	if host == (modelHost{}) || s.used.resumes >= m.limits.resumes || !m.mayLoseDisk(s, id) {
+		return
+	}
+	for _, bound := range host.listBounds() {
+		next := m.resume(*s, id, bound)
 		next.used.losses++
 		r := &next.replicas[id]
-		if r.isLost = true; r.otherHost == host {
+		if r.isLost = true; r.otherHost.disk == host.disk && r.otherHost.fence == host.fence {
 			r.otherHost = modelHost{}
 		}
 		m.visit(&next, modelStep{"replica %d returns to its other host with last index %d", id, host.disk.last.index})
 	}
 }
+
+// listBounds returns h with the lowest and with the highest position that its marker may have reached.
+func (h modelHost) listBounds() [2]modelHost { return [2]modelHost{{disk: h.disk, fence: h.fence}, h} }
 
 // loseDisk restarts the replica id on an empty disk or a stale copy, unless another loss has not ended.
 // A stale copy may hold any log that has existed, with no vote or with any that the replica has granted.

@@ -88,7 +88,7 @@ func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 		}
 		fence := s.replicas[leaderID].fence
 		switch {
-		case r.isResumed && !r.last.isBehind(fence), m.mutant == rejoinRaisesNoFence:
+		case r.isResumed && r.hasReached(fence), m.mutant == rejoinRaisesNoFence:
 		case r.pendingFence.term < term:
 			next := *s
 			next.appendEntry(leaderID, t.entries[t.lastIndex].configuration)

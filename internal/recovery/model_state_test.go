@@ -95,6 +95,7 @@ type modelReplica struct {
 	isLost                     bool // Its disk counts against the fault model.
 	isResumed                  bool // Implies isRecovering.
 	fence                      logPosition
+	reached                    logPosition // From the marker of a resumed replica.
 	pendingFence               logPosition // The entry that a leader has appended for its rejoin request.
 	// raisedFences has, by term, the bit index-2 of each pendingFence that took effect. Each append of that entry
 	// to this replica has the fence.
@@ -108,8 +109,8 @@ type modelReplica struct {
 
 // modelHost is a marker and a matching disk that a replica has left on another host. It is zero if there is none.
 type modelHost struct {
-	disk  modelDisk
-	fence logPosition
+	disk           modelDisk
+	fence, reached logPosition
 }
 
 type modelGrant struct {
@@ -146,7 +147,28 @@ func (r *modelReplica) raiseFence(fence logPosition) {
 	if r.fence.isBehind(fence) {
 		r.fence = fence
 	}
-	r.isResumed = r.isResumed && !r.last.isBehind(r.fence)
+	r.isResumed = r.isResumed && r.hasReached(r.fence)
+	if !r.isResumed {
+		r.reached = logPosition{}
+	}
+}
+
+func (r *modelReplica) hasReached(fence logPosition) bool {
+	return !r.last.isBehind(fence) || !r.reached.isBehind(fence)
+}
+
+// makeHost returns the host that r leaves behind with disk. A trusted replica may have outlived every entry that exists.
+func (s *modelState) makeHost(r *modelReplica, disk modelDisk) modelHost {
+	host := modelHost{disk, r.fence, r.reached}
+	if host.reached.isBehind(r.last) {
+		host.reached = r.last
+	}
+	for term := range s.terms {
+		if t := &s.terms[term]; !r.isRecovering && t.lastIndex != 0 {
+			host.reached = t.getPosition(t.lastIndex)
+		}
+	}
+	return host
 }
 
 func (r *modelReplica) enterTerm(term uint8) {
@@ -156,7 +178,7 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.pendingFence = logPosition{}
+	r.pendingFence, r.reached = logPosition{}, logPosition{}
 	r.isRecovering, r.isResumed, r.isLost, r.targetIndexes = false, false, false, [maxModelTerm + 1]uint8{}
 }
 

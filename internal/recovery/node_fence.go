@@ -67,7 +67,7 @@ func (s *State) raiseNodeFence(nodeID uint32, fence Position) {
 		s.nodeFences = fences
 	}
 	s.raiseFence(fence)
-	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.record.written.IsBefore(required) {
+	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.reached.IsBefore(required) {
 		s.rejoin = rejoin{leaderMessage: s.rejoin.leaderMessage} // Another process may have been accepted after this one.
 		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
 	}
@@ -92,5 +92,19 @@ func (s *State) RecordReplication(position Position) {
 func (s *State) RecordElection(term uint64) {
 	if s.getReplicaFence(s.replica.ID).Term <= term {
 		s.Trust()
+	}
+}
+
+// IsFenceCommitted reports whether a leader may tell peer that no later fence can equal the current one.
+func (s *State) IsFenceCommitted(peer *Peer) bool {
+	return s.record.fence != Position{} && peer.fenceIndex == 0 && !s.replica.GetCommitted().IsBefore(s.record.fence)
+}
+
+// recordCommittedFence keeps the marker of a lagging replica valid. That it is still trusted after merging the fences of
+// message shows that none was raised for its node.
+func (s *State) recordCommittedFence(message *wire.RaftMessage) {
+	if fence := getFence(message); message.IsFenceCommitted && s.IsTrusted() && s.reached.IsBefore(fence) {
+		s.reached = fence
+		s.updateMarker()
 	}
 }

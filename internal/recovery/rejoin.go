@@ -27,6 +27,7 @@ func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 		s.runID, s.rejoin, s.minForcedEpoch = s.drawID(), rejoin{}, 0
 		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
 	}
+	s.recordCommittedFence(message)
 	if !s.IsTrusted() && message.Term != s.rejoin.acceptedTerm {
 		s.rejoin.leaderMessage = message
 		last, committed := s.record.written, s.replica.GetCommitted()

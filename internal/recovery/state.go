@@ -22,9 +22,14 @@ type State struct {
 	inquiry        inquiry
 	objection      string // Why the last inquiry prevented a forced election, or "".
 
-	// Invariant: slot holds record unless trust is TRUST_RECOVERING, and otherwise zeros.
+	// Invariant: slot holds record, with reached as its written, unless trust is TRUST_RECOVERING, and otherwise zeros.
 	slot   *MarkerSlot
 	record markerRecord
+	// reached is the highest position that this process, or one whose marker it has resumed, has written or is known
+	// to have outlived. The fence for a later process of the node is higher, whatever the disk has retained.
+	reached Position
+	// replacement describes the last write after which the log ended at a lower position than before.
+	replacement struct{ previous, written Position }
 
 	rejoin   rejoin
 	election election
@@ -34,8 +39,13 @@ type State struct {
 func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
 	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot}
 	s.runID = s.drawID()
-	if previous := slot.load(); previous.matches(disk) && !disk.Last.IsBefore(previous.fence) {
-		s.trust, s.record.fence = wire.ReplicaTrust_TRUST_RESUMED, previous.fence
+	previous := slot.load()
+	reached := previous.written
+	if GetEpoch(reached.Term) > GetEpoch(disk.Last.Term) {
+		reached = disk.Last // The disk may also lack the epoch that supersedes it.
+	}
+	if previous.matches(disk) && !reached.IsBefore(previous.fence) {
+		s.trust, s.record.fence, s.reached = wire.ReplicaTrust_TRUST_RESUMED, previous.fence, reached
 	}
 	return s
 }
@@ -43,7 +53,14 @@ func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
 // Attach must follow Start and each installation of a snapshot. disk is the durable state of replica.
 func (s *State) Attach(replica Replica, disk DiskState) {
 	s.replica, s.record.written = replica, disk.Last
+	s.raiseReached(disk.Last)
 	s.RecordSync(disk)
+}
+
+func (s *State) raiseReached(position Position) {
+	if s.reached.IsBefore(position) {
+		s.reached = position
+	}
 }
 
 func (s *State) listVoters() []uint64 { return slices.Concat(s.replica.ListVoterSets()...) }
@@ -67,12 +84,22 @@ func (s *State) setTrust(trust wire.ReplicaTrust) {
 
 // RecordWrite must precede a write after which the log ends at last.
 func (s *State) RecordWrite(last Position) {
+	if last.IsBefore(s.record.written) {
+		s.replacement.previous, s.replacement.written = s.record.written, last
+	}
+	if last.IsBefore(s.record.durable.Last) {
+		s.record.durable.Last = last // The replaced entries were never committed.
+	}
 	s.record.written = last
+	s.raiseReached(last)
 	s.updateMarker()
 }
 
 // RecordSync must precede each vote or acknowledgement that relies on the durability of disk.
 func (s *State) RecordSync(disk DiskState) {
+	if r := s.replacement; r.written.IsBefore(disk.Last) && !r.previous.IsBefore(disk.Last) && s.replica.LacksEntry(disk.Last) {
+		disk.Last = r.written // The sync precedes the replacement, which may reach the disk at any time.
+	}
 	s.record.durable = disk
 	s.updateMarker()
 }
@@ -81,7 +108,7 @@ func (s *State) updateMarker() {
 	if s.trust == wire.ReplicaTrust_TRUST_RECOVERING {
 		s.slot.store(markerRecord{})
 	} else {
-		s.slot.store(s.record)
+		s.slot.store(markerRecord{durable: s.record.durable, written: s.reached, fence: s.record.fence})
 	}
 }
 
@@ -110,7 +137,7 @@ func (s *State) raiseFence(fence Position) {
 		return
 	}
 	s.record.fence = fence
-	if s.trust == wire.ReplicaTrust_TRUST_RESUMED && s.record.written.IsBefore(fence) {
+	if s.trust == wire.ReplicaTrust_TRUST_RESUMED && s.reached.IsBefore(fence) {
 		s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 	}
 	s.updateMarker()
