@@ -38,6 +38,7 @@ type Gateway struct {
 	handler     http.Handler
 	errorWriter *connect.ErrorWriter
 	budgets     *budgets
+	primaries   *primarySelector
 
 	ctx     context.Context // Ends in Close.
 	cancel  context.CancelFunc
@@ -48,7 +49,7 @@ type Gateway struct {
 
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budgets: newBudgets(config.MemoryLimit)}
+	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budgets: newBudgets(config.MemoryLimit), primaries: newPrimarySelector()}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -41,14 +39,14 @@ func (s service) createQueuedState(ctx context.Context, key []byte) (coordinator
 	return coordinator.RetryState{Attempt: 1, Ticket: first.id.StartTS, Queues: []coordinator.RetryQueue{{Key: key}}}, err
 }
 
-// createHandle takes a start timestamp, once state allows. A nil primary selects a key on a random shard.
+// createHandle takes a start timestamp, once state allows. A nil primary selects a key on an available shard.
 func (s service) createHandle(ctx context.Context, primary []byte, state attemptState) (txnHandle, error) {
 	cluster, err := s.getClient()
 	if err != nil {
 		return txnHandle{}, err
 	}
 	if primary == nil {
-		primary = binary.BigEndian.AppendUint32(nil, rand.Uint32())
+		primary = s.primaries.drawPrimary(ctx, cluster)
 	}
 	state.retry.TurnDuration = maxTurnDuration
 	txn, err := cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
