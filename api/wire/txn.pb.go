@@ -1430,7 +1430,10 @@ type AcquireTurnRequest struct {
 	// once, and may then give one turn to all such transactions.
 	Open bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
 	// The number of earlier attempts with this ticket.
-	Attempt       uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// With open: further keys that the rerun needs, on any shards. A leader that gives the open turn requests
+	// simultaneous ones for them, with its own timeout in timeout_ms, which is otherwise 0.
+	OtherKeys     [][]byte `protobuf:"bytes,7,rep,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1508,13 @@ func (x *AcquireTurnRequest) GetAttempt() uint32 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *AcquireTurnRequest) GetOtherKeys() [][]byte {
+	if x != nil {
+		return x.OtherKeys
+	}
+	return nil
 }
 
 // ReleaseTurnRequest ends the turn of ticket, or refuses its waiting AcquireTurnRequest with CONFLICT.
@@ -1887,7 +1897,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xa3\x01\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xc2\x01\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
@@ -1895,7 +1905,9 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\bR\x04open\x12\x18\n" +
-	"\aattempt\x18\x06 \x01(\rR\aattempt\"X\n" +
+	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1d\n" +
+	"\n" +
+	"other_keys\x18\a \x03(\fR\totherKeys\"X\n" +
 	"\x12ReleaseTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x18\n" +

@@ -13,26 +13,9 @@ import (
 
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/partition"
 	"github.com/primakv/primakv/test/slowtest"
 )
-
-const linkChunkSize = 16 << 10
-
-// copyAtRate closes both connections once either fails.
-func copyAtRate(destination, source net.Conn, limiter *rate.Limiter) {
-	defer source.Close()
-	defer destination.Close()
-	for buffer := make([]byte, linkChunkSize); ; {
-		size, err := source.Read(buffer)
-		if err == nil {
-			time.Sleep(limiter.ReserveN(time.Now(), size).Delay())
-			_, err = destination.Write(buffer[:size])
-		}
-		if err != nil {
-			return
-		}
-	}
-}
 
 // startNodeBehindLink returns a client whose link to a new cluster carries bytesPerSecond in each direction.
 func startNodeBehindLink(t *testing.T, bytesPerSecond rate.Limit) *client.Client {
@@ -40,22 +23,7 @@ func startNodeBehindLink(t *testing.T, bytesPerSecond rate.Limit) *client.Client
 	require.NoError(t, err)
 	t.Cleanup(func() { proxy.Close() })
 	address := reserveAddress(t)
-	upstream, downstream := rate.NewLimiter(bytesPerSecond, linkChunkSize), rate.NewLimiter(bytesPerSecond, linkChunkSize)
-	go func() {
-		for {
-			accepted, err := proxy.Accept()
-			if err != nil {
-				return
-			}
-			dialed, err := net.Dial("tcp", address)
-			if err != nil {
-				accepted.Close()
-				continue
-			}
-			go copyAtRate(dialed, accepted, upstream)
-			go copyAtRate(accepted, dialed, downstream)
-		}
-	}()
+	go partition.ServeSlowLink(proxy, address, bytesPerSecond)
 	startSingleNode(t, address, proxy.Addr().String())
 	return openClient(t, []string{proxy.Addr().String()})
 }

@@ -35,7 +35,7 @@ func TestPredictedConflict(t *testing.T) {
 			if test.usesRetry {
 				h.expectSent()
 			} else {
-				h.expectSent("openturn@2", "openturn@1", "openturn@3")
+				require.Equal(t, [][]byte{key1, key3}, h.expectSent("openturn@2")[0].GetAcquireTurn().OtherKeys)
 			}
 			conflict, _ := errors.AsType[*conflictError](committed.err)
 			require.Equal(t, test.expected, conflict.key)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -151,7 +152,7 @@ func (t *Txn) requestOpenTurns(err error) {
 	if conflictKey == nil {
 		return
 	}
-	keys, unprovenCount := [][]byte{conflictKey}, 0
+	body, unprovenCount := &wire.AcquireTurnRequest{Key: bytes.Clone(conflictKey), Ticket: t.startTS.Load(), Open: true}, 0
 	t.keys.iterate(func(key string, use keyUse) bool {
 		if key == string(conflictKey) || !t.needsUnchangedKey(use) {
 			return true
@@ -160,15 +161,12 @@ func (t *Txn) requestOpenTurns(err error) {
 			unprovenCount++
 		}
 		if t.isContended(use) || unprovenCount <= maxUnprovenKeyCount {
-			keys = append(keys, []byte(key))
+			body.OtherKeys = append(body.OtherKeys, []byte(key))
 		}
-		return true
+		return len(body.OtherKeys) < rpc.MaxOtherKeyCount
 	})
-	c, ticket := t.coordinator, t.startTS.Load()
+	c := t.coordinator
 	c.loop.Post(func() {
-		for _, key := range keys {
-			body := &wire.AcquireTurnRequest{Key: key, Ticket: ticket, Open: true}
-			c.router.Send(&wire.Request{Group: c.locateKey(key), Body: &wire.Request_AcquireTurn{AcquireTurn: body}})
-		}
+		c.router.Send(&wire.Request{Group: c.locateKey(body.Key), Body: &wire.Request_AcquireTurn{AcquireTurn: body}})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -52,48 +53,72 @@ func TestEachCommitSuppliesTheNextID(t *testing.T) {
 	h.requireCounters(keys, 2)
 }
 
-func TestRetryTokenGivesATurnAmongGoWorkers(t *testing.T) {
-	const commitCount = 20
+// commitAmongGoWorkers appends to all keys in commitCount transactions, while 4 Go workers rewrite each key.
+func commitAmongGoWorkers(t *testing.T, keys []string, commitCount, maxAttemptCount int, usesToken bool) {
 	h := startHarness(t)
-	h.write(newPut("hot", "."))
 	client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: h.endpoints})
 	require.NoError(t, err)
 	defer client.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var workers errgroup.Group
-	for range 4 {
-		workers.Go(func() (err error) {
-			for err == nil && ctx.Err() == nil {
-				err = client.Update(t.Context(), func(txn *primakv.Txn) error {
-					value, err := txn.Get(t.Context(), []byte("hot"))
-					return errors.Join(err, txn.Put([]byte("hot"), value))
-				})
-			}
-			return err
-		})
+	for _, key := range keys {
+		h.write(newPut(key, "."))
+		for range 4 {
+			workers.Go(func() (err error) {
+				for err == nil && ctx.Err() == nil {
+					err = client.Update(t.Context(), func(txn *primakv.Txn) error {
+						value, err := txn.Get(t.Context(), []byte(key))
+						return errors.Join(err, txn.Put([]byte(key), value))
+					})
+				}
+				return err
+			})
+		}
 	}
 	attemptCount, retryToken := 0, ""
 	for committedCount := 0; committedCount < commitCount; attemptCount++ {
-		require.Less(t, attemptCount, 10*commitCount)
-		begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{Primary: "hot", RetryToken: retryToken})
+		require.Less(t, attemptCount, maxAttemptCount)
+		begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{Primary: keys[0], RetryToken: retryToken})
 		require.NoError(t, err)
-		read, err := h.nodes[1].Read(ctx, &api.ReadRequest{Txn: begun.Txn, Keys: []string{"hot"}})
+		read, err := h.nodes[1].Read(ctx, &api.ReadRequest{Txn: begun.Txn, Keys: keys})
 		require.NoError(t, err)
-		_, err = h.nodes[attemptCount%3].Commit(ctx, &api.CommitRequest{
-			Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}, Mutations: []*api.Mutation{newPut("hot", read.Entries[0].GetValue()+"x")},
-		})
+		request := &api.CommitRequest{Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}}
+		for index, key := range keys {
+			request.Mutations = append(request.Mutations, newPut(key, read.Entries[index].GetValue()+"x"))
+		}
+		_, err = h.nodes[attemptCount%3].Commit(ctx, request)
 		if retryToken = ""; err == nil {
 			committedCount++
-		} else {
-			requireCode(t, connect.CodeAborted, err)
+			continue
+		}
+		requireCode(t, connect.CodeAborted, err)
+		if usesToken {
 			retryToken = getErrorMetadata(t, err, "primakv-retry-token")
+		} else {
+			time.Sleep(20 * time.Millisecond)
 		}
 	}
 	stop()
 	require.NoError(t, workers.Wait())
-	require.Equal(t, "."+strings.Repeat("x", commitCount), h.read("", "hot").Entries[0].GetValue())
+	for _, entry := range h.read("", keys...).Entries {
+		require.Equal(t, "."+strings.Repeat("x", commitCount), entry.GetValue())
+	}
 	t.Logf("%d commits took %d attempts", commitCount, attemptCount)
+}
+
+var hotKeys = []string{"hot/0", "hot/1", "hot/2", "hot/3", "hot/4", "hot/5"}
+
+func TestRetryTokenGivesATurnAmongGoWorkers(t *testing.T) {
+	commitAmongGoWorkers(t, []string{"hot"}, 20, 200, true)
+}
+
+func TestRetryTokenGivesTheTurnsOfSeveralKeys(t *testing.T) {
+	commitAmongGoWorkers(t, hotKeys, 5, 100, true)
+}
+
+func TestCallerWithoutRetryTokenCommitsAmongGoWorkers(t *testing.T) {
+	commitAmongGoWorkers(t, hotKeys, 5, 1500, false)
 }
 
 func TestWaitForTurnRequiresPrimary(t *testing.T) {

@@ -34,6 +34,9 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 	case *wire.Request_Finalize:
 		return checkFinalize(body.Finalize)
 	case *wire.Request_AcquireTurn:
+		if count := len(body.AcquireTurn.OtherKeys); count > rpc.MaxOtherKeyCount {
+			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "other_keys has %d keys, the limit is %d", count, rpc.MaxOtherKeyCount)
+		}
 		return s.checkKeys(body.AcquireTurn.Key)
 	case *wire.Request_Fence:
 		return checkTimestamp(body.Fence.Ts)

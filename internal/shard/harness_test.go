@@ -85,6 +85,10 @@ func (h *harness) RequestUrgentProposal() {
 }
 
 func (h *harness) Send(request *wire.Request) {
+	if acquire := request.GetAcquireTurn(); acquire != nil {
+		h.output = append(h.output, fmt.Sprintf("to leader of %s: open turn of %d ms", acquire.Key[len(localTag):], acquire.TimeoutMs))
+		return
+	}
 	finalize := request.GetFinalize()
 	h.output = append(h.output, fmt.Sprintf("to secondary: finalize %d as %v at=%d", finalize.StartTs, finalize.State, finalize.CommitTs))
 }
@@ -309,7 +313,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "acquire-turn":
 		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{
 			Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared"), Open: a.data.HasArg("open"), TimeoutMs: uint32(a.getNumber("timeout")),
-			Attempt: uint32(a.getNumber("attempt")),
+			Attempt: uint32(a.getNumber("attempt")), OtherKeys: keys[1:],
 		}}
 	case "release-turn":
 		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS, Attempt: uint32(a.getNumber("attempt"))}}

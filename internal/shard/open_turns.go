@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -29,7 +30,7 @@ type openTurn struct {
 	timeout     time.Duration
 	requestedAt time.Duration
 	startedAt   time.Duration
-	nextStartAt time.Duration // No turn starts earlier.
+	nextStartAt time.Duration // The end of the pause that the earlier turns have caused.
 	isUsed      bool
 }
 
@@ -70,7 +71,7 @@ func (t *openTurnTable) evictOldest() {
 func (o *openTurn) isRequestedBy(ticket uint64) bool { return o != nil && o.ticket == ticket }
 
 func (o *openTurn) recordEnd(now time.Duration) {
-	o.nextStartAt = now + openTurnPauseFactor*min(now-o.startedAt, o.timeout)
+	o.nextStartAt = max(o.nextStartAt, o.startedAt) + (1+openTurnPauseFactor)*min(now-o.startedAt, o.timeout)
 	if o.isUsed {
 		o.timeout = max(o.timeout/2, rpc.MinTurnTimeout)
 	} else {
@@ -78,24 +79,37 @@ func (o *openTurn) recordEnd(now time.Duration) {
 	}
 }
 
-// usesOpenTurn reports whether prewrite has no turn, and is not a first attempt that would get one next.
-func usesOpenTurn(prewrite *wire.PrewriteRequest) bool {
-	return prewrite.TurnTicket == 0 && !prewrite.FailFast
+// admits reports whether prewrite may be that of a rerun for which the turn was requested. A FailFast
+// prewrite is none, and its own rerun will join the queue.
+func (o *openTurn) admits(prewrite *wire.PrewriteRequest) bool {
+	return (prewrite.TurnTicket == 0 || prewrite.TurnTicket == o.ticket) && !prewrite.FailFast
 }
 
 // requestOpenTurn ignores a single conflict on a key without a queue, after which a rerun is likely to succeed.
+//
+// A transaction needs the turns of all its keys at once, so the leader of the key that conflicted chooses the
+// time and the timeout. The others follow it, and may postpone one pause for that.
 func (l *leader) requestOpenTurn(acquire *wire.AcquireTurnRequest) {
-	now := l.config.Loop.Now()
+	now, isFromLeader := l.config.Loop.Now(), acquire.TimeoutMs != 0
 	turn, isRepeat := l.openTurns.recordRequest(acquire.Key, now)
 	queue, exists := l.turns.Get(aliasKey(acquire.Key))
 	switch {
-	case now < turn.nextStartAt:
-	case !exists && isRepeat:
+	case exists && (queue.open != nil || queue.nextOpen != nil):
+		return
+	case isFromLeader && turn.nextStartAt <= now+openTurnPauseFactor*maxOpenTurnTimeout:
+		turn.timeout = min(max(time.Duration(acquire.TimeoutMs)*time.Millisecond, rpc.MinTurnTimeout), maxOpenTurnTimeout)
+	case turn.nextStartAt > now || !exists && !isRepeat:
+		return
+	}
+	if !exists {
 		queue = l.createTurnQueue(acquire.Key)
-		queue.nextOpen, turn.ticket = turn, acquire.Ticket
+	}
+	if queue.nextOpen, turn.ticket = turn, acquire.Ticket; !exists {
 		l.startOpenTurn(queue)
-	case exists && queue.open == nil && queue.nextOpen == nil:
-		queue.nextOpen, turn.ticket = turn, acquire.Ticket
+	}
+	for _, key := range acquire.OtherKeys {
+		body := &wire.AcquireTurnRequest{Key: key, Ticket: acquire.Ticket, Open: true, TimeoutMs: uint32(turn.timeout.Milliseconds())}
+		l.config.Caller.Send(&wire.Request{Group: keyspace.LocateKey(key, l.config.ShardCount), Body: &wire.Request_AcquireTurn{AcquireTurn: body}})
 	}
 }
 
@@ -105,24 +119,23 @@ func (l *leader) startOpenTurn(queue *turnQueue) {
 	queue.open, queue.nextOpen, queue.holder, queue.expiresAt = turn, nil, 0, now+turn.timeout
 }
 
-// markOpenTurnUsed returns the queue of key if that is in an open turn, and otherwise nil.
-func (l *leader) markOpenTurnUsed(key []byte) *turnQueue {
-	queue, exists := l.turns.Get(aliasKey(key))
-	if !exists || queue.open == nil {
-		return nil
+// markOpenTurnUsed keeps the timeout of key from growing after a successful validation. That does not end the
+// turn, since any transaction may send it.
+func (l *leader) markOpenTurnUsed(key []byte) {
+	if queue, exists := l.turns.Get(aliasKey(key)); exists && queue.open != nil {
+		queue.open.isUsed = true
 	}
-	queue.open.isUsed = true
-	return queue
 }
 
 // endOpenTurns ends those that the committed prewrite has used. A lock alone ends none, so that the turns
 // of a transaction's keys stay simultaneous until it has succeeded on all of them.
 func (l *leader) endOpenTurns(prewrite *wire.PrewriteRequest) {
-	if l.turns.Len() == 0 || !usesOpenTurn(prewrite) {
+	if l.turns.Len() == 0 {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
-		if queue := l.markOpenTurnUsed(mutation.Key); queue != nil {
+		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && queue.open != nil && queue.open.admits(prewrite) {
+			queue.open.isUsed = true
 			l.endTurn(aliasKey(mutation.Key), queue)
 		}
 	}

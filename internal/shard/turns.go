@@ -30,7 +30,7 @@ type turnTable = btree.Map[string, *turnQueue]
 // passes, so the oldest transaction is refused by no queue and overtaken in none.
 func (q *turnQueue) admits(prewrite *wire.PrewriteRequest) bool {
 	if q.open != nil {
-		return usesOpenTurn(prewrite)
+		return q.open.admits(prewrite)
 	}
 	return prewrite.TurnTicket != 0 && prewrite.TurnTicket <= q.holder
 }
