@@ -90,10 +90,7 @@ func testWaitForDelayedJobs(f fixture) {
 
 func testOneJobWakesOneWorker(f fixture) {
 	const workerCount = 200
-	receiveJob := f.startWorkers(workerCount)
-	// A first attempt that is still running could miss the job, and would then wake another worker for it.
-	require.Eventually(f, func() bool { return f.queue.CountWaitingWorkers() == workerCount }, wakeupTimeout, time.Millisecond)
-	startedAt := time.Now()
+	receiveJob, startedAt := f.startWorkers(workerCount), time.Now()
 	f.enqueue(jobqueue.Job{})
 	receiveJob()
 	// On a busy machine, another worker is woken for each 500 ms that the first one takes.

@@ -53,6 +53,7 @@ type watchedRange struct {
 	waiting         [wire.WatchKind_WATCH_DUE_ENTRY + 1]list.List // Of *watch, per kind and oldest first.
 	waitingCount    int
 	isOfferDeferred bool
+	repeatedKey     string        // That of the latest offer that repeatOffer has passed on.
 	nextDueCheckAt  time.Duration // 0 unless the range is in watchTable.dueChecks.
 }
 
@@ -67,6 +68,8 @@ type watch struct {
 	watched     *watchedRange
 	element     *list.Element // In watched.waiting. Nil once the watch has fired.
 	offeredKey  string
+	// isRepeatable means that another entry had an offer too, so the worker of this one may take that entry.
+	isRepeatable bool
 }
 
 func checkWatches(added []*wire.Watch) *wire.Error {

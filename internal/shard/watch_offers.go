@@ -69,6 +69,7 @@ func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
 	}
 	l.fireWatch(w)
 	w.offeredKey = string(key)
+	w.isRepeatable = w.offeredKey != w.watched.repeatedKey && l.watches.hasOffer(w.watched.start, w.watched.end)
 	l.watches.offers.Set(w.offeredKey, w)
 	l.config.Loop.After(reservationTimeout, func() {
 		if l.isCurrent() && l.watches.getOffer(w.offeredKey) == w {
@@ -84,6 +85,15 @@ func (t *watchTable) getOffer(key string) *watch {
 	return w
 }
 
+// hasOffer reports whether an entry in [start, end) has just fired a watch.
+func (t *watchTable) hasOffer(start, end string) (exists bool) {
+	t.offers.Ascend(start, func(key string, _ *watch) bool {
+		exists = key < end
+		return false
+	})
+	return exists
+}
+
 // repeatOffer passes on one free entry of a watched range in which a skip-locked scan from scanStart has
 // found nothing. The worker that scanned may have lost its entry to the one that was woken for a later
 // entry, which its own snapshot lacks. That entry would otherwise wait until its offer expires.
@@ -91,8 +101,8 @@ func (l *leader) repeatOffer(scanStart string) {
 	var unused *watch
 	l.watches.offers.Ascend(scanStart, func(key string, w *watch) bool {
 		isInRange := w.watched.start <= scanStart
-		if isInRange && l.isFree([]byte(key)) {
-			unused = w
+		if isInRange && w.isRepeatable && l.isFree([]byte(key)) {
+			unused, w.watched.repeatedKey = w, key
 		}
 		return isInRange && unused == nil
 	})
