@@ -65,6 +65,7 @@ type Monitor struct {
 type assessment struct {
 	own                *wire.NodeHealth
 	conditions         map[uint32]wire.HealthCondition // By node ID.
+	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
 	peersWithoutOracle []uint32
 }
 
@@ -119,6 +120,11 @@ func (m *Monitor) GetCondition(nodeID uint32) wire.HealthCondition {
 	return m.assessment.Load().conditions[nodeID]
 }
 
+// GetRoundTrip returns the latest round trip to a reachable peer, and 0 for any other nodeID. It may be called from any goroutine.
+func (m *Monitor) GetRoundTrip(nodeID uint32) time.Duration {
+	return m.assessment.Load().roundTrips[nodeID]
+}
+
 // GetHealth describes the local node. It may be called from any goroutine, and its result is immutable.
 func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own }
 
@@ -128,10 +134,13 @@ func (m *Monitor) Tick() {
 	m.updateReadings(now)
 	m.trackOracle()
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
-	next.conditions[m.config.NodeID] = next.own.Condition
+	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
 	for _, p := range m.peers {
 		p.tracker.recordTick(m.findPeerExcess(p, now))
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
+		if p.isReachable() {
+			next.roundTrips[p.nodeID] = p.latestRoundTrip
+		}
 		if p.report.GetLacksOracle() {
 			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)
 		}

@@ -48,7 +48,7 @@ func (r *replica) tickElectionTimer() {
 	timer := &r.timer
 	timer.elapsedTicks++
 	r.expireLeader()
-	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, timer.timeoutTicks) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
+	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
 		r.campaign()
 		r.checkRemoval()
 	}

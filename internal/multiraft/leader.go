@@ -32,6 +32,7 @@ type leadership struct {
 	// isProbeDue means that an empty append in the next Ready may be a probe of a follower's log.
 	isProbeDue bool
 
+	ageTicks       int
 	changeIndex    uint64 // The index of the last proposed configuration change.
 	lastTickCommit uint64 // The commit index at the previous tick.
 	snapshotCount  uint64
@@ -145,6 +146,7 @@ func (r *replica) tickLeader() {
 		return
 	}
 	l := r.leadership
+	r.deferQuorumCheck()
 	r.raft.Tick()
 	r.worker.markDirty(r)
 	if l.isTransferring {

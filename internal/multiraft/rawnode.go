@@ -36,7 +36,7 @@ func (r *replica) startRaft() {
 		Storage: raftStorage{r.store, r.applied},
 		Applied: r.applied.AppliedIndex,
 		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
-		ElectionTick:              r.worker.host.electionTicks * 3 / 2,
+		ElectionTick:              r.getQuorumCheckTicks(),
 		HeartbeatTick:             1,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageSize,

@@ -1,0 +1,51 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file adapts the timeouts of an election to the distance between the voters. Below a third of the election
+// timeout, the round trip changes nothing.
+
+const (
+	// maxRoundTrip bounds the delay that one slow voter adds to an election.
+	maxRoundTrip = time.Second
+	// roundTripsPerElectionStep has a margin of one. A vote that needs a probe takes two round trips, and so does
+	// the first response of a follower that must rejoin.
+	roundTripsPerElectionStep = 3
+)
+
+// countElectionStepTicks returns the time to allow for one step of an election with the most distant reachable voter.
+func (r *replica) countElectionStepTicks() int {
+	var roundTrip time.Duration
+	for _, voters := range r.listVoterSets() {
+		for _, id := range voters {
+			roundTrip = max(roundTrip, r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(id)))
+		}
+	}
+	return int(roundTripsPerElectionStep * min(roundTrip, maxRoundTrip) / r.worker.config.Timing.HeartbeatInterval)
+}
+
+// getCampaignTimeoutTicks scales the random part of the timeout too, since votes split within a round trip.
+func (r *replica) getCampaignTimeoutTicks() int {
+	minimum := r.worker.host.electionTicks
+	return r.timer.timeoutTicks * max(minimum, r.countElectionStepTicks()) / minimum
+}
+
+// getQuorumCheckTicks returns the period at which Raft deposes a leader that a majority has not answered.
+func (r *replica) getQuorumCheckTicks() int { return r.worker.host.electionTicks * 3 / 2 }
+
+// deferQuorumCheck must precede each tick of a leader's RawNode. It passes a check that is due before the followers can
+// have answered. Raft takes a heartbeat response without a context for a sign of life, and confirms no read with it.
+func (r *replica) deferQuorumCheck() {
+	l := r.leadership
+	if l.ageTicks++; l.ageTicks%r.getQuorumCheckTicks() != 0 || l.ageTicks >= r.countElectionStepTicks() {
+		return
+	}
+	for _, p := range l.peers {
+		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: p.id, To: r.id, Term: r.store.term}))
+	}
+}
