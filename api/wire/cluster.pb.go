@@ -1782,7 +1782,9 @@ func (x *NodeIdentity) GetClusterMap() *ClusterMap {
 }
 
 type GetNodeReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is 0, the receiver obtains the report of this node, which the sender cannot reach.
+	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1817,13 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetNodeReportRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 // NodeReport describes one node and its replicas.
@@ -3641,8 +3650,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
-	"clusterMap\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xfe\x01\n" +
+	"clusterMap\"/\n" +
+	"\x14GetNodeReportRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xfe\x01\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +

@@ -248,7 +248,7 @@ type Request struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The Raft group: 0 for metadata, 1 to the shard count for shards.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// The receiving node passes the request to the group's leader. Refused with only a client certificate.
+	// The receiving node passes the request to the group's leader.
 	Relay bool `protobuf:"varint,60,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//

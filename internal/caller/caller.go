@@ -35,7 +35,7 @@ type Caller struct {
 func Dial(endpoints []string, tlsConfig *tls.Config) *Caller {
 	c := &Caller{Loop: eventloop.StartRunner(), closed: make(chan struct{})}
 	c.pool = transport.NewPool(transport.PoolConfig{TLS: tlsConfig, Receiver: receiver{c}, ClusterID: c.getClusterID, HasPriority: true})
-	c.Router = router.New(router.Config{Loop: c.Loop, Sender: c.pool, Seeds: endpoints})
+	c.Router = router.New(router.Config{Loop: c.Loop, Sender: c.pool, Seeds: endpoints, UsesRelays: true})
 	return c
 }
 

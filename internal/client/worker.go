@@ -28,7 +28,7 @@ func (c *Client) startWorkers(endpoints []string) {
 	c.balancer = newBalancer(len(c.workers), c)
 	for index := range c.workers {
 		loop := eventloop.StartRunner(transport.ProcessFlusher)
-		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index), IsClient: true}
+		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index), IsClient: true, UsesRelays: true}
 		c.workers[index] = worker{loop: loop, router: router.New(config)}
 	}
 }

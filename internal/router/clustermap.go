@@ -10,9 +10,13 @@ import (
 )
 
 const (
-	// mapRequestTimeout allows for a slow lookup of the node's name. Another node is asked after nextMapSourceDelay.
-	mapRequestTimeout  = 5 * time.Second
+	// mapRequestTimeout allows for a slow lookup of the node's name.
+	mapRequestTimeout = 5 * time.Second
+	// firstPassDelay separates the rounds of unanswered requests until every address has had one.
+	firstPassDelay = 400 * time.Millisecond
+	// nextMapSourceDelay separates the later rounds, which have laterRoundSize requests.
 	nextMapSourceDelay = time.Second
+	laterRoundSize     = 4
 	// The least delays from the end of one map request to the next, before jitter.
 	firstMapRetryDelay = 20 * time.Millisecond
 	mapRefreshDelay    = 500 * time.Millisecond
@@ -29,9 +33,14 @@ type mapCache struct {
 	// The addresses that have had no request in the current pass over nodeAddresses or the seeds.
 	unaskedNodes, unaskedSeeds []string
 
-	requestCount  int
-	nextRequestAt time.Duration
-	lastCause     string
+	source string // The address that last returned a map.
+
+	requestCount, roundCount int
+	unansweredCount          int  // The requests since the last map arrived.
+	hasAskedResponder        bool // The last round went to Router.latestResponder.
+	roundStartedAt           time.Duration
+	nextRequestAt            time.Duration
+	lastCause                string
 }
 
 type mapWaiter struct {
@@ -114,28 +123,68 @@ func NewMapRequest() *wire.Request {
 	return &wire.Request{Body: &wire.Request_GetClusterMap{GetClusterMap: new(wire.GetClusterMapRequest)}}
 }
 
-// refreshMap requests the map, unless a request started or ended recently.
+// refreshMap starts a round of requests for the map, unless one started or ended recently.
 func (r *Router) refreshMap() {
-	if r.loop.Now() < r.maps.nextRequestAt {
+	maps, now := &r.maps, r.loop.Now()
+	if now < maps.nextRequestAt {
 		return
 	}
-	address := r.chooseMapSource()
-	if address == "" {
+	addresses := r.chooseMapSources()
+	if len(addresses) == 0 {
 		return
 	}
-	r.maps.nextRequestAt, r.maps.unlistedLeader = r.loop.Now()+nextMapSourceDelay, ""
-	r.maps.requestCount++
-	requestNumber := r.maps.requestCount
-	r.CallNode(address, NewMapRequest(), mapRequestTimeout, func(response *wire.Response) {
-		r.SetClusterMap(response.GetClusterMap())
-		delay := mapRefreshDelay
-		if r.maps.current == nil {
-			delay, r.maps.lastCause = firstMapRetryDelay, describeNodeFailure(address, response.Error)
+	maps.roundCount, maps.roundStartedAt = maps.roundCount+1, now
+	if maps.nextRequestAt = now + nextMapSourceDelay; maps.unansweredCount < r.countRequestsPerPass() {
+		maps.nextRequestAt = now + max(firstPassDelay, min(2*r.baseLatency, nextMapSourceDelay))
+	}
+	roundNumber, pendingCount := maps.roundCount, len(addresses)
+	for _, address := range addresses {
+		r.CallNode(address, NewMapRequest(), mapRequestTimeout, func(response *wire.Response) {
+			r.SetClusterMap(response.GetClusterMap())
+			isLatestRound := roundNumber == maps.roundCount
+			switch pendingCount--; {
+			case response.GetClusterMap() != nil && maps.current != nil:
+				maps.unansweredCount, maps.source = 0, address
+				maps.nextRequestAt = r.loop.Now() + r.addJitter(mapRefreshDelay)
+			case maps.current == nil:
+				if maps.lastCause = describeNodeFailure(address, response.Error); isLatestRound && pendingCount == 0 {
+					maps.nextRequestAt = r.loop.Now() + r.addJitter(firstMapRetryDelay*time.Duration(len(addresses)))
+				}
+			}
+		})
+	}
+}
+
+// chooseMapSources returns the addresses of the next round. After a round without a map, a node that has just
+// responded to another request needs no new connection. Without such a node, the rounds double in size until every
+// address has had a request, so that a few surviving nodes are found soon.
+func (r *Router) chooseMapSources() (addresses []string) {
+	maps := &r.maps
+	if maps.unansweredCount > 0 && maps.current != nil && maps.unlistedLeader == "" && !maps.hasAskedResponder && r.responseTimes[r.latestResponder] > maps.roundStartedAt {
+		maps.hasAskedResponder = true
+		return []string{r.latestResponder}
+	}
+	count := min(maps.unansweredCount+1, r.countRequestsPerPass()-maps.unansweredCount)
+	if count <= 0 {
+		count = laterRoundSize
+	}
+	for range count {
+		if address := r.chooseMapSource(); address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 		}
-		if requestNumber == r.maps.requestCount {
-			r.maps.nextRequestAt = r.loop.Now() + r.addJitter(delay)
-		}
-	})
+		maps.requestCount, maps.unansweredCount, maps.unlistedLeader = maps.requestCount+1, maps.unansweredCount+1, ""
+	}
+	maps.hasAskedResponder = false
+	return addresses
+}
+
+// countRequestsPerPass returns the number of calls of chooseMapSource that return as many nodes and seeds as exist.
+func (r *Router) countRequestsPerPass() int {
+	nodeCount, seedCount := len(r.maps.nodeAddresses), len(r.seeds)
+	if nodeCount == 0 || seedCount == 0 {
+		return nodeCount + seedCount
+	}
+	return 2 * max(nodeCount, seedCount)
 }
 
 // chooseMapSource returns the seeds in order until a map is known, and then the unlisted leader, or

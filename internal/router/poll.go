@@ -16,6 +16,7 @@ func (r *Router) Poll(request *wire.Request, timeout time.Duration, done func(*w
 		r.failLater(done, rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "no leader of group %d is known", request.Group))
 	} else if call := r.addCall(request, timeout, done); call != nil {
 		call.isPoll = true
+		r.markIfRelayed(route, request)
 		r.transmit(call, route.leader)
 	}
 }

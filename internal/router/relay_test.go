@@ -65,3 +65,67 @@ func TestReplacedLeaderIsSuspectedInItsOtherGroups(t *testing.T) {
 	c.Advance(2 * oneWayDelay)
 	requireSuccess(t, otherGroupRead)
 }
+
+func newRelayingClient() *fakeCluster {
+	c := newCluster()
+	c.router = router.New(router.Config{Loop: c, Sender: c, IsClient: true, UsesRelays: true})
+	c.router.SetClusterMap(c.clusterMap)
+	return c
+}
+
+func isRelayed(request *wire.Request) bool { return request.Relay }
+
+func TestClientRelaysCallsAndPollsToSilentLeader(t *testing.T) {
+	c := newRelayingClient()
+	c.nodes["a"].isUnresponsive = true
+	reads := c.startReads(3)
+	c.Advance(2 * time.Second)
+	requireSuccess(t, reads...)
+	poll := &result{request: newRead()}
+	c.router.Poll(poll.request, time.Second, c.recordResponse(poll))
+	c.Advance(10 * time.Millisecond)
+	requireSuccess(t, poll)
+}
+
+func TestClientDoesNotRelayToLeaderThatResponds(t *testing.T) {
+	c := newRelayingClient()
+	c.serveRead = func(call rpc.Call) { c.After(3*time.Second, func() { call.Reply(new(wire.Response)) }) }
+	reads := c.startReads(3)
+	c.Advance(5 * time.Second)
+	requireSuccess(t, reads...)
+	require.Zero(t, c.countSent(isRelayed))
+}
+
+// A relay that repeated a blocked request itself would do so forever after its origin is gone.
+func TestRelayReturnsEveryResponseAndRepeatsNothing(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(call rpc.Call) {
+		for index, code := range []wire.ErrorCode{wire.ErrorCode_QUEUED, wire.ErrorCode_QUEUED, wire.ErrorCode_BLOCKED} {
+			c.After(time.Duration(index)*rpc.MaxQueueTime, func() { call.Fail(&wire.Error{Code: code}) })
+		}
+	}
+	var codes []wire.ErrorCode
+	request := newRead()
+	request.Id, request.Relay = 5, true
+	c.router.Relay(rpc.Call{Request: request, Responder: responderFunc(func(response *wire.Response) {
+		require.EqualValues(t, 5, response.Id)
+		codes = append(codes, response.Error.GetCode())
+	})})
+	c.Advance(time.Minute)
+	require.Equal(t, []wire.ErrorCode{wire.ErrorCode_QUEUED, wire.ErrorCode_QUEUED, wire.ErrorCode_BLOCKED}, codes)
+	require.Equal(t, 1, c.countSent(isRead))
+}
+
+func TestRelayBoundsItsMemory(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(rpc.Call) {}
+	refusedCount := 0
+	for range 40 {
+		request := &wire.Request{Id: 5, Group: 1, Relay: true, Body: &wire.Request_Read{Read: &wire.ReadRequest{Keys: [][]byte{make([]byte, 1<<20)}}}}
+		c.router.Relay(rpc.Call{Request: request, Responder: responderFunc(func(*wire.Response) { refusedCount++ })})
+	}
+	require.Equal(t, 9, refusedCount)
+	c.Advance(10 * time.Second)
+	c.serveRead = nil
+	requireSuccess(t, c.relayRead())
+}

@@ -31,7 +31,7 @@ type Config struct {
 	IDPrefix uint8
 	// IsClient makes timeouts and searches coarser while calls are rare, because there may be thousands of clients.
 	IsClient bool
-	// UsesRelays lets the router reach a leader through another replica, which needs the rights of a node.
+	// UsesRelays lets the router reach a leader through another replica.
 	UsesRelays bool
 	// IgnoresRestore obtains timestamps while a restore is unfinished, which applications must not.
 	IgnoresRestore bool
@@ -54,6 +54,11 @@ type Router struct {
 	baseLatency    time.Duration // The latency that all recent responses had. 0 unless isClient.
 	callRate       callRate
 	nextTickAt     time.Duration // 0 while the timer is stopped.
+
+	relays           relayTable
+	relayRepingTimes map[relayPath]time.Duration // For each path with an unanswered ping.
+	responseTimes    map[string]time.Duration    // Of the latest response from each address.
+	latestResponder  string
 }
 
 var _ rpc.Caller = (*Router)(nil)
@@ -68,6 +73,10 @@ func New(config Config) *Router {
 		isClient:   config.IsClient,
 		calls:      callTable{prefix: config.IDPrefix},
 		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore},
+
+		relays:           relayTable{origins: map[*wire.Request]rpc.Call{}},
+		relayRepingTimes: map[relayPath]time.Duration{},
+		responseTimes:    map[string]time.Duration{},
 	}
 }
 
@@ -127,6 +136,7 @@ func (r *Router) Cancel(request *wire.Request) {
 // HandleResponses handles responses from address. It ignores those that belong to no pending call.
 func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 	r.foreign.addresses = r.foreign.addresses[:0]
+	r.responseTimes[address], r.latestResponder = r.loop.Now(), address
 	for chunk := range slices.Chunk(responses, prefetchWidth) {
 		r.calls.prefetch(chunk)
 		for _, response := range chunk {
@@ -134,10 +144,10 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 			if call == nil {
 				continue
 			}
-			if r.recordLatency(call); call.route == nil {
-				r.removeCall(call)(response)
-			} else {
+			if r.recordLatency(call); call.route != nil {
 				r.handleGroupResponse(call, address, response)
+			} else if !r.relayInterimResponse(call, response) {
+				r.removeCall(call)(response)
 			}
 		}
 	}

@@ -165,7 +165,8 @@ func TestLateMapIsAcceptedWhileOtherSeedsAreAsked(t *testing.T) {
 	c.router.WaitForClusterMap(longTimeout, func(clusterMap *wire.ClusterMap, _ *wire.Error) { received = clusterMap })
 	c.Advance(2600 * time.Millisecond)
 	require.Same(t, c.clusterMap, received)
-	require.Equal(t, []string{"a", "b", "c"}, c.listDestinations(isMapRequest))
+	require.Equal(t, []string{"a", "b", "c", "d"}, c.listDestinations(isMapRequest)[:4])
+	require.LessOrEqual(t, c.countSent(isMapRequest), 2*len(c.nodes))
 }
 
 func TestWaitForClusterMap(t *testing.T) {

@@ -114,7 +114,7 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 		default:
 			route.recordRefusal(address, response.Error)
 			if response.Error.LeaderAddress != "" {
-				r.pingThroughRelay(route, address)
+				r.pingThroughRelay(route, address, response.Error.LeaderAddress)
 			}
 			if mayFollow && route.redirect != "" && route.redirect != route.leader {
 				r.pingRedirect(route, false)

@@ -82,7 +82,11 @@ func (r *Router) CheckSeeds(clusterMap *wire.ClusterMap, done func(error)) {
 		return
 	}
 	r.maps.lastCause = "one has answered, and the others have yet to confirm its cluster"
-	r.SurveyClusters(r.seeds[:min(len(r.seeds), maxComparedSeedCount)], func(results []SurveyResult) {
+	addresses := slices.Clone(r.seeds[:min(len(r.seeds), maxComparedSeedCount)])
+	if source := r.maps.source; source != "" && !slices.Contains(addresses, source) {
+		addresses[len(addresses)-1] = source // The survey would otherwise time out if all of its addresses are down.
+	}
+	r.SurveyClusters(addresses, func(results []SurveyResult) {
 		if findOtherCluster(results, clusterMap) < 0 {
 			done(nil)
 			return

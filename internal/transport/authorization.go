@@ -42,10 +42,8 @@ func authorizeFrame(frame *wire.Frame, role security.Role, responder rpc.Respond
 	return nil
 }
 
+// authorizeClientRequest also covers a relayed request, which its relay passes on with the rights of a node.
 func authorizeClientRequest(request *wire.Request) *wire.Error {
-	if request.Relay {
-		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "a relayed request needs an admin or node certificate, but the role is client")
-	}
 	switch body := request.Body.(type) {
 	case *wire.Request_Admin:
 		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "administrative requests need an admin or node certificate, but the role is client")

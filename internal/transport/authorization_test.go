@@ -48,11 +48,12 @@ func TestRolesAreEnforced(t *testing.T) {
 				echoKeys(frame, responder)
 			})
 			client := startClient(t, test.clientTLS, nil)
-			for _, request := range []*wire.Request{newRead(1, nil), newTimestampRequest(0)} {
+			for _, request := range []*wire.Request{newRead(1, nil), newTimestampRequest(0), markRelayed(newRead(1, nil))} {
 				require.Nil(t, client.call(t, server.address, request).Error)
 				receive(t, frames)
 			}
-			for _, request := range []*wire.Request{{Id: 1, Body: &wire.Request_Admin{Admin: &wire.AdminRequest{}}}, newTimestampRequest(256), {Id: 1, Relay: true}} {
+			admin := &wire.Request{Id: 1, Body: &wire.Request_Admin{Admin: &wire.AdminRequest{}}}
+			for _, request := range []*wire.Request{admin, newTimestampRequest(256), markRelayed(admin), markRelayed(newTimestampRequest(256))} {
 				failure := client.call(t, server.address, request).Error
 				require.Equal(t, test.expectedAdminCode, failure.GetCode())
 				if failure == nil {
@@ -70,6 +71,12 @@ func TestRolesAreEnforced(t *testing.T) {
 			require.Empty(t, frames)
 		})
 	}
+}
+
+func markRelayed(request *wire.Request) *wire.Request {
+	relayed := request.CloneVT()
+	relayed.Relay = true
+	return relayed
 }
 
 func TestConnectionWithoutACertificateIsRefused(t *testing.T) {

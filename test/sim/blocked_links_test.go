@@ -70,3 +70,16 @@ func TestOutageOfOracleMovesNoShardLeadership(t *testing.T) {
 	r.scheduler.Advance(8 * time.Second)
 	require.Len(t, r.network.observer.groups[1].leaders, termCount)
 }
+
+func TestClientsCommitWithoutLinkToOneNode(t *testing.T) {
+	forEachVictim(t, "blocked link", func(t *testing.T, r *latencyRun, victim *machine) {
+		isCut := func(from, to int) bool {
+			isSender := func(c *client) bool { return c.endpoint == r.network.endpoints[from] }
+			return slices.ContainsFunc(r.senders[:], isSender) && r.network.endpoints[to] == victim.endpoint
+		}
+		r.cutLinks(func(from, to int) bool { return isCut(from, to) || isCut(to, from) })
+		electionCount := r.coverage["raft: new leader"]
+		r.requireRecovery(6 * time.Second)
+		require.Equal(t, electionCount, r.coverage["raft: new leader"])
+	})
+}

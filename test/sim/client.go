@@ -36,7 +36,7 @@ func (s *simulation) startClientWithShare(nodeCount int) *client {
 	s.clientCount++
 	c := &client{endpoint: s.network.attach(fmt.Sprint("client-", s.clientCount)), sim: s, seeds: s.listNodeAddresses()}
 	c.receiver = c
-	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds, IsClient: true})
+	c.router = router.New(router.Config{Loop: c.process, Sender: c.endpoint, Seeds: c.seeds, IsClient: true, UsesRelays: true})
 	loadShare := coordinator.NewLoadShare(nodeCount)
 	c.coordinator = coordinator.New(coordinator.Config{Loop: c.process, Router: c.router, ShardCount: s.settings.shardCount, LoadShare: loadShare})
 	return c
