@@ -18,18 +18,20 @@ const (
 
 // call is a request that awaits its response. All copies of the request have the same ID.
 type call struct {
-	id      uint64
-	request *wire.Request
-	done    func(*wire.Response)
-	route   *route // Nil for CallNode and Poll.
-	isPoll  bool
-	address string // The destination of the latest copy. Empty while the call waits for a leader.
+	id       uint64
+	request  *wire.Request
+	done     func(*wire.Response)
+	onQueued func() // Optional.
+	route    *route // Nil for CallNode and Poll.
+	isPoll   bool
+	address  string // The destination of the latest copy. Empty while the call waits for a leader.
 
 	timeout     time.Duration
 	startedAt   time.Duration // Restarted by BLOCKED and QUEUED.
 	sentAt      time.Duration
 	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
 	resendCount int
+	isQueued    bool // The leader has answered the latest copy with QUEUED.
 	isInWindow  bool // route.window counts the call.
 
 	hasEnteredWindow bool
@@ -76,7 +78,7 @@ func (r *Router) dispatch(call *call) {
 }
 
 func (r *Router) transmit(call *call, address string) {
-	call.address, call.sentAt, call.resendAt = address, r.loop.Now(), 0
+	call.address, call.sentAt, call.resendAt, call.isQueued = address, r.loop.Now(), 0, false
 	r.sender.SendRequest(address, call.request)
 }
 
@@ -95,10 +97,13 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 	case code == wire.ErrorCode_BLOCKED, code == wire.ErrorCode_QUEUED:
 		if isCurrentCopy {
 			call.recordDequeue(response)
-			route.recordAnswer(address, call.sentAt, now)
+			route.recordCallAnswer(address, call.sentAt, now, call.isQueued)
+			call.isQueued = code == wire.ErrorCode_QUEUED
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
 			if code == wire.ErrorCode_BLOCKED {
 				r.dispatch(call)
+			} else if call.onQueued != nil {
+				call.onQueued()
 			}
 		}
 	default:
@@ -106,10 +111,10 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			call.recordDequeue(response)
 			r.averageLatency += (min(now-call.sentAt, rpc.MaxWait) - r.averageLatency) / 8
 		}
-		sentAt := call.sentAt
+		sentAt, wasQueued := call.sentAt, call.isQueued
 		done := r.removeCall(call)
 		if isCurrentCopy {
-			route.recordAnswer(address, sentAt, now)
+			route.recordCallAnswer(address, sentAt, now, wasQueued)
 		}
 		done(response)
 	}
@@ -159,6 +164,9 @@ func (r *Router) resendIfLost(call *call, now time.Duration) {
 func (r *Router) describeTimeout(call *call) *wire.Error {
 	if call.route == nil {
 		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "no response within %v", call.timeout)
+	}
+	if route := call.route; route.leader != "" && route.lastCause == "" && route.latestAnsweredSend > r.loop.Now()-call.timeout/2 {
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s leads group %d and responds, but made no progress on the request for %v", route.leader, route.group, call.timeout)
 	}
 	return call.route.describeTimeout(call.timeout)
 }

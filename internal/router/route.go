@@ -90,9 +90,24 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 	if address != rt.leader {
 		return
 	}
-	rt.isAwaited, rt.awaitedSince = rt.callCount > 0, now
 	rt.latestAnsweredSend = max(rt.latestAnsweredSend, sentAt)
 	rt.peakLatency = max(rt.peakLatency, now-sentAt)
+	rt.recordLeaderResponse(now)
+}
+
+// recordCallAnswer is recordAnswer, except that the time for which the leader works on a queued call is no latency.
+// It would delay the resends of other calls.
+func (rt *route) recordCallAnswer(address string, sentAt, now time.Duration, wasQueued bool) {
+	if !wasQueued {
+		rt.recordAnswer(address, sentAt, now)
+	} else if address == rt.leader {
+		rt.recordLeaderResponse(now)
+	}
+}
+
+// recordLeaderResponse ends the search.
+func (rt *route) recordLeaderResponse(now time.Duration) {
+	rt.isAwaited, rt.awaitedSince = rt.callCount > 0, now
 	if rt.isSearching {
 		rt.isSearching, rt.redirect, rt.lastCause = false, "", ""
 		rt.window.SetSuspended(false)
