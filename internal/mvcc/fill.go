@@ -61,7 +61,7 @@ type rangeFill struct {
 func (t *traversal) planPreload() *Preload {
 	c := t.store.cache
 	// The limit grows with the keys that a repeated scan passes, and so amortizes the repetition.
-	keyLimit := min(max(minFillKeys, t.expectedCount-t.visitedCount, t.visitedCount), maxFillKeys)
+	keyLimit := min(max(t.minPreloadKeys, t.expectedCount-t.visitedCount, t.visitedCount), maxFillKeys)
 	fill := &rangeFill{window: t.remaining, step: t.step, entryLimit: keyLimit, skipLimit: maxFillSkippedKeys}
 	position := t.seekFirst()
 	var rollbacks []*storedRollback
@@ -88,7 +88,8 @@ func (t *traversal) planPreload() *Preload {
 		}
 	}
 	p := t.store.newPreload(t.ts, rollbacks)
-	if p.keyCount = keyLimit; hasUnknownGap {
+	p.keyCount, p.omitsHistory = keyLimit, !t.needsHistory
+	if hasUnknownGap {
 		p.fill, p.bypassesCache = fill, t.needsHistory && t.expectedCount >= minBulkKeys
 	}
 	return p

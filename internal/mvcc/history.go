@@ -15,6 +15,8 @@ type rollback struct {
 	state        keyState // Its undo is the next record.
 	lateSum      uint64
 	hasLateDelta bool
+	// isFinal means that a put or delete has been undone. Every later write commits above it, and so leaves the result valid.
+	isFinal bool
 }
 
 func (r *rollback) isComplete(ts Timestamp) bool { return r.state.commitTS <= ts }
@@ -29,6 +31,7 @@ func (r *rollback) applyRecord(record *undoRecord, ts Timestamp, floor undoAddre
 	if record.isDelta && record.commitTS <= ts {
 		r.lateSum, r.hasLateDelta = r.lateSum+record.delta, true
 	}
+	r.isFinal = r.isFinal || !record.isDelta
 	if !record.isBlind {
 		r.state = record.previous
 	}
@@ -55,9 +58,13 @@ func (s *Store) rollBackInMemory(r *rollback, key []byte, ts Timestamp) (recordC
 	if s.preload != nil && s.preload.ts == ts {
 		preloaded = s.preload.rollbacksByKey[string(key)]
 	}
+	if preloaded.isFinal {
+		*r = preloaded.rollback
+		return 0
+	}
 	for ; !r.isComplete(ts); recordCount++ {
 		if r.state.undo == preloaded.origin {
-			*r = rollback{preloaded.state, r.lateSum + preloaded.lateSum, r.hasLateDelta || preloaded.hasLateDelta}
+			*r = rollback{state: preloaded.state, lateSum: r.lateSum + preloaded.lateSum, hasLateDelta: r.hasLateDelta || preloaded.hasLateDelta}
 			break
 		}
 		if !s.undo.isResident(r.state.undo) {
@@ -128,6 +135,11 @@ type historyReader struct {
 	resident  []undoChunk // Consecutive. The log only appends to their data.
 	stored    undoChunk   // The last chunk from the engine.
 	readBytes int         // Of the chunks from the engine.
+	readCount int         // Of the chunks and bases from the engine.
+
+	rollbacks []*storedRollback // In the order in which they are needed, up to about maxSize bytes of values.
+	pending   rollbackHeap
+	size      int // Of the values of the complete ones among rollbacks.
 }
 
 func (s *Store) newHistoryReader(ts Timestamp) historyReader {
@@ -138,32 +150,42 @@ func (s *Store) newHistoryReader(ts Timestamp) historyReader {
 	return reader
 }
 
-// completeRollbacks returns the first of rollbacks, up to about maxSize bytes of values. It advances them
-// together, so it reads each chunk once. It returns none if the safe point has passed ts.
-func (h *historyReader) completeRollbacks(rollbacks []*storedRollback, maxSize int) []*storedRollback {
+// startRollbacks requires that only the complete ones of rollbacks have a value.
+func (h *historyReader) startRollbacks(rollbacks []*storedRollback) {
 	for index, r := range rollbacks {
-		r.index = index
+		r.index, h.size = index, h.size+len(r.state.value)
 	}
-	pending, size := rollbackHeap(slices.Clone(rollbacks)), 0
-	for heap.Init(&pending); len(pending) > 0; {
-		r := heap.Pop(&pending).(*storedRollback)
+	h.rollbacks = rollbacks
+	h.pending = slices.DeleteFunc(slices.Clone(rollbacks), func(r *storedRollback) bool { return r.isComplete(h.ts) })
+	heap.Init(&h.pending)
+}
+
+// advanceRollbacks reads one part of the history, and reports whether all of h.rollbacks are complete. It advances them
+// together, so it reads each chunk once. It keeps the first ones, up to about maxSize bytes of values, and none if the
+// safe point has passed ts.
+func (h *historyReader) advanceRollbacks(maxSize int) (isComplete bool) {
+	for readLimit, byteLimit := h.readCount+maxPartReads, h.readBytes+maxPartBytes; len(h.pending) > 0; {
+		if h.readCount >= readLimit || h.readBytes >= byteLimit {
+			return false
+		}
+		r := heap.Pop(&h.pending).(*storedRollback)
 		switch {
-		case r.index >= len(rollbacks):
+		case r.index >= len(h.rollbacks):
 		case !h.applyNextRecord(r):
-			return nil
+			h.rollbacks, h.pending = nil, nil
 		case !r.isComplete(h.ts):
 			r.state.value = nil
-			heap.Push(&pending, r)
+			heap.Push(&h.pending, r)
 		default:
 			r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
-			size += len(r.state.value)
-			for size-len(rollbacks[len(rollbacks)-1].state.value) >= maxSize {
-				size -= len(rollbacks[len(rollbacks)-1].state.value)
-				rollbacks = rollbacks[:len(rollbacks)-1]
+			h.size += len(r.state.value)
+			for h.size-len(h.rollbacks[len(h.rollbacks)-1].state.value) >= maxSize {
+				h.size -= len(h.rollbacks[len(h.rollbacks)-1].state.value)
+				h.rollbacks = h.rollbacks[:len(h.rollbacks)-1]
 			}
 		}
 	}
-	return rollbacks
+	return true
 }
 
 // applyNextRecord returns false if the record has expired.
@@ -175,6 +197,7 @@ func (h *historyReader) applyNextRecord(r *storedRollback) bool {
 	}
 	if record := decodeUndoRecord(data[offset:]); r.applyRecord(&record, h.ts, 0) {
 		r.state = readBlindBase(h.space, r.key, r.state.undo)
+		h.readCount++
 	}
 	return true
 }
@@ -189,7 +212,7 @@ func (h *historyReader) readChunk(number uint64, offset int) []byte {
 	if h.stored.number != number {
 		h.stored.number = number
 		h.stored.data, _ = h.space.Get(makeChunkKey(number), h.stored.data[:0])
-		h.readBytes += len(h.stored.data)
+		h.readBytes, h.readCount = h.readBytes+len(h.stored.data), h.readCount+1
 	}
 	return h.stored.data
 }

@@ -5,6 +5,12 @@ import (
 	"slices"
 )
 
+// The limits of one call to ReadEngine, after which its caller can report progress or stop.
+const (
+	maxPartReads = 64
+	maxPartBytes = 4 << 20
+)
+
 // Preload reads what a Get or a scan needs from the engine, so that the caller's loop does not wait for
 // the disk. The caller calls ReadEngine and then Use. See journal/cold-scans.md.
 type Preload struct {
@@ -13,14 +19,20 @@ type Preload struct {
 	endedCount uint64 // Of the store's checkpoints, when the preload was planned.
 	keyCount   int    // An estimate.
 
-	keys          [][]byte   // Uncached.
-	fill          *rangeFill // nil unless a range is read.
-	entries       []storedEntry
-	bypassesCache bool
+	keys            [][]byte   // Uncached, and not read yet.
+	fill            *rangeFill // nil unless a range is read.
+	entries         []storedEntry
+	bypassesCache   bool
+	valueBytes      int // Of the entries for keys.
+	hasLatestStates bool
 
+	omitsHistory   bool // The caller needs only the latest states.
 	history        historyReader
 	rollbacks      []*storedRollback
 	rollbacksByKey map[string]storedRollback // The complete ones.
+	// previousRollbacks is rollbacksByKey of the preload during whose Use this one was planned. A checkpoint may
+	// have made its latest states useless, but the history, which can take far longer, is not read again.
+	previousRollbacks map[string]storedRollback
 }
 
 // storedEntry is the state of a key in the engine.
@@ -33,6 +45,9 @@ func (s *Store) newPreload(ts Timestamp, rollbacks []*storedRollback) *Preload {
 	p := &Preload{store: s, ts: ts, endedCount: s.endedCheckpointCount, rollbacks: rollbacks, history: historyReader{space: s.space, ts: ts}}
 	if len(rollbacks) > 0 { // The history of a stored state is in the engine.
 		p.history = s.newHistoryReader(ts)
+	}
+	if s.preload != nil && s.preload.ts == ts {
+		p.previousRollbacks = s.preload.rollbacksByKey
 	}
 	return p
 }
@@ -63,6 +78,13 @@ func (s *Store) PlanPreload(keys [][]byte, ts Timestamp) *Preload {
 	return p
 }
 
+// NeedsHistoryPreload reports whether Get would read older versions of key from the engine, which may be any number.
+// It may read the latest version.
+func (s *Store) NeedsHistoryPreload(key []byte, ts Timestamp) bool {
+	current := s.findItem(key, ts)
+	return current != nil && !s.isHistoryResident(current, ts)
+}
+
 func (s *Store) isHistoryResident(current *item, ts Timestamp) bool {
 	r := rollback{state: current.state()}
 	s.rollBackInMemory(&r, current.key(), ts)
@@ -80,39 +102,70 @@ func (p *Preload) MeasureReads() (keyCount, size int) {
 	return len(p.entries), size + p.history.readBytes
 }
 
-// ReadEngine reads the first keys, up to about maxSize bytes. It may run concurrently with calls to
-// the Store.
-func (p *Preload) ReadEngine(maxSize int) {
+// ReadEngine reads the next part of the preload, and is repeated until it returns true. The whole preload has the first
+// keys, up to about maxSize bytes. It may run concurrently with calls to the Store.
+func (p *Preload) ReadEngine(maxSize int) (isComplete bool) {
+	if !p.hasLatestStates {
+		if p.hasLatestStates = p.readLatestStates(maxSize); !p.hasLatestStates {
+			return false
+		}
+		p.startHistory()
+	}
+	if !p.history.advanceRollbacks(maxSize) {
+		return false
+	}
+	if complete := p.history.rollbacks; len(complete) > 0 {
+		p.rollbacksByKey = make(map[string]storedRollback, len(complete))
+		for _, r := range complete {
+			p.rollbacksByKey[string(r.key)] = *r
+		}
+	}
+	return true
+}
+
+func (p *Preload) readAllParts(maxSize int) {
+	for isComplete := false; !isComplete; {
+		isComplete = p.ReadEngine(maxSize)
+	}
+}
+
+// IsExpired reports that the safe point has passed the preload's timestamp. It is called like a method of the Store.
+func (p *Preload) IsExpired() bool { return p.ts < p.store.safePoint }
+
+func (p *Preload) readLatestStates(maxSize int) (isComplete bool) {
 	if p.fill != nil {
 		p.entries = p.fill.readEngine(p.store.space, p.ts)
 	}
 	var engineKey []byte
-	for index, size := 0, 0; index < len(p.keys) && size < maxSize; index++ {
-		engineKey = appendDataKey(engineKey[:0], p.keys[index])
+	for readCount := 0; len(p.keys) > 0 && p.valueBytes < maxSize; readCount, p.keys = readCount+1, p.keys[1:] {
+		if readCount == maxPartReads {
+			return false
+		}
+		engineKey = appendDataKey(engineKey[:0], p.keys[0])
 		state := readKeyState(p.store.space, engineKey)
-		p.entries, size = append(p.entries, storedEntry{p.keys[index], state}), size+len(state.value)
+		p.entries, p.valueBytes = append(p.entries, storedEntry{p.keys[0], state}), p.valueBytes+len(state.value)
 	}
-	p.readHistory(maxSize)
+	return true
 }
 
-func (p *Preload) readHistory(maxSize int) {
+func (p *Preload) startHistory() {
 	for _, entry := range p.entries {
-		if entry.state.commitTS > p.ts && (p.fill == nil || !p.fill.window.endsAtOrBefore(entry.key)) {
+		if !p.omitsHistory && entry.state.commitTS > p.ts && (p.fill == nil || !p.fill.window.endsAtOrBefore(entry.key)) {
 			p.rollbacks = append(p.rollbacks, planRollback(entry.key, entry.state))
 		}
-	}
-	if len(p.rollbacks) == 0 {
-		return
 	}
 	if p.fill != nil {
 		// A key's cached state precedes its stored one, which may be older.
 		slices.SortStableFunc(p.rollbacks, func(a, b *storedRollback) int { return int(p.fill.step) * bytes.Compare(a.key, b.key) })
 		p.rollbacks = slices.CompactFunc(p.rollbacks, func(a, b *storedRollback) bool { return bytes.Equal(a.key, b.key) })
 	}
-	p.rollbacksByKey = make(map[string]storedRollback, len(p.rollbacks))
-	for _, complete := range p.history.completeRollbacks(p.rollbacks, maxSize) {
-		p.rollbacksByKey[string(complete.key)] = *complete
+	for _, r := range p.rollbacks {
+		if previous := p.previousRollbacks[string(r.key)]; previous.isFinal {
+			r.rollback = previous.rollback
+		}
 	}
+	p.history.startRollbacks(p.rollbacks)
+	p.rollbacks, p.previousRollbacks = nil, nil
 }
 
 // isCurrent is false once a checkpoint has ended, since the newer states that it stored may have been evicted.

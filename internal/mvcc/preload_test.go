@@ -69,7 +69,7 @@ func TestOldVersionsAreReadOnlyByPreloads(t *testing.T) {
 	var scanPreload, getPreload *Preload
 	require.Zero(t, space.countReads(func() { scanPreload, getPreload = scan().Preload, store.PlanPreload(keys, 1) }))
 	for _, preload := range []*Preload{scanPreload, getPreload} {
-		require.LessOrEqual(t, space.countReads(func() { preload.ReadEngine(1 << 20) }), chunkCount+1)
+		require.LessOrEqual(t, space.countReads(func() { preload.readAllParts(1 << 20) }), chunkCount+1)
 	}
 	require.Zero(t, space.countReads(func() {
 		scanPreload.Use(func() { require.Zero(t, scan()) })

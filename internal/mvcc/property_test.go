@@ -222,7 +222,7 @@ func (m *machine) advancePreload() {
 		}
 	}
 	if preload != nil {
-		m.preloadSteps = []func(){func() { preload.ReadEngine(1 + m.random.IntN(400)) }, func() { preload.Use(read) }}
+		m.preloadSteps = []func(){func() { preload.readAllParts(1 + m.random.IntN(400)) }, func() { preload.Use(read) }}
 	}
 }
 

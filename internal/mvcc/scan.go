@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math/bits"
 )
 
 // maxUnproductiveSteps is the number of invisible entries and undo records after which a scan pauses.
@@ -15,6 +16,9 @@ type ScanOptions struct {
 	SkipChanged bool // Omit the keys that have changed above TS.
 	// ExpectedCount is about the number of keys that the caller will visit. It sizes the reads of the engine.
 	ExpectedCount int
+	// EmptyPreloadCount is the number of preloads before Start, or after End in a reverse scan, that had no visible
+	// key. Each doubles the size of the next.
+	EmptyPreloadCount int
 }
 
 // Scan calls visit for each key that is live at options.TS, in order, until visit returns false.
@@ -23,6 +27,7 @@ type ScanOptions struct {
 func (s *Store) Scan(options ScanOptions, visit func(key, value []byte) bool) Pause {
 	t := s.newTraversal(keyRange{options.Start, options.End}, options.TS)
 	t.expectedCount, t.needsHistory = options.ExpectedCount, !options.SkipChanged
+	t.minPreloadKeys <<= min(options.EmptyPreloadCount, bits.Len(maxFillKeys))
 	if options.Reverse {
 		t.step = backward
 	}
@@ -102,7 +107,7 @@ func runBlocking(bound *[]byte, scan func() Pause) {
 		if pause.Preload == nil {
 			pause = scan()
 		} else {
-			pause.Preload.ReadEngine(maxFillBytes)
+			pause.Preload.readAllParts(maxFillBytes)
 			pause.Preload.Use(func() { pause = scan() })
 		}
 	}

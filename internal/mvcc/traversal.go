@@ -31,10 +31,11 @@ type traversal struct {
 	isBlocked                   bool // The visitor needs the engine for the first item of remaining.
 	allowance                   int  // The rest of maxUnproductiveSteps.
 	expectedCount, visitedCount int
+	minPreloadKeys              int
 }
 
 func (s *Store) newTraversal(keys keyRange, ts Timestamp) traversal {
-	return traversal{store: s, whole: keys, remaining: keys, ts: min(ts, maxReadTS), step: forward, allowance: maxUnproductiveSteps}
+	return traversal{store: s, whole: keys, remaining: keys, ts: min(ts, maxReadTS), step: forward, allowance: maxUnproductiveSteps, minPreloadKeys: minFillKeys}
 }
 
 // getPause takes the result of the last visit.

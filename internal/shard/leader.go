@@ -20,6 +20,10 @@ type request struct {
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
 	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.
+	nextReportAt     time.Duration      // See reportProgress.
+	// scanRemainder is nil, or the rest of the range of a scan that has found nothing in emptyPreloadCount preloads.
+	scanRemainder     *wire.KeyRange
+	emptyPreloadCount int
 }
 
 // leader is the unreplicated state of one term of leadership.

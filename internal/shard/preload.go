@@ -2,53 +2,105 @@ package shard
 
 import (
 	"math"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // maxRunningPreloads bounds a leader's concurrent reads of the disk.
 const maxRunningPreloads = 64
 
+// waitingReportInterval is the least time between two passes over the waiting preloads.
+const waitingReportInterval = rpc.MaxWait / 8
+
 // preloadQueue holds a leader's reads of the disk, which run outside its loop. See journal/cold-scans.md.
 type preloadQueue struct {
 	runningCount int
-	waiting      []func() // Each starts a read.
+	waiting      []preloadTask
+	nextReportAt time.Duration // Of the waiting tasks.
 }
 
-// runPreload calls done on the loop, with the results of preload unless the term has ended.
-func (l *leader) runPreload(preload *mvcc.Preload, done func()) {
+type preloadTask struct {
+	preload *mvcc.Preload
+	origin  *request // nil if no request waits for it.
+	// done runs on the loop, with the results of preload unless the term has ended or its timestamp has expired.
+	done func()
+}
+
+func (l *leader) runPreload(task preloadTask) {
 	q := &l.preloads
 	if q.runningCount == maxRunningPreloads {
 		l.waiterCount++
-		q.waiting = append(q.waiting, func() { l.runPreload(preload, done) })
+		q.waiting = append(q.waiting, task)
 		return
 	}
 	q.runningCount++
-	l.config.Loop.Go(func() { preload.ReadEngine(maxResponseSize) }, func() {
-		if q.runningCount--; len(q.waiting) > 0 {
-			start := q.waiting[0]
-			q.waiting[0], q.waiting = nil, q.waiting[1:]
-			l.waiterCount--
-			start()
+	l.readPreloadPart(task)
+}
+
+func (l *leader) readPreloadPart(task preloadTask) {
+	var isComplete bool
+	l.config.Loop.Go(func() { isComplete = task.preload.ReadEngine(maxResponseSize) }, func() {
+		l.reportProgressToWaitingTasks()
+		if isComplete || !l.isCurrent() || task.preload.IsExpired() {
+			l.finishPreload(task, isComplete)
+			return
 		}
-		if preload.IsBulk() {
-			l.config.Throttle.Charge(loadcontrol.GetDiskReadCost(preload.MeasureReads()))
-		}
-		if l.isCurrent() {
-			preload.Use(done)
-		} else {
-			done()
-		}
+		l.reportProgress(task.origin)
+		l.readPreloadPart(task)
 	})
+}
+
+func (l *leader) finishPreload(task preloadTask, isComplete bool) {
+	q := &l.preloads
+	if q.runningCount--; len(q.waiting) > 0 {
+		next := q.waiting[0]
+		q.waiting[0], q.waiting = preloadTask{}, q.waiting[1:]
+		l.waiterCount--
+		l.runPreload(next)
+	}
+	if task.preload.IsBulk() {
+		l.config.Throttle.Charge(loadcontrol.GetDiskReadCost(task.preload.MeasureReads()))
+	}
+	if isComplete && l.isCurrent() {
+		task.preload.Use(task.done)
+	} else {
+		task.done()
+	}
+}
+
+// reportProgress keeps the sender of r, which may be nil, from timing out or sending it again. It is called only
+// after a step of the work, so a request to a hung disk still times out.
+func (l *leader) reportProgress(r *request) {
+	if now := l.config.Loop.Now(); r != nil && l.isCurrent() && now >= max(r.deadline, r.nextReportAt) {
+		r.nextReportAt = now + rpc.MaxWait
+		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is still reading for the request", l.config.Group))
+	}
+}
+
+func (l *leader) reportProgressToWaitingTasks() {
+	if q, now := &l.preloads, l.config.Loop.Now(); now >= q.nextReportAt {
+		q.nextReportAt = now + waitingReportInterval
+		for _, task := range q.waiting {
+			l.reportProgress(task.origin)
+		}
+	}
 }
 
 // runAfterPause calls done in a later callback, in which a paused scan of the store can continue.
 func (l *leader) runAfterPause(pause mvcc.Pause, done func()) {
+	l.runRequestAfterPause(pause, nil, done)
+}
+
+// runRequestAfterPause is runAfterPause, and reports the progress to origin unless that is nil.
+func (l *leader) runRequestAfterPause(pause mvcc.Pause, origin *request, done func()) {
+	l.reportProgress(origin)
 	if pause.Preload != nil {
-		l.runPreload(pause.Preload, done)
+		l.runPreload(preloadTask{preload: pause.Preload, origin: origin, done: done})
 	} else {
 		l.config.Loop.Post(done)
 	}
@@ -64,7 +116,7 @@ func (l *leader) resumeAfterPause(r request, pause mvcc.Pause, resume func(reque
 		return
 	}
 	r.isPreloaded = true
-	l.runAfterPause(pause, func() {
+	l.runRequestAfterPause(pause, &r, func() {
 		if l.isCurrent() {
 			resume(r)
 		} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
 )
 
 // maxResponseSize is the number of key and value bytes after which a response ends.
@@ -26,9 +27,11 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		l.waitForIntents(r)
 		return
 	}
-	if blocker := l.readKeys(read.Keys, ts); blocker != nil {
+	if blocker := l.readKeys(read.Keys, ts, r.isPreloaded); blocker != nil {
 		l.waitForLock(r, blocker)
-	} else if values := l.responses.read.Values; !l.throttleRequest(&r, getReadCost(values)) {
+	} else if values := l.responses.read.Values; len(values) == 0 && len(read.Keys) > 0 {
+		l.resumeAfterPause(r, mvcc.Pause{Preload: l.store.PlanPreload(read.Keys, ts)}, l.dispatch)
+	} else if !l.throttleRequest(&r, getReadCost(values)) {
 		l.counters.Reads += uint64(len(values))
 		validity := l.startValidity(read.SinceTs, ts)
 		for _, key := range read.Keys[:len(values)] {
@@ -48,9 +51,13 @@ func (l *leader) hasUndecidedWrite(key []byte) bool {
 	return l.intents.coversKeys(math.MaxUint64, key)
 }
 
-// readKeys adds the values of one response to l.responses, or returns a lock as readKey does.
-func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp) *lock {
+// readKeys adds the values of one response to l.responses, or returns a lock as readKey does. A preload may have
+// omitted the older versions of a key, and the values then end before that key.
+func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp, isPreloaded bool) *lock {
 	for size, valueCount := 0, 0; valueCount < len(keys) && size < maxResponseSize; valueCount++ {
+		if isPreloaded && l.store.NeedsHistoryPreload(keys[valueCount], ts) {
+			break
+		}
 		value := l.responses.addValue()
 		if blocker := l.readKey(keys[valueCount], ts, value); blocker != nil {
 			return blocker

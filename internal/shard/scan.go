@@ -16,12 +16,15 @@ const maxScanEntryCount = 4096
 // scanQuery is a scan with the defaults of its request resolved.
 type scanQuery struct {
 	*wire.ScanRequest
-	ts    keyspace.Timestamp
-	owner uint64
+	ts                keyspace.Timestamp
+	owner             uint64
+	remainder         *wire.KeyRange // The part of Range that is not known to be empty at ts.
+	emptyPreloadCount int
 }
 
 func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	scan := scanQuery{ScanRequest: body, ts: l.chooseReadTS(body.Ts, body.SinceTs), owner: cmp.Or(body.Owner, body.Ts)}
+	scan.remainder, scan.emptyPreloadCount = cmp.Or(r.scanRemainder, body.Range), r.emptyPreloadCount
 	if scan.ts == 0 {
 		r.Reply(new(wire.Response))
 		return
@@ -30,15 +33,22 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		return
 	}
 	entries, pause := l.collectEntries(scan)
+	examined, remainder := splitRange(scan.remainder, pause.Resume, scan.Reverse)
 	// A page takes one read of the disk, or more while it is empty.
 	if pause.Preload != nil && (!r.isPreloaded || pause.Resume == nil || len(entries) == 0 && l.config.Loop.Now() < r.deadline) {
+		// The older versions of a preload do not last, so the scan must not return to the keys that it has passed.
+		if len(entries) == 0 && pause.Resume != nil && !scan.SkipLocked {
+			if l.waitForWrites(r, scan.ts, examined) {
+				return
+			}
+			r.scanRemainder, r.emptyPreloadCount = remainder, r.emptyPreloadCount+1
+		}
 		l.resumeAfterPause(r, pause, l.dispatch)
 		return
 	}
 	if l.throttleRequest(&r, getScanCost(entries)) {
 		return
 	}
-	examined, remainder := splitRange(scan.Range, pause.Resume, scan.Reverse)
 	if scan.SkipLocked {
 		var boundary []byte
 		if entries, boundary = l.mergeReleasedPuts(scan, examined, entries); boundary != nil {
@@ -48,11 +58,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		if len(entries) == 0 && remainder == nil {
 			l.repeatOffer(aliasKey(scan.Range.GetStart()))
 		}
-	} else if blocker := l.findScanBlocker(scan.ts, examined); blocker != nil {
-		l.waitForLock(r, blocker)
-		return
-	} else if l.intents.coversRange(scan.ts, examined.GetStart(), examined.GetEnd()) {
-		l.waitForIntents(r)
+	} else if l.waitForWrites(r, scan.ts, examined) {
 		return
 	}
 	l.counters.Scans++
@@ -73,8 +79,8 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
-		Start: scan.Range.GetStart(), End: scan.Range.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
-		ExpectedCount: limit,
+		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
+		ExpectedCount: limit, EmptyPreloadCount: scan.emptyPreloadCount,
 	}
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
@@ -109,6 +115,19 @@ func splitRange(whole *wire.KeyRange, boundary []byte, isReverse bool) (examined
 		return examined, nil
 	}
 	return examined, remainder
+}
+
+// waitForWrites parks r and returns true if a write to examined can still commit at or below ts.
+func (l *leader) waitForWrites(r request, ts keyspace.Timestamp, examined *wire.KeyRange) bool {
+	if blocker := l.findScanBlocker(ts, examined); blocker != nil {
+		l.waitForLock(r, blocker)
+		return true
+	}
+	if l.intents.coversRange(ts, examined.GetStart(), examined.GetEnd()) {
+		l.waitForIntents(r)
+		return true
+	}
+	return false
 }
 
 // findScanBlocker returns a lock in examined that could change the result of a scan at ts, or nil.

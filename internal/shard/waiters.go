@@ -18,6 +18,7 @@ func (l *leader) park(waiters *[]request, index int, r request) {
 		return
 	}
 	l.waiterCount++
+	r.isPreloaded = false // The results of a preload do not last.
 	*waiters = slices.Insert(*waiters, index, r)
 	l.scheduleSweep()
 }
