@@ -54,7 +54,7 @@ after a restart while another node was dead, and after another rebuild. This was
 
 ## Limits
 
-These are reasoned, not reproduced. Each voids the marker of an intact disk, which is safe. It needs an operator only if another node dies before the replica has rejoined.
+Both were fixed later; see `bug-kill-voids-the-marker.md`. Each voids the marker of an intact disk, which is safe. It needs an operator only if another node dies before the replica has rejoined.
 
 - A process is killed before the sync of a write that replaces uncommitted entries with entries of an earlier term. The marker's lower bound is then above its upper bound.
 - A learner rejoins, the others commit the fence's entry, and a voter is killed before it has synced that entry. That voter may now be the leader.
