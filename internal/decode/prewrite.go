@@ -27,21 +27,25 @@ type Prewrite struct {
 	participants     [8]uint32
 }
 
-// CopyFrom sets p, which is empty, to source, whose inline storage may then be reused. The two share
-// keys, values and longer lists. It omits the conditions, which are not replicated.
+// CopyFrom sets p, which is empty, to source. They share no memory, so p does not retain the frame or the
+// log entry that source aliases. It omits the conditions, which are not replicated.
 func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
+	size := len(source.Primary)
+	for _, m := range source.Mutations {
+		size += len(m.Key) + len(m.Value)
+	}
+	buffer := make([]byte, 0, size)
+	copyBytes := func(data []byte) []byte {
+		buffer = append(buffer, data...)
+		return buffer[len(buffer)-len(data) : len(buffer) : len(buffer)]
+	}
 	p.PrewriteRequest = wire.PrewriteRequest{
-		StartTs: source.StartTs, Primary: source.Primary, Mutations: source.Mutations, Participants: source.Participants,
+		StartTs: source.StartTs, Primary: copyBytes(source.Primary), Participants: append(p.participants[:0], source.Participants...),
 		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, FailFast: source.FailFast,
 	}
-	if len(source.Mutations) <= InlineMutationCount {
-		p.allocateMutations(len(source.Mutations))
-		for index, m := range source.Mutations {
-			p.mutations[index] = wire.Mutation{Operation: m.Operation, Blind: m.Blind, ReadTs: m.ReadTs, Key: m.Key, Value: m.Value}
-		}
-	}
-	if len(source.Participants) <= len(p.participants) {
-		p.Participants = append(p.participants[:0], source.Participants...)
+	p.allocateMutations(len(source.Mutations))
+	for index, m := range source.Mutations {
+		*p.Mutations[index] = wire.Mutation{Operation: m.Operation, Blind: m.Blind, ReadTs: m.ReadTs, Key: copyBytes(m.Key), Value: copyBytes(m.Value)}
 	}
 }
 

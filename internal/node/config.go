@@ -27,7 +27,9 @@ type Config struct {
 	MemoryLimit int64      // Scales the log retention and the caches of Raft entries, in bytes.
 	// VersionMemoryLimit is the budget of all shards' stores, in bytes. It must be positive.
 	VersionMemoryLimit int64
-	Logger             *slog.Logger
+	// ShardMemoryLimit is the argument of shard.NewBudgets, in bytes. Zero selects shard.DefaultMemoryLimit.
+	ShardMemoryLimit int64
+	Logger           *slog.Logger
 	// OpenMarker returns the restart marker of the node, with groupCount slots, or nil. It is called at most once,
 	// outside the loops, and may be nil itself.
 	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker

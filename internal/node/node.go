@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,17 +27,19 @@ import (
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/shard"
 )
 
 // Node implements rpc.Handler and rpc.Receiver.
 type Node struct {
-	config   Config
-	settings metadata.Settings
-	throttle *loadcontrol.Throttle
-	budget   *mvcc.Budget
-	workers  []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
-	loop     eventloop.Loop // The control loop.
-	router   *router.Router // The control loop's.
+	config       Config
+	settings     metadata.Settings
+	throttle     *loadcontrol.Throttle
+	budget       *mvcc.Budget
+	shardBudgets *shard.Budgets
+	workers      []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
+	loop         eventloop.Loop // The control loop.
+	router       *router.Router // The control loop's.
 
 	clusterMap     atomic.Pointer[wire.ClusterMap] // nil until the node is a member of a cluster.
 	host           atomic.Pointer[multiraft.Host]  // nil until the node is initialized.
@@ -103,6 +106,7 @@ func newNode(config Config) *Node {
 			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), UsesRelays: true, IgnoresRestore: true}),
 		})
 	}
+	n.shardBudgets = shard.NewBudgets(cmp.Or(config.ShardMemoryLimit, shard.DefaultMemoryLimit))
 	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
 	n.throttle = loadcontrol.NewThrottle(n.loop)

@@ -61,6 +61,7 @@ type memorySplit struct {
 	engine    int64 // Pebble's block cache and memtables.
 	versions  int64 // The latest values, recent versions and outcomes.
 	node      int64 // Scales the log retention and the caches of Raft entries.
+	shards    int64 // Each of the shards' budgets besides that of versions. They are part of goRuntime.
 	network   int64 // Unsent responses, and separately incomplete frames. It is part of goRuntime.
 	goRuntime int64 // The soft limit on all memory of the Go runtime, garbage included.
 }
@@ -74,6 +75,7 @@ func splitMemory(limit int64) memorySplit {
 		engine:    first/4 + (limit-first)/8,
 		versions:  first/16*3 + (limit-first)/2,
 		node:      limit / 4,
+		shards:    limit / 16,
 		network:   min(limit/16, 256<<20),
 		goRuntime: limit - limit/8,
 	}

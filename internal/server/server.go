@@ -135,6 +135,7 @@ func (s *Server) startNode() error {
 		Sender:             s.network.pool,
 		MemoryLimit:        memory.node,
 		VersionMemoryLimit: memory.versions,
+		ShardMemoryLimit:   memory.shards,
 		Logger:             s.config.Logger,
 		OnFailure:          s.reportFailure,
 		OpenMarker:         s.openMarker,

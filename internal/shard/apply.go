@@ -30,6 +30,7 @@ func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 		s.applyEncoded(data)
 	}
 	s.locks.recycleRemoved()
+	s.reportSmallLocks()
 }
 
 func (s *Shard) applyProposal(entry *proposal) {

@@ -13,6 +13,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
@@ -29,6 +30,9 @@ type preparedTxn struct {
 	inlineLock [decode.InlineMutationCount]lock // Backs locks unless there are more.
 	index      int                              // Invariant: lockTable.txns[index] is this transaction.
 	createdAt  time.Duration
+
+	size        int                     // The result of measurePrewrite.
+	reservation *lockbudget.Reservation // Nil unless the prewrite is large.
 
 	leaderTxnState
 }
@@ -93,7 +97,6 @@ type lockTable struct {
 	// releasedPutKeys is the small subset that skip-locked scans need, and is nil until the first.
 	releasedPutKeys *btree.Set[string]
 	lockCount       int
-	byteCount       int
 	// removed holds the transactions that the current Apply has decided, and freeList the cleared ones.
 	removed, freeList []*preparedTxn
 }
@@ -150,7 +153,7 @@ func (t *lockTable) add(txn *preparedTxn) {
 
 func (t *lockTable) link(added *lock) {
 	key := added.mutation.Key
-	t.lockCount, t.byteCount = t.lockCount+1, t.byteCount+len(key)+len(added.mutation.Value)
+	t.lockCount++
 	added.node.hash, added.node.element = maphash.Bytes(keySeed, key), added
 	if added.next = t.findLocks(key, added.node.hash); added.next != nil {
 		added.next.previous = added
@@ -192,7 +195,7 @@ func (t *lockTable) remove(txn *preparedTxn) {
 
 func (t *lockTable) unlink(removed *lock) {
 	key := removed.mutation.Key
-	t.lockCount, t.byteCount = t.lockCount-1, t.byteCount-len(key)-len(removed.mutation.Value)
+	t.lockCount--
 	if t.releasedPutKeys != nil && removed.isReleasedPut() {
 		t.releasedPutKeys.Delete(aliasKey(key))
 	}

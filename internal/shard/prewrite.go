@@ -9,12 +9,9 @@ import (
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
-// A leader past one of these limits refuses prewrites. It never refuses a Commit, an Abort or a
-// Finalize, which free resources.
-const (
-	maxPreparedTxnCount = 64 << 10
-	maxLockedBytes      = 64 << 20
-)
+// maxPreparedTxnCount is the number of prepared transactions from which a leader refuses prewrites. It never
+// refuses a Commit, an Abort or a Finalize, which free resources.
+const maxPreparedTxnCount = 64 << 10
 
 type prewriteResult struct {
 	record   txnstate.Record
@@ -34,11 +31,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
-	if len(l.locks.txns) >= maxPreparedTxnCount || l.locks.byteCount >= maxLockedBytes {
-		l.refuseAsOverloaded(r, "locks")
-		return
-	}
-	if l.throttleRequest(&r, getPrewriteCost(prewrite)) {
+	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {

@@ -37,6 +37,7 @@ func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Re
 	record.Participants = txn.prewrite.Participants
 	txn.record, txn.createdAt = record, s.appliedAt
 	s.locks.add(txn)
+	s.chargeLocks(txn)
 	return txn
 }
 
@@ -56,6 +57,9 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	if s.leader != nil && isPrimary {
 		s.counters.countOutcome(isCommitted)
 	}
+	if s.leader != nil {
+		s.leader.cancelAdmission(id.StartTS)
+	}
 	txn := s.locks.getTxn(id.StartTS)
 	if txn == nil {
 		return
@@ -64,6 +68,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		s.storeVersions(txn.prewrite.Mutations, record.CommitTS)
 	}
 	s.locks.remove(txn)
+	s.refundLocks(txn)
 	if s.leader != nil {
 		if isCommitted && isPrimary {
 			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)

@@ -36,6 +36,7 @@ type Config struct {
 	Replica    multiraft.Replica
 	Caller     rpc.Caller // Reaches the oracle and the primaries of expired locks.
 	Budget     *mvcc.Budget
+	Budgets    *Budgets              // Shared by the shards of a node. Nil selects DefaultMemoryLimit for this shard alone.
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Logger     *slog.Logger
 }
@@ -54,6 +55,9 @@ type Shard struct {
 	backgroundMutex sync.Mutex
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
+	admissions          admissionTable
+	unreportedLockBytes int // The change in small locks since reportSmallLocks.
+
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
 	prefetcher    prefetcher
@@ -66,16 +70,19 @@ var _ multiraft.BackgroundApplier = (*Shard)(nil)
 // Open loads the last checkpoint in config.Space.
 func Open(config Config) *Shard {
 	config.Throttle = cmp.Or(config.Throttle, loadcontrol.NewThrottle(config.Loop))
+	config.Budgets = cmp.Or(config.Budgets, NewBudgets(DefaultMemoryLimit))
 	store, encodedState := mvcc.Open(config.Space, config.Budget)
 	state := new(wire.ShardState)
-	if err := state.UnmarshalVT(encodedState); err != nil {
+	if err := state.UnmarshalVTUnsafe(encodedState); err != nil {
 		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
 	}
 	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
+	s.admissions.pending = map[keyspace.Timestamp]*admission{}
 	for _, prewrite := range state.Prepared {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
 	s.applyWatermarks(state.Watermarks)
+	s.reportSmallLocks()
 	return s
 }
 
@@ -99,7 +106,14 @@ func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 }
 
 // Close implements multiraft.StateMachine.
-func (s *Shard) Close() { s.store.Close() }
+func (s *Shard) Close() {
+	s.admissions.releaseAll(s.newStepDownError())
+	for _, txn := range s.locks.txns {
+		s.refundLocks(txn)
+	}
+	s.reportSmallLocks()
+	s.store.Close()
+}
 
 // holdsKey reports whether key belongs to this shard.
 func (s *Shard) holdsKey(key []byte) bool {

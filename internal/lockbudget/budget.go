@@ -1,0 +1,138 @@
+// Package lockbudget limits the memory of a node's locks, and of the large prewrites that will become locks.
+//
+// Small and large prewrites have separate limits, so that abandoned large transactions do not stop small ones.
+// A large prewrite waits for its memory, oldest transaction first. Transactions that each hold a part of their
+// memory would deadlock, so the oldest one may overdraw the limit.
+package lockbudget
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// MinLargeSize is the size, in bytes, from which a prewrite needs a Reservation.
+	MinLargeSize = 16 << 10
+	// maxOverdraftSize is the excess over the limit from which no further transaction may overdraw it.
+	maxOverdraftSize = 2 * keyspace.MaxTxnSize
+)
+
+// Budget is shared by the replicas of a node. It is safe for concurrent use.
+type Budget struct {
+	limit      int64
+	smallUsage atomic.Int64
+
+	mutex        sync.Mutex
+	largeUsage   int64
+	usageByTxn   map[keyspace.Timestamp]int64 // The parts of largeUsage, by start timestamp.
+	overdraftTS  keyspace.Timestamp           // The key of usageByTxn that may exceed limit, or 0.
+	waiters      []*Reservation               // Ordered by startTS.
+	releaseCount uint64
+}
+
+// Reservation is the memory of one large prewrite, or of its locks on one replica.
+type Reservation struct {
+	budget  *Budget
+	startTS keyspace.Timestamp
+	size    int64
+	onGrant func()
+	// isGranted is guarded by budget.mutex.
+	isGranted bool
+}
+
+// New returns a budget of limit bytes for small prewrites, and as many for large ones.
+func New(limit int64) *Budget {
+	return &Budget{limit: limit, usageByTxn: map[keyspace.Timestamp]int64{}}
+}
+
+// AddSmallUsage adds delta bytes, which may be negative, to the locks of small prewrites.
+func (b *Budget) AddSmallUsage(delta int) { b.smallUsage.Add(int64(delta)) }
+
+// AdmitsSmall reports whether a prewrite below MinLargeSize may be proposed.
+func (b *Budget) AdmitsSmall() bool { return b.smallUsage.Load() < b.limit }
+
+// Reserve requests size bytes for the transaction that started at startTS. Unless isGranted, the reservation waits,
+// and onGrant is called once it is granted. onGrant may run on any goroutine, and must not block or use the budget.
+func (b *Budget) Reserve(startTS keyspace.Timestamp, size int, onGrant func()) (r *Reservation, isGranted bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r = &Reservation{budget: b, startTS: startTS, size: int64(size), onGrant: onGrant}
+	index, _ := slices.BinarySearchFunc(b.waiters, startTS, func(w *Reservation, ts keyspace.Timestamp) int { return cmp.Compare(w.startTS, ts) })
+	if (index == 0 || startTS == b.overdraftTS) && b.tryGrant(r) {
+		b.grantWaiters() // The transaction may have obtained the overdraft.
+		return r, true
+	}
+	b.waiters = slices.Insert(b.waiters, index, r)
+	return r, false
+}
+
+// Charge is Reserve for the locks of a replicated prewrite, which can neither wait nor be refused.
+func (b *Budget) Charge(startTS keyspace.Timestamp, size int) *Reservation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r := &Reservation{budget: b, startTS: startTS, size: int64(size)}
+	b.grant(r)
+	return r
+}
+
+// GetReleaseCount returns the number of granted reservations that have been released.
+func (b *Budget) GetReleaseCount() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.releaseCount
+}
+
+// Release returns the memory of r, or ends its wait. It is called once.
+func (r *Reservation) Release() {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.isGranted {
+		b.releaseCount++
+		b.largeUsage -= r.size
+		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
+			b.removeTxn(r.startTS)
+		}
+	} else {
+		b.waiters = slices.DeleteFunc(b.waiters, func(w *Reservation) bool { return w == r })
+	}
+	b.grantWaiters()
+}
+
+// The remaining methods require b.mutex.
+
+func (b *Budget) removeTxn(startTS keyspace.Timestamp) {
+	delete(b.usageByTxn, startTS)
+	if b.overdraftTS == startTS {
+		b.overdraftTS = 0
+	}
+}
+
+func (b *Budget) grantWaiters() {
+	for len(b.waiters) > 0 && b.tryGrant(b.waiters[0]) {
+		b.waiters[0].onGrant()
+		b.waiters[0], b.waiters = nil, b.waiters[1:]
+	}
+}
+
+func (b *Budget) tryGrant(r *Reservation) bool {
+	switch {
+	case b.largeUsage+r.size <= b.limit, r.startTS == b.overdraftTS:
+	case (b.overdraftTS == 0 || r.startTS < b.overdraftTS) && b.largeUsage < b.limit+maxOverdraftSize:
+		b.overdraftTS = r.startTS
+	default:
+		return false
+	}
+	b.grant(r)
+	return true
+}
+
+func (b *Budget) grant(r *Reservation) {
+	r.isGranted = true
+	b.largeUsage += r.size
+	b.usageByTxn[r.startTS] += r.size
+}

@@ -1,0 +1,205 @@
+package shard
+
+import (
+	"container/list"
+	"time"
+	"unsafe"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/lockbudget"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// This file admits prewrites within the node's budget for locks. A large prewrite that must wait would itself hold the
+// memory that it waits for, so the leader drops its body. Once the memory is reserved, BLOCKED makes the sender repeat it.
+
+const (
+	txnOverhead = int(unsafe.Sizeof(preparedTxn{}))
+	// lockOverhead includes the entries of the lock table's indexes.
+	lockOverhead = int(unsafe.Sizeof(lock{})+unsafe.Sizeof(wire.Mutation{})) + 48
+
+	// grantTimeout bounds the time for which memory stays reserved for a prewrite that is not repeated.
+	grantTimeout = 2 * time.Second
+)
+
+// measurePrewrite returns the memory of the locks of prewrite, in bytes.
+func measurePrewrite(prewrite *wire.PrewriteRequest) int {
+	size := txnOverhead + len(prewrite.Primary)
+	for _, mutation := range prewrite.Mutations {
+		size += lockOverhead + len(mutation.Key) + len(mutation.Value)
+	}
+	return size
+}
+
+type admissionState int
+
+const (
+	admissionWaiting  admissionState = iota // The reservation is not granted.
+	admissionGranted                        // The prewrite has yet to be repeated.
+	admissionInUse                          // The leader holds the prewrite.
+	admissionReleased                       // The reservation is released.
+)
+
+// admission is the reservation of one large prewrite. While in use it is the prewrite's rpc.Responder, and ends with the reply.
+type admission struct {
+	table       *admissionTable
+	element     *list.Element // In table.all.
+	state       admissionState
+	startTS     keyspace.Timestamp
+	size        int
+	reservation *lockbudget.Reservation
+	call        rpc.Call // Its request has only an ID.
+}
+
+// admissionTable holds the admissions of a replica until their release.
+type admissionTable struct {
+	all     list.List                         // Of *admission.
+	pending map[keyspace.Timestamp]*admission // Those that are waiting or granted.
+}
+
+// Respond implements rpc.Responder.
+func (a *admission) Respond(response *wire.Response) {
+	if response.Error.GetCode() != wire.ErrorCode_QUEUED {
+		a.release()
+	}
+	a.call.Responder.Respond(response)
+}
+
+func (a *admission) release() {
+	if a.state == admissionReleased {
+		return
+	}
+	if a.state != admissionInUse {
+		delete(a.table.pending, a.startTS)
+	}
+	a.state = admissionReleased
+	a.table.all.Remove(a.element)
+	a.reservation.Release()
+}
+
+// releaseAll answers the waiting prewrites with failure.
+func (t *admissionTable) releaseAll(failure *wire.Error) {
+	for t.all.Len() > 0 {
+		a := t.all.Front().Value.(*admission)
+		if a.state == admissionWaiting {
+			a.call.Fail(failure)
+		}
+		a.release()
+	}
+}
+
+// admitPrewrite reports whether prewrite, the body of r, may proceed. Otherwise it has answered r.
+func (l *leader) admitPrewrite(r *request, prewrite *wire.PrewriteRequest) bool {
+	if _, isAdmitted := r.Responder.(*admission); isAdmitted {
+		return true
+	}
+	size := measurePrewrite(prewrite)
+	for _, condition := range prewrite.Conditions {
+		size += len(condition.Value)
+	}
+	if len(l.locks.txns) >= maxPreparedTxnCount || size < lockbudget.MinLargeSize && !l.config.Budgets.locks.AdmitsSmall() {
+		l.refuseAsOverloaded(*r, "locks")
+		return false
+	}
+	return size < lockbudget.MinLargeSize || l.admitLargePrewrite(r, prewrite.StartTs, size)
+}
+
+func (l *leader) admitLargePrewrite(r *request, startTS keyspace.Timestamp, size int) bool {
+	a := l.admissions.pending[startTS]
+	// Only the reply ends an admission, and a request with ID 0 gets none.
+	if r.Request.Id == 0 || a == nil && len(l.admissions.pending) >= maxWaiterCount || a != nil && a.size < size {
+		l.refuseAsOverloaded(*r, "locks")
+		return false
+	}
+	if a == nil {
+		a = l.addAdmission(startTS, size)
+	}
+	a.call = rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder}
+	if a.state == admissionWaiting {
+		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d waits for %d bytes of memory for locks", l.config.Group, size))
+		return false
+	}
+	delete(l.admissions.pending, startTS)
+	a.state, r.Responder = admissionInUse, a
+	return true
+}
+
+func (l *leader) addAdmission(startTS keyspace.Timestamp, size int) *admission {
+	budget, loop := l.config.Budgets.locks, l.config.Loop
+	a := &admission{table: &l.admissions, state: admissionGranted, startTS: startTS, size: size}
+	a.element, l.admissions.pending[startTS] = l.admissions.all.PushBack(a), a
+	var isGranted bool
+	if a.reservation, isGranted = budget.Reserve(startTS, size, func() { loop.Post(func() { l.grantAdmission(a) }) }); !isGranted {
+		a.state = admissionWaiting
+		releaseCount := budget.GetReleaseCount()
+		loop.After(rpc.MaxQueueTime, func() { l.endAdmissionWait(a, releaseCount) })
+	}
+	return a
+}
+
+func (l *leader) grantAdmission(a *admission) {
+	if a.state != admissionWaiting {
+		return
+	}
+	a.state = admissionGranted
+	l.requestRepetition(a)
+	l.config.Loop.After(grantTimeout, func() {
+		if a.state == admissionGranted {
+			a.release()
+		}
+	})
+}
+
+// endAdmissionWait refuses the prewrite of a if the budget's release count is still initialReleaseCount.
+func (l *leader) endAdmissionWait(a *admission, initialReleaseCount uint64) {
+	if a.state != admissionWaiting {
+		return
+	}
+	if l.config.Budgets.locks.GetReleaseCount() == initialReleaseCount {
+		l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
+	} else {
+		l.requestRepetition(a)
+	}
+	a.release()
+}
+
+func (l *leader) requestRepetition(a *admission) {
+	a.call.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "shard %d has waited for %d bytes of memory for locks", l.config.Group, a.size))
+}
+
+// cancelAdmission ends the pending admission of a transaction that has been decided.
+func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
+	if a := l.admissions.pending[startTS]; a != nil {
+		if a.state == admissionWaiting {
+			l.requestRepetition(a)
+		}
+		a.release()
+	}
+}
+
+// chargeLocks adds the locks of txn to the node's budget. reportSmallLocks completes that for a small txn.
+func (s *Shard) chargeLocks(txn *preparedTxn) {
+	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.size >= lockbudget.MinLargeSize {
+		txn.reservation = s.config.Budgets.locks.Charge(txn.prewrite.StartTs, txn.size)
+	} else {
+		s.unreportedLockBytes += txn.size
+	}
+}
+
+// refundLocks reverses chargeLocks.
+func (s *Shard) refundLocks(txn *preparedTxn) {
+	if txn.reservation != nil {
+		txn.reservation.Release()
+	} else {
+		s.unreportedLockBytes -= txn.size
+	}
+}
+
+// reportSmallLocks runs once per entry, which keeps the loops from contending for the budget's counter.
+func (s *Shard) reportSmallLocks() {
+	if s.unreportedLockBytes != 0 {
+		s.config.Budgets.locks.AddSmallUsage(s.unreportedLockBytes)
+		s.unreportedLockBytes = 0
+	}
+}
