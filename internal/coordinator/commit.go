@@ -82,7 +82,21 @@ func (m *commit) probeParticipants() {
 	}
 	if m.pendingCount == 0 {
 		m.prewrite()
+	} else if m.isShared && !m.ownsRecord {
+		m.prewriteIfDecided()
 	}
+}
+
+// prewriteIfDecided lets the repetition of a decided commit skip the probes. Its first prewrite goes to
+// the primary alone, which then takes no lock, compares the digest and returns the decision.
+func (m *commit) prewriteIfDecided() {
+	id := m.prepared.ID
+	body := &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}
+	m.call(&wire.Request{Group: m.primaryShard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
+		if _, isDecided := readDecision(id, response); isDecided && !m.isStopped && m.sentCount == 0 {
+			m.prewrite()
+		}
+	})
 }
 
 // callInStep sends one request of the current step, and calls nextStep once all have succeeded.

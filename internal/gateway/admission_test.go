@@ -63,9 +63,9 @@ func repeatWhileUnavailable(ctx context.Context, call func() error) error {
 
 func TestWaitsBlockNoCallOnTheirConnection(t *testing.T) {
 	h := startSmallNode(t)
-	// The memory limit admits about 500 of them. A refusal shows that they are all in progress.
+	// The memory limit admits about 500 of them. A refusal shows that about as many are in progress.
 	const waitCount = 600
-	txn, results := h.begin(), make(chan error, waitCount)
+	txn, writerTxn, results := h.begin(), h.begin(), make(chan error, waitCount)
 	for range waitCount {
 		go func() {
 			response, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "{job}/", ChangedAfterTxn: txn}}})
@@ -76,7 +76,10 @@ func TestWaitsBlockNoCallOnTheirConnection(t *testing.T) {
 		}()
 	}
 	requireCode(t, connect.CodeUnavailable, <-results)
-	h.write(newPut("{job}/1", ""))
+	require.NoError(t, repeatWhileUnavailable(t.Context(), func() error {
+		_, err := h.commit(&api.CommitRequest{Txn: writerTxn, NoReads: true, Mutations: []*api.Mutation{newPut("{job}/1", "")}})
+		return err
+	}))
 	firedCount := 0
 	for range waitCount - 1 {
 		if err := <-results; err == nil {
@@ -226,7 +229,7 @@ func TestConcurrentLargeReadsAndScansReturnAllValues(t *testing.T) {
 			checkEntries(keys[:18], response.GetEntries())
 		})
 	}
-	defer group.Wait()
+	group.Wait()
 	for _, request := range []*api.ScanRequest{{}, {Reverse: true}, {SkipLocked: true}} {
 		request.Prefix = "value/"
 		var entries []*api.Entry

@@ -19,7 +19,7 @@ type failingCluster struct{ downCount atomic.Uint32 }
 func (*failingCluster) ShardCount() int { return 20 }
 
 func (c *failingCluster) PingShard(_ context.Context, shard keyspace.GroupID) error {
-	if shard <= keyspace.GroupID(c.downCount.Load()) {
+	if shard <= c.downCount.Load() {
 		time.Sleep(coordinator.RequestTimeout)
 		return coordinator.ErrUnavailable
 	}
@@ -37,7 +37,7 @@ func TestDefaultPrimaryAvoidsUnavailableShards(t *testing.T) {
 			shards, start := map[keyspace.GroupID]bool{}, time.Now()
 			for range 2000 {
 				shard := keyspace.LocateKey(selector.drawPrimary(t.Context(), cluster), cluster.ShardCount())
-				require.Greater(t, shard, keyspace.GroupID(downCount))
+				require.Greater(t, shard, downCount)
 				shards[shard] = true
 				time.Sleep(10 * time.Millisecond)
 			}

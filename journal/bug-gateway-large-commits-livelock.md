@@ -1,0 +1,17 @@
+# Concurrent large commits on one gRPC channel livelocked, or ended with `Internal`
+
+**Found by** an independent tester (a model) of the gateway, with 64 callers that each committed 9 MiB.
+
+**Symptom.** At most 5 commits succeeded in 40 s. With 32 callers, some calls ended with a stream reset instead of a status.
+
+**Cause.** A body was charged as it arrived, so interleaved streams filled the budget and none completed. A stream that waited for memory
+filled the connection's flow-control window. The other streams then counted as stalled, and their abort also expired the write deadline.
+
+**Fix.** A call reserves its declared size before it reads its body, in order of arrival. The connection's window exceeds what all waiting streams
+can hold, and an aborted upload gets `unavailable`. The 64 commits take 7 s.
+
+**Cost.** A stream's window is 256 KiB instead of 1 MiB, which limits one upload to that much per round trip. A call waits up to 5 s per budget instead of 1 s.
+A body above 4 KiB without a declared size reserves 24 MiB until it ends. `net/http` documents connection windows only below 4 MiB, but accepts this one.
+An aborted *response* is still a stream reset, since its status cannot pass the unsent data.
+
+**Tests.** `TestConcurrentLargeCommitsOnOneConnectionFinish` and `TestStalledUploadGetsUnavailable` in `internal/gateway`.
