@@ -59,6 +59,9 @@ type Iterator interface {
 	Prev() bool
 	Key() []byte
 	Value() []byte
+	// CountPassedEntries returns about the number of stored entries that the moves have read, including deletions
+	// and overwritten values that await a compaction.
+	CountPassedEntries() int
 	Close()
 }
 

@@ -14,9 +14,12 @@ type memoryIterator struct {
 	corruption corruption
 	entry      memoryEntry // A copy of the current entry, if isValid.
 	isValid    bool
+	entryCount int  // Of the moves that found an entry.
 	canNext    bool // False once a forward move has passed the last entry.
 	canPrev    bool // False once a backward move has passed the first entry.
 }
+
+func (i *memoryIterator) CountPassedEntries() int { return i.entryCount }
 
 func (i *memoryIterator) First() bool { return i.SeekGE(i.start) }
 
@@ -97,6 +100,7 @@ func (i *memoryIterator) setEntry(entry memoryEntry, found bool) bool {
 	i.entry, i.isValid = memoryEntry{}, found
 	if found {
 		i.corruption.checkRead(entry.key)
+		i.entryCount++
 		i.entry = memoryEntry{key: append([]byte{}, entry.key...), value: append([]byte{}, entry.value...)}
 	}
 	return found

@@ -114,6 +114,10 @@ func (i *pebbleIterator) Next() bool  { return i.checkMove(i.iterator.Next()) }
 func (i *pebbleIterator) Prev() bool  { return i.checkMove(i.iterator.Prev()) }
 func (i *pebbleIterator) Key() []byte { return i.iterator.Key()[prefixSize:] }
 
+func (i *pebbleIterator) CountPassedEntries() int {
+	return int(i.iterator.Stats().InternalStats.PointCount)
+}
+
 func (i *pebbleIterator) Close() {
 	engine := i.space.engine
 	engine.removeOpenReader(i.iterator)

@@ -14,6 +14,8 @@ const (
 	maxFillKeys        = 1024
 	maxFillBytes       = 256 << 10
 	maxFillSkippedKeys = 16 << 10
+	// maxPassedPerEntry allows for an overwritten value in several levels of the engine.
+	maxPassedPerEntry = 8
 )
 
 const (
@@ -55,6 +57,7 @@ type rangeFill struct {
 
 	endState   keyState  // Of the key at which the window ends.
 	emptySince Timestamp // The tombstones that readEngine has skipped are at or below it.
+	isSparse   bool      // readEngine has passed more than maxPassedPerEntry entries of the engine for each that it returned.
 }
 
 // planPreload returns the preload of the next part of the remaining range.
@@ -133,6 +136,7 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 			break
 		}
 	}
+	f.isSparse = iterator.CountPassedEntries() > maxPassedPerEntry*len(entries)
 	switch end, last := f.window.end, len(entries)-1; {
 	case last >= 0 && bytes.Equal(entries[last].key, end):
 		f.endState, entries = entries[last].state, entries[:last]

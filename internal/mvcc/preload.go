@@ -135,6 +135,8 @@ func (p *Preload) IsExpired() bool { return p.ts < p.store.safePoint }
 func (p *Preload) readLatestStates(maxSize int) (isComplete bool) {
 	if p.fill != nil {
 		p.entries = p.fill.readEngine(p.store.space, p.ts)
+		// Only the cache can remember that a range is empty.
+		p.bypassesCache = p.bypassesCache && !p.fill.isSparse
 	}
 	var engineKey []byte
 	for readCount := 0; len(p.keys) > 0 && p.valueBytes < maxSize; readCount, p.keys = readCount+1, p.keys[1:] {

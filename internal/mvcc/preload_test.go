@@ -81,3 +81,23 @@ func TestOldVersionsAreReadOnlyByPreloads(t *testing.T) {
 	}))
 	require.Equal(t, keyCount, visitedCount)
 }
+
+func TestBulkScanReadsDeletedKeysFromTheEngineOnce(t *testing.T) {
+	const keyCount, keptInterval = 3 * maxFillSkippedKeys, 100
+	for _, isReverse := range []bool{false, true} {
+		store, space := openStoreWithStoredKeys(4<<20, keyCount)
+		for index := range keyCount {
+			if index%keptInterval != 0 {
+				store.Delete(formatKey(index), 2)
+				checkpointIfNeeded(store)
+			}
+		}
+		store = reopenStore(store)
+		scan := func() {
+			pairs, _ := scanPairs(store, ScanOptions{TS: 2, ExpectedCount: 1000, Reverse: isReverse}, 1000)
+			require.Len(t, pairs, keyCount/keptInterval+1)
+		}
+		require.NotZero(t, space.countReads(scan))
+		require.Zero(t, space.countReads(scan))
+	}
+}
