@@ -18,13 +18,12 @@ const (
 
 // call is a request that awaits its response. All copies of the request have the same ID.
 type call struct {
-	id       uint64
-	request  *wire.Request
-	done     func(*wire.Response)
-	onQueued func() // Optional.
-	route    *route // Nil for CallNode and Poll.
-	isPoll   bool
-	address  string // The destination of the latest copy. Empty while the call waits for a leader.
+	id      uint64
+	request *wire.Request
+	done    func(*wire.Response)
+	route   *route // Nil for CallNode and Poll.
+	isPoll  bool
+	address string // The destination of the latest copy. Empty while the call waits for a leader.
 
 	timeout     time.Duration
 	startedAt   time.Duration // Restarted by BLOCKED and QUEUED.
@@ -102,8 +101,6 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
 			if code == wire.ErrorCode_BLOCKED {
 				r.dispatch(call)
-			} else if call.onQueued != nil {
-				call.onQueued()
 			}
 		}
 	default:
