@@ -26,13 +26,17 @@ type turnQueue struct {
 // turnTable holds the keys whose turn is taken.
 type turnTable = btree.Map[string, *turnQueue]
 
+// minExclusiveAttempt is the attempt from which a holder also excludes the younger holders of other keys. If
+// each did, every transaction that it excludes would exclude the next.
+const minExclusiveAttempt = 3
+
 // admits reports whether prewrite may write the key of q. A ticket that is older than the holder's
-// passes, so the oldest transaction is refused by no queue and overtaken in none.
+// passes, so the oldest transaction is refused by no queue, and eventually overtaken in none.
 func (q *turnQueue) admits(prewrite *wire.PrewriteRequest) bool {
 	if q.open != nil {
 		return q.open.admits(prewrite)
 	}
-	return prewrite.TurnTicket != 0 && prewrite.TurnTicket <= q.holder
+	return prewrite.TurnTicket != 0 && (prewrite.TurnTicket <= q.holder || q.attempt < minExclusiveAttempt)
 }
 
 func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {

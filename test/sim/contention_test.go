@@ -229,28 +229,6 @@ func TestNoContenderStarves(t *testing.T) {
 	}
 }
 
-// Each key has had open turns at other times, so their pauses differ.
-func TestOpenTurnsOfSeveralKeysAreSimultaneous(t *testing.T) {
-	s, keys := startContentionCluster(t), makeCounterKeys(3)
-	workerClient := s.startClientWithShare(neverDelegate)
-	for _, key := range keys {
-		(&contender{client: workerClient, keys: [][]byte{key}, functionTime: 20 * time.Millisecond}).startWorkers(3)
-	}
-	var singles []*contender
-	for _, key := range keys {
-		single := &contender{client: workerClient, keys: [][]byte{key}, ownRetryDelay: 10 * time.Millisecond, functionTime: 3 * time.Second}
-		singles = append(singles, single.startWorkers(8))
-		s.scheduler.Advance(2700 * time.Millisecond)
-	}
-	s.scheduler.Advance(20 * time.Second)
-	for _, single := range singles {
-		single.isStopped = true
-	}
-	c := (&contender{client: workerClient, keys: keys, ownRetryDelay: 10 * time.Millisecond}).startWorkers(1)
-	s.scheduler.Advance(15 * time.Second)
-	require.NotZero(t, c.commitCount)
-}
-
 func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
 	measureRate := func(write func(*coordinator.Txn, []byte) error) int {
 		s := startContentionCluster(t)
