@@ -1042,7 +1042,9 @@ type ForwardRequest struct {
 	// sender choose the depth of the decoder's recursion.
 	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// How long that group may leave the request unanswered.
-	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// request is a HeartbeatRequest, which may overtake other requests.
+	IsHeartbeat   bool `protobuf:"varint,3,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,13 @@ func (x *ForwardRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *ForwardRequest) GetIsHeartbeat() bool {
+	if x != nil {
+		return x.IsHeartbeat
+	}
+	return false
 }
 
 type DelegateCommitResponse struct {
@@ -1307,11 +1316,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
-	"\x04body\"I\n" +
+	"\x04body\"l\n" +
 	"\x0eForwardRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xcc\x01\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12!\n" +
+	"\fis_heartbeat\x18\x03 \x01(\bR\visHeartbeat\"\xcc\x01\n" +
 	"\x16DelegateCommitResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +

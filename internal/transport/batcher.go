@@ -24,8 +24,11 @@ func newBatcher(loop eventloop.Loop) *batcher {
 	return &batcher{loop: loop, buffers: map[*connection]*frameBuffer{}}
 }
 
-// send is c.send for a caller on the loop. It keeps the order of that loop's messages.
+// send is c.send for a caller on the loop. It keeps the order of that loop's messages, except for heartbeats.
 func (b *batcher) send(c *connection, field protowire.Number, body message) error {
+	if isLockHeartbeat(body) {
+		return c.send(field, body)
+	}
 	size, buffer := body.SizeVT(), b.buffers[c]
 	if buffer != nil && len(buffer.bytes)+size > maxBatchedSize {
 		c.sendFrame(buffer)

@@ -13,13 +13,22 @@ import (
 type streamID int64
 
 const (
-	// controlStream holds the small messages on which leaderships depend. They precede any backlog.
+	// controlStream holds the small messages on which leaderships and locks depend. They precede any backlog.
 	controlStream streamID = -1
-	// callStream holds all requests and responses, because a router takes an overtaken one for lost.
+	// callStream holds all other requests and responses, because a router takes an overtaken one for lost.
 	callStream streamID = -2
 )
 
+// isLockHeartbeat reports whether body extends the TTL of locks, and gets no response.
+func isLockHeartbeat(body message) bool {
+	request, ok := body.(*wire.Request)
+	return ok && request.Id == 0 && (request.GetHeartbeat() != nil || request.GetForward().GetIsHeartbeat())
+}
+
 func getStreamID(field protowire.Number, body message) streamID {
+	if isLockHeartbeat(body) {
+		return controlStream
+	}
 	if field == requestField || field == responseField {
 		return callStream
 	}

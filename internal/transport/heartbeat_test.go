@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"bufio"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/eventloop"
+)
+
+func TestLockHeartbeatsOvertakeALargeRequest(t *testing.T) {
+	c, peer := startPipedConnection(t)
+	loop := eventloop.NewScheduler(1)
+	b := newBatcher(loop)
+	require.NoError(t, b.send(c, requestField, newRead(1, make([]byte, 1<<20))))
+	reader := bufio.NewReader(peer)
+	_, err := reader.Peek(1) // The transfer has begun.
+	require.NoError(t, err)
+	for _, request := range []*wire.Request{
+		{Group: 1, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{}}},
+		{Group: 2, Body: &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{}}},
+		{Group: 3, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{IsHeartbeat: true}}},
+	} {
+		require.NoError(t, b.send(c, requestField, request))
+	}
+	loop.Advance(0)
+	var isHeartbeat []bool
+	for receiver := new(connection); len(isHeartbeat) < 4; {
+		frame, err := receiver.readFrame(reader)
+		require.NoError(t, err)
+		for _, request := range frame.Requests {
+			isHeartbeat = append(isHeartbeat, isLockHeartbeat(request))
+		}
+	}
+	require.Equal(t, []bool{true, true, false, false}, isHeartbeat)
+}
