@@ -56,6 +56,7 @@ type peer struct {
 	readyTicks      int
 	isTrusted       bool
 	hasApplyBacklog bool
+	firstSentIndex  uint64 // Of the latest append that had entries.
 
 	lagTracker lagTracker
 	recovery   recovery.Peer

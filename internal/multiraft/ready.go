@@ -3,6 +3,7 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
@@ -108,6 +109,7 @@ func (r *replica) dispatch(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		r.startOutgoingSnapshot(message.GetTo())
 	case raftpb.MsgApp:
+		r.emptyRepeatedProbe(message)
 		if len(message.Entries) > 0 || r.needsEmptyAppends() {
 			r.sendToFollower(encodeMessage(message))
 		}
@@ -119,6 +121,22 @@ func (r *replica) dispatch(message *raftpb.Message) {
 		r.send(request)
 	default:
 		r.send(encodeMessage(message))
+	}
+}
+
+// emptyRepeatedProbe removes the entries of message, a MsgApp, if the previous one had them too. Raft repeats its probe
+// of a follower's log at each heartbeat response, so the copies would fill a link that delays the first. It sends
+// the entries again once the follower has accepted an empty probe.
+func (r *replica) emptyRepeatedProbe(message *raftpb.Message) {
+	if len(message.Entries) == 0 || r.leadership == nil {
+		return
+	}
+	if p := r.leadership.getPeer(message.GetTo()); p != nil {
+		firstIndex := message.Entries[0].GetIndex()
+		if firstIndex == p.firstSentIndex && r.getProgress(p.id).State == tracker.StateProbe {
+			message.Entries = nil
+		}
+		p.firstSentIndex = firstIndex
 	}
 }
 
