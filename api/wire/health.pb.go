@@ -238,9 +238,13 @@ type HealthProbe struct {
 	// It leads a group.
 	IsLeading bool `protobuf:"varint,7,opt,name=is_leading,json=isLeading,proto3" json:"is_leading,omitempty"`
 	// The metadata leader does not answer it.
-	LacksOracle   bool `protobuf:"varint,8,opt,name=lacks_oracle,json=lacksOracle,proto3" json:"lacks_oracle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksOracle bool `protobuf:"varint,8,opt,name=lacks_oracle,json=lacksOracle,proto3" json:"lacks_oracle,omitempty"`
+	// Its own messages fill its link, so the round trip does not show whether it is slow.
+	IsDelayedByLoad bool `protobuf:"varint,20,opt,name=is_delayed_by_load,json=isDelayedByLoad,proto3" json:"is_delayed_by_load,omitempty"`
+	// It has had backlogs for several peers within the last minute.
+	WasLinkSaturated bool `protobuf:"varint,21,opt,name=was_link_saturated,json=wasLinkSaturated,proto3" json:"was_link_saturated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -329,6 +333,20 @@ func (x *HealthProbe) GetLacksOracle() bool {
 	return false
 }
 
+func (x *HealthProbe) GetIsDelayedByLoad() bool {
+	if x != nil {
+		return x.IsDelayedByLoad
+	}
+	return false
+}
+
+func (x *HealthProbe) GetWasLinkSaturated() bool {
+	if x != nil {
+		return x.WasLinkSaturated
+	}
+	return false
+}
+
 var File_wire_health_proto protoreflect.FileDescriptor
 
 const file_wire_health_proto_rawDesc = "" +
@@ -340,7 +358,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
 	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xa7\x02\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\x82\x03\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -353,7 +371,9 @@ const file_wire_health_proto_rawDesc = "" +
 	"is_writing\x18\x06 \x01(\bR\tisWriting\x12\x1d\n" +
 	"\n" +
 	"is_leading\x18\a \x01(\bR\tisLeading\x12!\n" +
-	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle*^\n" +
+	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle\x12+\n" +
+	"\x12is_delayed_by_load\x18\x14 \x01(\bR\x0fisDelayedByLoad\x12,\n" +
+	"\x12was_link_saturated\x18\x15 \x01(\bR\x10wasLinkSaturated*^\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +

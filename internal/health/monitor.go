@@ -19,6 +19,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 const (
@@ -39,6 +40,7 @@ type Config struct {
 	Interval  time.Duration // The period of Tick.
 	SendProbe func(nodeID uint32, probe *wire.HealthProbe)
 	Logger    *slog.Logger
+	Sender    rpc.BacklogCounter // It may be nil.
 	Dependencies
 }
 
@@ -52,6 +54,7 @@ type Monitor struct {
 	tracker            conditionTracker
 	saturatedUntil     time.Duration
 	ticksWithoutOracle int
+	linkLoad           linkLoad
 
 	// As of the last tick.
 	readings             [signalCount]reading
@@ -133,6 +136,7 @@ func (m *Monitor) Tick() {
 	now := m.config.Loop.Now()
 	m.updateReadings(now)
 	m.trackOracle()
+	m.trackLinkLoad()
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
 	for _, p := range m.peers {

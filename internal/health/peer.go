@@ -25,12 +25,12 @@ type peer struct {
 
 func (p *peer) isReachable() bool { return p.report != nil && p.unansweredTicks <= maxUnansweredTicks }
 
-func (p *peer) recordResponse(sentAt, now time.Duration) {
+func (p *peer) recordResponse(sentAt, now time.Duration, isDelayedByLoad bool) {
 	if p.unansweredTicks > windowLength {
 		p.connectedAt = now
 	}
 	p.unansweredTicks = 0
-	if sentAt >= p.connectedAt {
+	if sentAt >= p.connectedAt && !isDelayedByLoad {
 		p.roundTrips.recordDelay(sentAt, now)
 		p.latestRoundTrip = now - sentAt
 	}
@@ -61,7 +61,7 @@ func (m *Monitor) HandleProbe(nodeID uint32, probe *wire.HealthProbe) {
 		*p = *m.newPeer(nodeID) // A restart is no reason for a cooldown.
 	}
 	if p.report = probe; probe.IsResponse {
-		p.recordResponse(sentAt, now)
+		p.recordResponse(sentAt, now, m.linkLoad.delaysRoundTrips || probe.IsDelayedByLoad)
 	}
 }
 
@@ -72,6 +72,7 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	probe := &wire.HealthProbe{
 		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.GetHealth().Condition,
 		IsWriting: m.isWriting, IsLeading: m.isLeading, LacksOracle: m.lacksOracle,
+		IsDelayedByLoad: m.linkLoad.delaysRoundTrips, WasLinkSaturated: m.linkLoad.remainingMemoryTicks > 0,
 	}
 	for _, own := range m.readings {
 		probe.PeakDelaysNs = append(probe.PeakDelaysNs, int64(own.peak))

@@ -9,15 +9,17 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // The health monitor runs on the loop of the metadata group, and its probes are messages of that group.
-// They therefore share connections, and their delays, with the other Raft messages.
+// They therefore share connections, and their delays, with the heartbeats.
 
 func (h *Host) newHealthMonitor() *health.Monitor {
+	backlogCounter, _ := h.config.Sender.(rpc.BacklogCounter) // A simulated network has no backlog.
 	return health.NewMonitor(health.Config{
 		NodeID: h.config.NodeID, Loop: h.config.Loops[0], Interval: h.config.Timing.HeartbeatInterval, Logger: h.config.Logger,
-		Dependencies: h.config.Dependencies,
+		Dependencies: h.config.Dependencies, Sender: backlogCounter,
 		SendProbe: func(nodeID uint32, probe *wire.HealthProbe) {
 			h.workers[0].send(&wire.RaftMessage{
 				Group: keyspace.MetadataGroup, From: keyspace.MakeReplicaID(0, h.config.NodeID), To: keyspace.MakeReplicaID(0, nodeID), Probe: probe,
