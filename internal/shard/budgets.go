@@ -1,16 +1,24 @@
 package shard
 
-import "github.com/primakv/primakv/internal/lockbudget"
+import (
+	"sync/atomic"
+
+	"github.com/primakv/primakv/internal/lockbudget"
+)
 
 // DefaultMemoryLimit is the argument of NewBudgets for a node of 4 GiB.
 const DefaultMemoryLimit = 256 << 20
 
 // Budgets limits what the shards of a node hold besides their versions. It is safe for concurrent use.
 type Budgets struct {
-	locks *lockbudget.Budget
+	locks          *lockbudget.Budget
+	preloadSlots   preloadSemaphore
+	freeWatchBytes atomic.Int64 // Negative after an overdraft.
 }
 
-// NewBudgets returns budgets of which each has limit bytes.
+// NewBudgets gives limit bytes each to small locks, large locks and preloads, and twice as many to watches.
 func NewBudgets(limit int64) *Budgets {
-	return &Budgets{locks: lockbudget.New(limit)}
+	b := &Budgets{locks: lockbudget.New(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
+	b.freeWatchBytes.Store(2 * limit)
+	return b
 }

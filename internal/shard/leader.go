@@ -85,7 +85,9 @@ func (s *Shard) StopLeading() {
 	for _, queue := range l.turns.Values() {
 		unanswered = append(unanswered, queue.waiters...)
 	}
+	l.refundWatchMemory()
 	failure := s.newStepDownError()
+	s.admissions.releaseAll(failure)
 	for _, waiting := range unanswered {
 		waiting.Fail(failure)
 	}

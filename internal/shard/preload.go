@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -22,6 +23,8 @@ type preloadQueue struct {
 	runningCount int
 	waiting      []preloadTask
 	nextReportAt time.Duration // Of the waiting tasks.
+	// isAwaitingSlot means that the leader is in the queue of Budgets.preloadSlots. It is there at most once, so leaders take turns.
+	isAwaitingSlot bool
 }
 
 type preloadTask struct {
@@ -32,37 +35,55 @@ type preloadTask struct {
 }
 
 func (l *leader) runPreload(task preloadTask) {
-	q := &l.preloads
-	if q.runningCount == maxRunningPreloads {
-		l.waiterCount++
-		q.waiting = append(q.waiting, task)
-		return
-	}
-	q.runningCount++
-	l.readPreloadPart(task)
+	l.waiterCount++
+	l.preloads.waiting = append(l.preloads.waiting, task)
+	l.startWaitingPreloads()
 }
 
-func (l *leader) readPreloadPart(task preloadTask) {
+func (l *leader) startWaitingPreloads() {
+	q := &l.preloads
+	for len(q.waiting) > 0 && q.runningCount < maxRunningPreloads && !q.isAwaitingSlot {
+		if q.isAwaitingSlot = !l.config.Budgets.preloadSlots.acquire(l.postPreloadGrant); !q.isAwaitingSlot {
+			l.readPreloadPart()
+		}
+	}
+}
+
+func (l *leader) postPreloadGrant() {
+	l.config.Loop.Post(func() {
+		l.preloads.isAwaitingSlot = false
+		l.readPreloadPart()
+		l.startWaitingPreloads()
+	})
+}
+
+// readPreloadPart advances the first waiting task. It requires a slot, which it releases.
+func (l *leader) readPreloadPart() {
+	q := &l.preloads
+	task := q.waiting[0]
+	q.waiting[0], q.waiting = preloadTask{}, q.waiting[1:]
+	l.waiterCount--
+	q.runningCount++
 	var isComplete bool
 	l.config.Loop.Go(func() { isComplete = task.preload.ReadEngine(maxResponseSize) }, func() {
-		l.reportProgressToWaitingTasks()
-		if isComplete || !l.isCurrent() || task.preload.IsExpired() {
-			l.finishPreload(task, isComplete)
-			return
+		defer l.config.Budgets.preloadSlots.release() // A damaged table may interrupt finishPreload.
+		q.runningCount--
+		isFinished := isComplete || !l.isCurrent() || task.preload.IsExpired()
+		if !isFinished {
+			// The task holds partial results, so it precedes those that have not started.
+			l.waiterCount++
+			q.waiting = slices.Insert(q.waiting, 0, task)
+			l.reportProgress(task.origin)
 		}
-		l.reportProgress(task.origin)
-		l.readPreloadPart(task)
+		l.reportProgressToWaitingTasks()
+		l.startWaitingPreloads()
+		if isFinished {
+			l.finishPreload(task, isComplete)
+		}
 	})
 }
 
 func (l *leader) finishPreload(task preloadTask, isComplete bool) {
-	q := &l.preloads
-	if q.runningCount--; len(q.waiting) > 0 {
-		next := q.waiting[0]
-		q.waiting[0], q.waiting = preloadTask{}, q.waiting[1:]
-		l.waiterCount--
-		l.runPreload(next)
-	}
 	if task.preload.IsBulk() {
 		l.config.Throttle.Charge(loadcontrol.GetDiskReadCost(task.preload.MeasureReads()))
 	}

@@ -107,7 +107,6 @@ func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 
 // Close implements multiraft.StateMachine.
 func (s *Shard) Close() {
-	s.admissions.releaseAll(s.newStepDownError())
 	for _, txn := range s.locks.txns {
 		s.refundLocks(txn)
 	}

@@ -87,7 +87,7 @@ func checkWatches(added []*wire.Watch) *wire.Error {
 
 func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	l.removeWatch(session.watches[added.Id])
-	if l.watches.byteCount >= maxWatchBytes {
+	if l.watches.byteCount >= maxWatchBytes || !l.hasWatchMemory() {
 		l.counters.Overloads++
 		session.events.RefusedIds = append(session.events.RefusedIds, added.Id)
 		return
@@ -98,11 +98,22 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	w.element, session.watches[w.id] = watched.waiting[w.kind].PushBack(w), w
 	watched.waitingCount++
 	l.watches.byteCount += w.getSize()
+	l.chargeWatchMemory(w.getSize())
 	if w.kind != wire.WatchKind_WATCH_CHANGE {
 		l.deferOffers(watched)
 	} else {
 		l.fireIfChanged(w, added.Range.GetStart())
 	}
+}
+
+func (l *leader) hasWatchMemory() bool { return l.config.Budgets.freeWatchBytes.Load() > 0 }
+
+// chargeWatchMemory adds delta bytes, which may be negative, to the watches and sessions of the node.
+func (l *leader) chargeWatchMemory(delta int) { l.config.Budgets.freeWatchBytes.Add(-int64(delta)) }
+
+// refundWatchMemory returns the memory of all watches and sessions at the end of the term.
+func (l *leader) refundWatchMemory() {
+	l.chargeWatchMemory(-l.watches.byteCount - len(l.watches.sessions)*sessionOverhead)
 }
 
 func (w *watch) getSize() int { return watchOverhead + len(w.watched.start) + len(w.watched.end) }
@@ -160,6 +171,7 @@ func (l *leader) removeWatch(w *watch) {
 	}
 	delete(w.session.watches, w.id)
 	l.watches.byteCount -= w.getSize()
+	l.chargeWatchMemory(-w.getSize())
 	if w.element != nil {
 		l.watches.stopWaiting(w)
 	} else if w.offeredKey != "" {

@@ -14,6 +14,8 @@ const (
 	// which an offer lasts, so a client that has died delays an entry once, however many watches it has.
 	sessionTimeout  = reservationTimeout
 	maxSessionCount = 64 << 10
+	// sessionOverhead is about the size of a session with its poll and timers, without the watches.
+	sessionOverhead = 512
 )
 
 // watchSession holds the watches of one client, which share one long poll. See wire.WatchRequest.
@@ -38,12 +40,13 @@ func (l *leader) handleWatch(r request, received *wire.WatchRequest) {
 		r.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d lacks the requests of watch session %x before %d",
 			l.config.Group, received.SessionId, received.Sequence))
 		return
-	case len(l.watches.sessions) >= maxSessionCount:
+	case len(l.watches.sessions) >= maxSessionCount || !l.hasWatchMemory():
 		l.refuseAsOverloaded(r, "watch sessions")
 		return
 	default:
 		session = &watchSession{id: received.SessionId, watches: map[uint64]*watch{}}
 		l.watches.sessions[session.id] = session
+		l.chargeWatchMemory(sessionOverhead)
 	}
 	session.sequence, session.clockOffset = received.Sequence, time.Duration(received.Clock)-l.config.Loop.Now()
 	// The received request aliases its whole frame.
@@ -96,6 +99,7 @@ func (l *leader) setSessionTimer(session *watchSession, delay time.Duration, exp
 func (l *leader) closeSession(session *watchSession) {
 	if session != nil {
 		delete(l.watches.sessions, session.id)
+		l.chargeWatchMemory(-sessionOverhead)
 		for _, id := range slices.Sorted(maps.Keys(session.watches)) {
 			l.removeWatch(session.watches[id])
 		}

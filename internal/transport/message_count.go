@@ -11,10 +11,13 @@ import (
 
 const (
 	// maxMessageCount bounds the memory of a decoded frame. It counts the messages at every depth,
-	// each of which decodes into about 100 to 250 bytes, and is 10 times keyspace.MaxTxnKeys.
+	// each of which decodes into about 100 to 250 bytes, and is 10 times keyspace.MaxTxnKeys. An element
+	// of any other list, such as a key, counts as a message.
 	maxMessageCount = 1 << 20
 	// minMessageSize is the tag and the length of an empty message.
 	minMessageSize = 2
+	// packedBytesPerMessage is the length of a packed list that counts as a message. Each byte may decode into 8.
+	packedBytesPerMessage = 16
 )
 
 // checkMessageCount examines only the rare frames that are large enough to exceed maxMessageCount.
@@ -38,7 +41,13 @@ func countMessages(data []byte, descriptor protoreflect.MessageDescriptor) (int,
 		if size < 0 {
 			return 0, protowire.ParseError(size)
 		}
-		if field := descriptor.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+		switch field := descriptor.Fields().ByNumber(number); {
+		case field == nil:
+		case field.IsPacked() && wireType == protowire.BytesType:
+			count += 1 + size/packedBytesPerMessage
+		case field.IsList() && field.Message() == nil:
+			count++
+		case wireType == protowire.BytesType && field.Message() != nil:
 			_, _, tagSize := protowire.ConsumeTag(data)
 			body, _ := protowire.ConsumeBytes(data[tagSize:])
 			nestedCount, err := countMessages(body, field.Message())

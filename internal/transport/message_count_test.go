@@ -48,3 +48,12 @@ func TestNoWireTypeContainsItself(t *testing.T) {
 	}
 	visit((*wire.Frame)(nil).ProtoReflect().Descriptor(), nil)
 }
+
+func TestFrameWithTooManyListElementsIsRefused(t *testing.T) {
+	for _, request := range []*wire.Request{
+		{Body: &wire.Request_Read{Read: &wire.ReadRequest{Keys: make([][]byte, maxMessageCount)}}},
+		{Body: &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: make([]uint64, maxMessageCount*packedBytesPerMessage)}}},
+	} {
+		require.ErrorIs(t, encodeAndReadFrame(t, &wire.Frame{Requests: []*wire.Request{request}}), errProtocol)
+	}
+}
