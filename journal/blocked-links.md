@@ -26,6 +26,10 @@ runs, and in 0 of 6 without relays.
 
 The first version of the oracle test passed without relays. It took node IDs for machine indexes, and so blocked the wrong link.
 
+## Later changes
+
+[Clients use relays too](bug-client-cut-from-one-node.md), and [a node that reaches no metadata replica leads nothing](bug-leader-without-oracle.md).
+
 ## Limit
 
-A leader that reaches no replica of the other group still waits.
+A leader that reaches no replica of an expired lock's primary shard still waits.

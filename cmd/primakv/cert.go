@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -74,7 +75,7 @@ func addCertificateRunner(role security.Role, command *cobra.Command) *cobra.Com
 	var asJSON bool
 	addCertificateOutputFlags(command, &config.OutputDirectory, &asJSON)
 	command.Flags().StringVar(&config.CADirectory, "ca-dir", "", "`directory` with ca.crt and ca.key (default: --cert-dir)")
-	command.Flags().Var((*positiveDuration)(&config.Lifetime), "lifetime", "how long the certificate is valid")
+	command.Flags().Var((*positiveDuration)(&config.Lifetime), "lifetime", "how long the certificate is valid, at most until its CA expires")
 	command.RunE = func(command *cobra.Command, hosts []string) error {
 		config.Hosts, config.CADirectory = hosts, cmp.Or(config.CADirectory, config.OutputDirectory)
 		if err := security.CreateCertificate(config); err != nil {
@@ -92,11 +93,16 @@ func addCertificateOutputFlags(command *cobra.Command, directory *string, asJSON
 }
 
 func writeCertificatePaths(output io.Writer, asJSON bool, basePath string) error {
+	pair, err := tls.LoadX509KeyPair(basePath+".crt", basePath+".key")
+	if err != nil {
+		return err
+	}
 	result := struct {
 		CertificatePath string `json:"certificate_path"`
 		KeyPath         string `json:"key_path"`
-	}{basePath + ".crt", basePath + ".key"}
-	return writeResult(output, asJSON, result, fmt.Sprintf("created %s and %s", result.CertificatePath, result.KeyPath))
+		ExpiresAt       string `json:"expires_at"`
+	}{basePath + ".crt", basePath + ".key", pair.Leaf.NotAfter.Format(time.RFC3339)}
+	return writeResult(output, asJSON, result, fmt.Sprintf("created %s and %s, valid until %s", result.CertificatePath, result.KeyPath, result.ExpiresAt))
 }
 
 // loadTLS calls load for the value of --cert-dir. Without that flag there is no TLS, and it returns nil.

@@ -41,7 +41,7 @@ shard serves, even with too few replicas, and 4 otherwise.`,
 	showAll := command.Flags().Bool("all", false, "list every problem, node and shard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.withAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			status, err := client.GetConfirmedStatus(ctx)
+			status, err := client.GetDetailedStatus(ctx)
 			if err != nil {
 				return err
 			}

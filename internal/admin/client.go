@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ import (
 const (
 	// queryTimeout bounds a request that a node answers from memory.
 	queryTimeout = 2 * time.Second
+	// distantQueryTimeout also covers the three round trips of a new TLS connection, at a second each.
+	distantQueryTimeout = 4500 * time.Millisecond
 	// updateTimeout bounds a request that waits for a disk or an election.
 	updateTimeout = 30 * time.Second
 	pollInterval  = 50 * time.Millisecond
@@ -49,6 +52,9 @@ type Client struct {
 	endpoints []string
 	caller    *caller.Caller
 
+	// firstProbeLatency is the time.Duration in which the fastest endpoint was dialed and probed, or 0.
+	firstProbeLatency atomic.Int64
+
 	mapMutex  sync.Mutex
 	newestMap *wire.ClusterMap
 }
@@ -68,6 +74,15 @@ func (c *Client) callNode(ctx context.Context, address string, request *wire.Req
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
 	return response, nil
+}
+
+// getQueryTimeout returns queryTimeout, or more unless the cluster is known to be near.
+func (c *Client) getQueryTimeout() time.Duration {
+	latency := time.Duration(c.firstProbeLatency.Load())
+	if latency == 0 {
+		return distantQueryTimeout
+	}
+	return min(max(queryTimeout, 2*latency), distantQueryTimeout)
 }
 
 // callLeader sends request to the metadata group's leader.

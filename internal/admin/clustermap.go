@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/router"
@@ -22,9 +23,12 @@ func (c *Client) fetchEndpointMaps(ctx context.Context) (waitForOthers func(), e
 		err        error
 	}
 	results := make(chan result, len(c.endpoints))
+	fetchCtx, cancelFetches := context.WithCancel(ctx)
+	// The first probes have distantQueryTimeout, which the silent endpoints of a near cluster need not use up.
+	defer func() { time.AfterFunc(c.getQueryTimeout(), cancelFetches) }()
 	for _, endpoint := range c.endpoints {
 		go func() {
-			clusterMap, err := c.fetchNodeMap(ctx, endpoint)
+			clusterMap, err := c.fetchNodeMap(fetchCtx, endpoint)
 			results <- result{clusterMap, err}
 		}()
 	}
@@ -61,14 +65,16 @@ func (c *Client) updateMap(ctx context.Context, address string) error {
 }
 
 func (c *Client) fetchNodeMap(ctx context.Context, address string) (*wire.ClusterMap, error) {
-	node, err := c.probeNode(ctx, address)
+	startedAt := time.Now()
+	node, err := c.probeNode(ctx, address, c.getQueryTimeout())
 	if err != nil {
 		return nil, err
 	}
+	c.firstProbeLatency.CompareAndSwap(0, int64(time.Since(startedAt)))
 	if node.Phase != wire.InitPhase_PHASE_INITIALIZED {
 		return nil, fmt.Errorf("node %s: %w; run `primakv init`", address, ErrNotInitialized)
 	}
-	response, err := c.callNode(ctx, address, router.NewMapRequest(), queryTimeout)
+	response, err := c.callNode(ctx, address, router.NewMapRequest(), c.getQueryTimeout())
 	return response.GetClusterMap(), err
 }
 

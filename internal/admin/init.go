@@ -114,9 +114,9 @@ func (c *Client) updateNodes(ctx context.Context, addresses []string, request *w
 	})...)
 }
 
-func (c *Client) probeNode(ctx context.Context, address string) (*wire.ProbeResponse, error) {
+func (c *Client) probeNode(ctx context.Context, address string, timeout time.Duration) (*wire.ProbeResponse, error) {
 	request := &wire.AdminRequest{Body: &wire.AdminRequest_Probe{Probe: new(wire.ProbeRequest)}}
-	response, err := c.callNode(ctx, address, wrapRequest(request), queryTimeout)
+	response, err := c.callNode(ctx, address, wrapRequest(request), timeout)
 	if err == nil && response.GetAdmin().GetProbe() == nil {
 		err = fmt.Errorf("node %s: the response to a probe has no body", address)
 	}
@@ -158,7 +158,7 @@ func (c *Client) traversePeers(ctx context.Context) (found []*wire.ProbeResponse
 		addresses, nodes := queue, make([]*wire.ProbeResponse, len(queue))
 		queue = nil
 		errs := runConcurrently(len(addresses), func(index int) (err error) {
-			nodes[index], err = c.probeNode(ctx, addresses[index])
+			nodes[index], err = c.probeNode(ctx, addresses[index], queryTimeout)
 			return err
 		})
 		for index, node := range nodes {

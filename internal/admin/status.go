@@ -20,7 +20,7 @@ const leaderlessRetryCount = 4
 // GetStatus returns the metadata leader's view of the cluster, which is about a second old. If that
 // view is missing or incomplete, or shows a group without a leader, it asks every node instead.
 func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	return c.fetchStatus(ctx, maySuggestFalseOutage)
+	return c.fetchStatus(ctx, maySuggestFalseOutage, false)
 }
 
 // GetConfirmedStatus is GetStatus, except that it also asks every node if the cluster seems ready or
@@ -29,7 +29,13 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 func (c *Client) GetConfirmedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	return c.fetchStatus(ctx, func(status *wire.ClusterStatus) bool {
 		return status.Ready || areAllNodesLive(status) || maySuggestFalseOutage(status)
-	})
+	}, false)
+}
+
+// GetDetailedStatus always asks every node, which finds one that runs but cannot reach the metadata leader. It asks
+// through another node if one reports to that leader, but does not answer this client. Each unresponsive node delays it.
+func (c *Client) GetDetailedStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	return c.fetchStatus(ctx, func(*wire.ClusterStatus) bool { return true }, true)
 }
 
 func areAllNodesLive(status *wire.ClusterStatus) bool {
@@ -45,17 +51,17 @@ func hasLeaderlessGroup(status *wire.ClusterStatus) bool {
 }
 
 // fetchStatus returns the metadata leader's view, or asks every node if there is none or it needsConfirmation.
-func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.ClusterStatus) bool) (*wire.ClusterStatus, error) {
+func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.ClusterStatus) bool, usesRelay bool) (*wire.ClusterStatus, error) {
 	waitForEndpoints, err := c.fetchEndpointMaps(ctx)
 	if err != nil {
 		return nil, err
 	}
 	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}}
-	response, err := c.callLeader(ctx, request, queryTimeout)
+	response, err := c.callLeader(ctx, request, c.getQueryTimeout())
 	status := response.GetClusterStatus()
 	if errors.Is(err, ErrUnavailable) {
 		waitForEndpoints()
-		return c.assembleStatus(ctx)
+		return c.assembleStatus(ctx, nil)
 	} else if err != nil || !needsConfirmation(status) {
 		return status, err
 	}
@@ -63,10 +69,14 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 	if c.getNewestMap().Version < status.MapVersion && c.updateMap(ctx, cmp.Or(status.Metadata.LeaderAddress, c.endpoints[0])) != nil {
 		waitForEndpoints()
 	}
-	current, err := c.assembleStatus(ctx)
+	var leaderView *wire.ClusterStatus
+	if usesRelay {
+		leaderView = status
+	}
+	current, err := c.assembleStatus(ctx, leaderView)
 	for retry := 0; retry < leaderlessRetryCount && err == nil && mayBeTransferringLeadership(current); retry++ {
 		time.Sleep(pollInterval)
-		current, err = c.assembleStatus(ctx)
+		current, err = c.assembleStatus(ctx, leaderView)
 	}
 	if err != nil {
 		return nil, err
@@ -84,9 +94,9 @@ func mayBeTransferringLeadership(status *wire.ClusterStatus) bool {
 }
 
 // assembleStatus asks every node of the newest map for its report. If a report shows a newer map, it continues with
-// that map and the nodes that it adds.
-func (c *Client) assembleStatus(ctx context.Context) (*wire.ClusterStatus, error) {
-	reportsByAddress := make(map[string]*wire.NodeReport)
+// that map and the nodes that it adds. leaderView is that of fetchReports.
+func (c *Client) assembleStatus(ctx context.Context, leaderView *wire.ClusterStatus) (*wire.ClusterStatus, error) {
+	reportsByAddress, errorsByAddress := make(map[string]*wire.NodeReport), make(map[string]error)
 	for {
 		clusterMap := c.getNewestMap()
 		var reports []*wire.NodeReport
@@ -99,10 +109,14 @@ func (c *Client) assembleStatus(ctx context.Context) (*wire.ClusterStatus, error
 			}
 		}
 		if len(unasked) == 0 {
-			return clusterstatus.Assemble(clusterMap, reports), nil
+			status := clusterstatus.Assemble(clusterMap, reports)
+			clusterstatus.AddRequestErrors(status, errorsByAddress)
+			return status, nil
 		}
 		newestAddress, newestVersion := "", clusterMap.Version
-		for index, report := range c.fetchReports(ctx, unasked) {
+		fetched, errs := c.fetchReports(ctx, unasked, leaderView)
+		for index, report := range fetched {
+			errorsByAddress[unasked[index]] = errors.Unwrap(errs[index]) // Without the address.
 			if reportsByAddress[unasked[index]] = report; report.GetMapVersion() > newestVersion {
 				newestAddress, newestVersion = unasked[index], report.MapVersion
 			}
@@ -116,14 +130,33 @@ func (c *Client) assembleStatus(ctx context.Context) (*wire.ClusterStatus, error
 	}
 }
 
-// fetchReports returns the reports of the nodes at addresses, with nil for each node that does not answer.
-func (c *Client) fetchReports(ctx context.Context, addresses []string) []*wire.NodeReport {
+// fetchReports returns the reports of the nodes at addresses, with nil and an error for each that does not answer.
+// If such a node is live in leaderView, which may be nil, another node asks it instead.
+func (c *Client) fetchReports(ctx context.Context, addresses []string, leaderView *wire.ClusterStatus) ([]*wire.NodeReport, []error) {
 	reports := make([]*wire.NodeReport, len(addresses))
-	runConcurrently(len(addresses), func(index int) (err error) {
+	errs := runConcurrently(len(addresses), func(index int) (err error) {
 		reports[index], err = c.GetNodeReport(ctx, addresses[index])
 		return err
 	})
-	return reports
+	nodes, relayAddress := leaderView.GetNodes(), chooseRelay(addresses, reports, leaderView)
+	runConcurrently(len(nodes), func(nodeIndex int) (err error) {
+		index := slices.Index(addresses, nodes[nodeIndex].Address)
+		if index >= 0 && nodes[nodeIndex].Live && reports[index] == nil && relayAddress != "" {
+			reports[index], err = c.fetchReport(ctx, relayAddress, nodes[nodeIndex].Id)
+		}
+		return err
+	})
+	return reports, errs
+}
+
+// chooseRelay returns the metadata leader if it has one of reports, or else another of addresses that has, or "".
+func chooseRelay(addresses []string, reports []*wire.NodeReport, leaderView *wire.ClusterStatus) (relayAddress string) {
+	for index, address := range addresses {
+		if reports[index] != nil && (relayAddress == "" || address == leaderView.GetMetadata().GetLeaderAddress()) {
+			relayAddress = address
+		}
+	}
+	return relayAddress
 }
 
 // WaitUntilReady waits until GetConfirmedStatus finds every group with a serving leader and all its
@@ -157,7 +190,12 @@ func describeProblems(problems []*wire.Problem) string {
 
 // GetNodeReport returns the current state of the replicas on the node at address.
 func (c *Client) GetNodeReport(ctx context.Context, address string) (*wire.NodeReport, error) {
-	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: new(wire.GetNodeReportRequest)}}
-	response, err := c.callNode(ctx, address, wrapRequest(request), queryTimeout)
+	return c.fetchReport(ctx, address, 0)
+}
+
+// fetchReport asks the node at address for the report of the node nodeID, or for its own if that is 0.
+func (c *Client) fetchReport(ctx context.Context, address string, nodeID uint32) (*wire.NodeReport, error) {
+	request := &wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: &wire.GetNodeReportRequest{NodeId: nodeID}}}
+	response, err := c.callNode(ctx, address, wrapRequest(request), c.getQueryTimeout())
 	return response.GetAdmin().GetNodeReport(), err
 }

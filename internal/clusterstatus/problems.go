@@ -27,7 +27,7 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 	for _, node := range status.Nodes {
 		if d.isLive[node.Id] = node.Live; !node.Live {
 			nodeProblems = append(nodeProblems, &wire.Problem{
-				Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
+				Description: describeMissingReport(node),
 				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
 			})
 		} else if node.Health.GetCondition() >= wire.HealthCondition_HEALTH_SLOW {
@@ -40,6 +40,21 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 	groups := ListGroups(status)
 	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
 		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain))
+}
+
+func describeMissingReport(node *wire.NodeStatus) string {
+	return fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount)
+}
+
+// AddRequestErrors adds to the problem of each node that is not live why the request for its report failed.
+func AddRequestErrors(status *wire.ClusterStatus, errorsByAddress map[string]error) {
+	for _, node := range status.Nodes {
+		if err := errorsByAddress[node.Address]; err != nil && !node.Live {
+			description := describeMissingReport(node)
+			index := slices.IndexFunc(status.Problems, func(problem *wire.Problem) bool { return problem.Description == description })
+			status.Problems[index].Description += ": " + err.Error()
+		}
+	}
 }
 
 func adviseRepair(node *wire.NodeStatus) string {

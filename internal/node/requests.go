@@ -6,6 +6,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -45,6 +46,10 @@ func (n *Node) handleAdmin(call rpc.Call) {
 	case *wire.AdminRequest_ActivateCluster:
 		n.handleActivate(call, body.ActivateCluster.GetClusterId())
 	case *wire.AdminRequest_GetNodeReport:
+		if nodeID := body.GetNodeReport.GetNodeId(); nodeID != 0 {
+			n.relayReportRequest(call, nodeID)
+			return
+		}
 		withReport(func(_ *multiraft.Host, report *wire.NodeReport) {
 			call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_NodeReport{NodeReport: report}})
 		})
@@ -55,6 +60,17 @@ func (n *Node) handleAdmin(call rpc.Call) {
 	default:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the request has no body that this node knows"))
 	}
+}
+
+// relayReportRequest answers call with the report of the node nodeID.
+func (n *Node) relayReportRequest(call rpc.Call, nodeID uint32) {
+	clusterMap := n.ClusterMap()
+	if clusterMap == nil || placement.FindNode(clusterMap, nodeID) == nil {
+		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node knows no node with ID %d", nodeID))
+		return
+	}
+	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: new(wire.GetNodeReportRequest)}})
+	n.router.CallNode(placement.FindNode(clusterMap, nodeID).Address, request, reportTimeout, func(response *wire.Response) { call.Reply(response.CloneVT()) })
 }
 
 func (n *Node) handleGetChecksum(call rpc.Call, request *wire.GetChecksumRequest) {

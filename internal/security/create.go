@@ -55,7 +55,8 @@ type CertificateConfig struct {
 	Role            Role
 	// Hosts are the DNS names and IP addresses, without ports, under which a node is reached.
 	// RoleNode needs at least one, and the other roles take none.
-	Hosts    []string
+	Hosts []string
+	// Lifetime is shortened to that of the CA, with which the certificate would stop being valid anyway.
 	Lifetime time.Duration
 }
 
@@ -69,6 +70,11 @@ func CreateCertificate(config CertificateConfig) error {
 	ca, err := loadKeyPair(config.CADirectory, caName)
 	if err != nil {
 		return err
+	}
+	if caExpiry := ca.Leaf.NotAfter; time.Now().After(caExpiry) {
+		return fmt.Errorf("%s expired at %s: create a new CA", getCertificatePath(config.CADirectory, caName), caExpiry.Format(time.RFC3339))
+	} else if template.NotAfter.After(caExpiry) {
+		template.NotAfter = caExpiry
 	}
 	certificate, key, err := issueCertificate(template, ca)
 	if err != nil {

@@ -17,13 +17,15 @@ import (
 const (
 	// oracleSyncInterval is the longest delay between a rise of lease.maxTS and the next sync.
 	oracleSyncInterval = time.Second
-	oracleTimeout      = time.Second
-	oracleRetryDelay   = 20 * time.Millisecond
+	// oracleTimeout allows for two round trips of a second, after a search for the oracle.
+	oracleTimeout    = 5 * time.Second
+	oracleRetryDelay = 20 * time.Millisecond
 )
 
 // oracleSync is the state of the leader's requests to the oracle, of which one is in flight at most.
 type oracleSync struct {
 	isInFlight, isScheduled bool
+	hasFailed               bool // The last request ended without a timestamp.
 	// mayLackLeases holds until the first reply, if a forced election may have discarded the entries of earlier leases.
 	mayLackLeases bool
 	latestTS      keyspace.Timestamp // The oracle's last reply.
@@ -73,6 +75,19 @@ func (l *leader) waitForOracle(r request) {
 	l.syncOracle(l.lease.maxTS)
 }
 
+// expireOracleWaiters keeps the requests that need a timestamp from after their arrival, unless the oracle fails. A
+// repeat would need a later timestamp, and so never end if the oracle is more than rpc.MaxWait away.
+func (l *leader) expireOracleWaiters(waiters *[]request) {
+	now := l.config.Loop.Now()
+	for index := range *waiters {
+		if r := &(*waiters)[index]; r.deadline <= now && !l.oracle.hasFailed && getRequestTimestamp(r.Request) <= l.lease.limit {
+			r.deadline = now + rpc.MaxWait
+			r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d waits for the oracle", l.config.Group))
+		}
+	}
+	l.expireWaiters(waiters)
+}
+
 // scheduleOracleSync moves the oracle past lease.maxTS: at once if half of the lease is used, and
 // otherwise within oracleSyncInterval.
 func (l *leader) scheduleOracleSync() {
@@ -100,7 +115,7 @@ func (l *leader) syncOracle(above keyspace.Timestamp) {
 
 func (l *leader) requestTimestamp(above keyspace.Timestamp) {
 	l.config.Caller.GetTimestamp(above, oracleTimeout, func(ts keyspace.Timestamp, err *wire.Error) {
-		switch {
+		switch l.oracle.hasFailed = err != nil; {
 		case !l.isCurrent():
 		case err != nil:
 			l.config.Loop.After(oracleRetryDelay, func() {

@@ -62,8 +62,8 @@ func (l *leader) sweep() {
 		l.resolve(txn)
 	}
 	l.expireWaiters(&l.lease.waiters)
-	l.expireWaiters(&l.oracle.checking)
-	l.expireWaiters(&l.oracle.arrived)
+	l.expireOracleWaiters(&l.oracle.checking)
+	l.expireOracleWaiters(&l.oracle.arrived)
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
 	l.expireReservations()

@@ -132,7 +132,7 @@ func (c *client) monitorJobs() {
 	})
 }
 
-func (c *client) canReachCluster() bool { return !c.isDead && c.knowsRunningMachine() }
+func (c *client) canReachCluster() bool { return !c.isDead && c.knowsRunningMachine(nil) }
 
 // waitForWakeups relies on the clients that have lived through the faults, if there are any.
 func (s *simulation) waitForWakeups() error {
