@@ -519,9 +519,13 @@ type ScanRequest struct {
 	// As in ReadRequest. Ignored without skip_locked.
 	SinceTs uint64 `protobuf:"varint,7,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	// Identifies the transaction in the reservations of skip_locked. The default is ts.
-	Owner         uint64 `protobuf:"fixed64,8,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner uint64 `protobuf:"fixed64,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Unless 0, the page ends before the entry with which its keys and values would exceed this many bytes.
+	MaxSize uint32 `protobuf:"varint,9,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
+	// Exempts the first entry from max_size.
+	NeedsFirstEntry bool `protobuf:"varint,10,opt,name=needs_first_entry,json=needsFirstEntry,proto3" json:"needs_first_entry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -610,14 +614,30 @@ func (x *ScanRequest) GetOwner() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetMaxSize() uint32 {
+	if x != nil {
+		return x.MaxSize
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetNeedsFirstEntry() bool {
+	if x != nil {
+		return x.NeedsFirstEntry
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyValue            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The part of the range that was not examined. Absent if the scan reached its end.
 	Remainder *KeyRange `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The lowest possible key of the range has a retry queue. Not set for skip_locked.
-	Queued        bool      `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	Validity      *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	Queued   bool      `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	// The key of the entry that max_size has excluded, if there is one. It is the first of remainder.
+	NextKey       []byte `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +696,13 @@ func (x *ScanResponse) GetQueued() bool {
 func (x *ScanResponse) GetValidity() *Validity {
 	if x != nil {
 		return x.Validity
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
 	}
 	return nil
 }
@@ -1827,7 +1854,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06queued\x18\x04 \x01(\bR\x06queued\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xea\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb1\x02\n" +
 	"\vScanRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x14\n" +
@@ -1837,12 +1864,16 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\vskip_locked\x18\x06 \x01(\bR\n" +
 	"skipLocked\x12\x19\n" +
 	"\bsince_ts\x18\a \x01(\x04R\asinceTs\x12\x14\n" +
-	"\x05owner\x18\b \x01(\x06R\x05owner\"\xc2\x01\n" +
+	"\x05owner\x18\b \x01(\x06R\x05owner\x12\x19\n" +
+	"\bmax_size\x18\t \x01(\rR\amaxSize\x12*\n" +
+	"\x11needs_first_entry\x18\n" +
+	" \x01(\bR\x0fneedsFirstEntry\"\xdd\x01\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\bR\x06queued\x122\n" +
-	"\bvalidity\x18\x04 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\"2\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x19\n" +
+	"\bnext_key\x18\x05 \x01(\fR\anextKey\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +

@@ -37,7 +37,7 @@ type shardCursor struct {
 	remainder      *wire.KeyRange // Nil after the last page.
 	pageSize       int
 	lastPageLength int
-	// hasPlaceholder means that the last of entries has only a key, at which remainder starts. See retainPage.
+	// hasPlaceholder means that the last of entries has only a key, at which remainder starts. See wire.ScanResponse.NextKey.
 	hasPlaceholder bool
 }
 
@@ -138,8 +138,8 @@ func (m *shardMerger) fetch(limit int, done func(error)) {
 func (m *shardMerger) addPage(p *page) {
 	cursor, page := p.cursor, p.response
 	entries := page.GetEntries()
-	if cursor.hasPlaceholder = p.droppedKey != nil; cursor.hasPlaceholder {
-		entries = append(entries, &wire.KeyValue{Key: p.droppedKey})
+	if cursor.hasPlaceholder = len(page.GetNextKey()) > 0; cursor.hasPlaceholder {
+		entries = append(entries, &wire.KeyValue{Key: page.NextKey})
 	}
 	cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, entries...), page.GetRemainder(), len(entries)
 	cursor.pageSize = min(2*cursor.pageSize, maxPageSize)

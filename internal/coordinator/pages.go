@@ -20,8 +20,6 @@ type page struct {
 	response *wire.ScanResponse
 	// isNeeded means that the page's first entry is the next of the scan.
 	isNeeded bool
-	// droppedKey is the key of the first entry that retainPage has dropped, or nil.
-	droppedKey []byte
 }
 
 // fetchPages continues each of cursors by at most limit entries, unless it is 0.
@@ -72,6 +70,7 @@ func (r *pageReader) fetchPage(p *page) {
 	body := &wire.ScanRequest{
 		Ts: r.round.ts, SinceTs: r.round.sinceTS, Range: p.cursor.remainder, Limit: uint32(p.limit),
 		Reverse: options.Reverse, KeysOnly: options.KeysOnly, SkipLocked: options.SkipLocked,
+		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded,
 	}
 	request := &wire.Request{Group: p.cursor.shard, Body: &wire.Request_Scan{Scan: body}}
 	if options.SkipLocked { // It is never cancelled, since the response is needed to release the reservations.
@@ -81,12 +80,14 @@ func (r *pageReader) fetchPage(p *page) {
 	}
 	t.coordinator.call(request, func(response *wire.Response) {
 		t.pendingReads.remove(&p.node)
-		p.response = response.GetScan()
-		memoryErr := r.merger.retainPage(p)
+		page, memoryErr := t.retainPage(response.GetScan())
 		if options.SkipLocked {
-			t.recordReservations(p.response.GetEntries())
+			t.recordReservations(page.GetEntries())
 		}
-		r.round.recordValidity(p.response.GetValidity())
+		if memoryErr == nil {
+			p.response = page
+		}
+		r.round.recordValidity(page.GetValidity())
 		r.round.complete(cmp.Or(convertError(p.cursor.shard, response.Error), memoryErr))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
@@ -45,46 +44,21 @@ func (t *Txn) retainValues(values []*wire.Value) error {
 	return nil
 }
 
-// retainPage replaces p.response with a copy of the entries that fit into the shard's part of ScanBufferSize,
-// and reserves their memory. The other entries are fetched again when the merge reaches them.
-func (m *shardMerger) retainPage(p *page) error {
-	memory, entries := m.txn.load.readMemory, p.response.GetEntries()
-	if memory == nil || p.response == nil {
-		return nil
+// getMaxPageSize returns wire.ScanRequest.MaxSize: a shard's part of ScanBufferSize, or 0 without LimitReads.
+func (m *shardMerger) getMaxPageSize() uint32 {
+	if m.txn.load.readMemory == nil {
+		return 0
 	}
-	keptCount, keptSize := 0, 0
-	for _, entry := range entries {
-		size := entryOverhead + len(entry.Key) + len(entry.Value)
-		if keptSize+size > ScanBufferSize/m.shardCount && (keptCount > 0 || !p.isNeeded) {
-			break
-		}
-		keptCount, keptSize = keptCount+1, keptSize+size
-	}
-	err := memory.Reserve(keptSize)
-	if err != nil {
-		keptCount = 0
-	}
-	retained := &wire.ScanResponse{Remainder: p.response.Remainder.CloneVT(), Queued: p.response.Queued, Validity: p.response.Validity}
-	for _, entry := range entries[:keptCount] {
-		retained.Entries = append(retained.Entries, &wire.KeyValue{Key: bytes.Clone(entry.Key), Value: bytes.Clone(entry.Value)})
-	}
-	if dropped := entries[keptCount:]; len(dropped) > 0 {
-		p.droppedKey = bytes.Clone(dropped[0].Key)
-		retained.Remainder = &wire.KeyRange{Start: p.droppedKey, End: p.cursor.remainder.End}
-		if m.options.Reverse {
-			retained.Remainder = &wire.KeyRange{Start: p.cursor.remainder.Start, End: keyspace.Successor(p.droppedKey)}
-		}
-		if m.options.SkipLocked {
-			m.txn.sendReleases(listEntryKeys(dropped))
-		}
-	}
-	p.response = retained
-	return err
+	return uint32(ScanBufferSize / m.shardCount)
 }
 
-func listEntryKeys(entries []*wire.KeyValue) (keys [][]byte) {
-	for _, entry := range entries {
-		keys = append(keys, bytes.Clone(entry.Key))
+// retainPage reserves the memory of page, and returns a copy that is detached from its frame.
+func (t *Txn) retainPage(page *wire.ScanResponse) (*wire.ScanResponse, error) {
+	if t.load.readMemory == nil {
+		return page, nil
 	}
-	return keys
+	if err := t.load.readMemory.Reserve(page.SizeVT() + entryOverhead*len(page.GetEntries())); err != nil {
+		return page, err
+	}
+	return page.CloneVT(), nil
 }

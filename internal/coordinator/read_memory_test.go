@@ -34,7 +34,7 @@ func TestReadFailsWithoutMemoryForItsValues(t *testing.T) {
 	fetched.expect(ErrOverloaded)
 }
 
-// answerScans answers each pending scan with up to 3 of its shard's entries, which are in scan order.
+// answerScans answers each pending scan with up to 3 of its shard's entries within MaxSize, which are in scan order.
 func (h *harness) answerScans(entries []*wire.KeyValue) {
 	h.loop.Advance(0)
 	for _, e := range h.exchanges {
@@ -43,11 +43,14 @@ func (h *harness) answerScans(entries []*wire.KeyValue) {
 			continue
 		}
 		page, keyRange := new(wire.ScanResponse), KeyRange{Start: request.Range.Start, End: request.Range.End}
+		size := 0
 		for _, entry := range entries {
 			if keyspace.LocateKey(entry.Key, testShardCount) != e.request.Group || !keyRange.contains(string(entry.Key)) {
 				continue
 			}
-			if len(page.Entries) < 3 {
+			if size += len(entry.Key) + len(entry.Value); size > int(request.MaxSize) && (len(page.Entries) > 0 || !request.NeedsFirstEntry) {
+				page.NextKey = entry.Key
+			} else if len(page.Entries) < 3 {
 				page.Entries = append(page.Entries, entry)
 				continue
 			}

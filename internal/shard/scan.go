@@ -54,6 +54,12 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		if entries, boundary = l.mergeReleasedPuts(scan, examined, entries); boundary != nil {
 			_, remainder = splitRange(scan.Range, boundary, scan.Reverse)
 		}
+	}
+	entries, nextKey := applyMaxSize(scan, entries)
+	if nextKey != nil {
+		_, remainder = splitRange(scan.Range, getBoundaryBefore(scan, nextKey), scan.Reverse)
+	}
+	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.owner)
 		if len(entries) == 0 && remainder == nil {
 			l.repeatOffer(aliasKey(scan.Range.GetStart()))
@@ -62,7 +68,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		return
 	}
 	l.counters.Scans++
-	response := &wire.ScanResponse{Entries: entries, Remainder: remainder}
+	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey}
 	if scan.SkipLocked {
 		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
 		for _, entry := range entries {
@@ -171,7 +177,31 @@ func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stor
 }
 
 func isPageFull(scan scanQuery, entryCount, size int) bool {
-	return entryCount >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize
+	return entryCount >= min(int(scan.Limit), maxScanEntryCount) || size >= maxResponseSize || exceedsMaxSize(scan, size)
+}
+
+func exceedsMaxSize(scan scanQuery, size int) bool {
+	return scan.MaxSize > 0 && size > int(scan.MaxSize)
+}
+
+// applyMaxSize returns the entries that fit into scan.MaxSize, and the key of the next one or nil. Both are
+// copies, so that a queued response does not keep the excluded value in memory.
+func applyMaxSize(scan scanQuery, entries []*wire.KeyValue) (fitting []*wire.KeyValue, nextKey []byte) {
+	size := 0
+	for index, entry := range entries {
+		if size += len(entry.Key) + len(entry.Value); exceedsMaxSize(scan, size) && (index > 0 || !scan.NeedsFirstEntry) {
+			return append(fitting, entries[:index]...), bytes.Clone(entry.Key)
+		}
+	}
+	return entries, nil
+}
+
+// getBoundaryBefore returns the bound that separates key from the keys that precede it in scan order.
+func getBoundaryBefore(scan scanQuery, key []byte) []byte {
+	if scan.Reverse {
+		return keyspace.Successor(key)
+	}
+	return key
 }
 
 // getBoundaryAfter returns the bound that separates key from the keys that follow it in scan order.
