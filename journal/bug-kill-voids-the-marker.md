@@ -8,6 +8,6 @@
 - The second window was a write that replaces uncommitted entries with those of an earlier term. The upper bound no longer falls, and the lower bound falls with that write.
 - Rejected: accepting every marker that a trusted process has left. The fence of a pre-vote names a future term, so a later process can get the same one.
   An unsynced entry of a new epoch does not count either, since the disk may also lack that epoch.
-- The model now also resumes a trusted replica with the highest position that existed when it stopped, and finds no violation in its default cases.
+- The model now also resumes a trusted replica with the highest position that existed when it stopped, and finds no violation in its default cases, nor in the 7 large cases with markers that were run.
 - Tests: `TestMarkerOfARunningReplicaSurvivesAnotherNodesRejoin`, `TestMarkerSurvivesAKillWhileAnEarlierTermReplacesEntries`,
   `TestHeartbeatKeepsAMarkerValidOnlyForACommittedFenceOfAnotherNode`, `TestUnsyncedEntryOfANewEpochKeepsNoMarkerValid`.

@@ -7,4 +7,5 @@
   the leader's own snapshot slots or rate limit counts as progress. A stalled move does not count toward the limit, and goes to another node. If its target is
   live, it gets no new move for 30 s, and `status` names it. With no other node, a shard's move stays, so that a slow copy can still finish.
 - Cost: while an unreachable node runs, it delays other moves for about 10 s of every 40.
+- Limit: a replica that was already a voter when its node became unreachable stays there while that node reports. `status` lists it as catching up.
 - Tests: `TestUnreachableNewNodeBlocksNoRepair`, `TestDrainDoesNotWaitForTheDeadTargetOfOtherMoves`, `TestLearnerWithoutProgressIsStalled`, `TestLearnerWithASlowSnapshotIsNotStalled`.
