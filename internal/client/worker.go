@@ -70,7 +70,7 @@ func (r receiver) ReceiveResponses(address string, responses []*wire.Response) {
 		hasResponses[router.IDPrefixOf(response)%maxWorkerCount] = true
 	}
 	for index := range r.client.workers {
-		if w := &r.client.workers[index]; hasResponses[index] {
+		if w := &r.client.workers[index]; hasResponses[index] || len(responses) == 0 {
 			w.loop.Dispatch(func() { w.router.HandleResponses(address, responses) })
 		}
 	}

@@ -33,6 +33,7 @@ type Sender interface {
 
 // Receiver gets what comes back on a Sender's connections, on any goroutine.
 type Receiver interface {
+	// ReceiveResponses gets no responses if the node has only acknowledged data, such as a part of a large request.
 	ReceiveResponses(address string, responses []*wire.Response)
 	// ReceiveDisconnect reports that the connection to address broke or could not be opened.
 	ReceiveDisconnect(address string, cause error)

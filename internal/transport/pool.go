@@ -214,7 +214,7 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 		if count := len(frame.Requests) + len(frame.RaftMessages); count > 0 && served == nil {
 			return fmt.Errorf("%w: received %d messages that are not responses", errProtocol, count)
 		}
-		if len(frame.Responses) > 0 {
+		if isAcknowledgement := len(frame.Requests)+len(frame.RaftMessages) == 0; isAcknowledgement || len(frame.Responses) > 0 {
 			p.config.Receiver.ReceiveResponses(address, frame.Responses)
 		}
 		if served == nil {
