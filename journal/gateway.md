@@ -30,7 +30,7 @@ The package's 10 tests without those loops, twice per run under `-race`, stopped
 | adaptive | 3, 4, 4 |
 | 2 s | 0, 0, 0 |
 
-That fixed TTL was later replaced: see the next section.
+That fixed TTL was later replaced (see the next section), and then [restored](bug-gateway-commit-aborts-at-a-stall.md).
 
 ## The Go client's paths
 
@@ -49,7 +49,7 @@ because a prewrite without a turn fails while the key has a retry queue.
 | memory of `Wait` | the request budget; its own | Its own. 4,096 idle workers would fill the request budget, and block the commits that wake them. |
 
 Beside four Go workers on one key, 20 gateway commits took 45 attempts (`TestRetryTokenGivesATurnAmongGoWorkers`, one run under
-`-race`). A caller that ignores the token still starves there.
+`-race`). A caller that ignored the token [starved](bug-begin-starves.md) there.
 
 ## Measurements
 

@@ -96,6 +96,17 @@ func TestClientDoesNotRelayToLeaderThatResponds(t *testing.T) {
 	require.Zero(t, c.countSent(isRelayed))
 }
 
+func TestClientDoesNotRelayWhileLeaderAcknowledgesData(t *testing.T) {
+	c := newRelayingClient()
+	c.nodes["a"].isUnresponsive = true
+	c.startReads(1)
+	for range 20 {
+		c.Advance(200 * time.Millisecond)
+		c.router.HandleResponses("a", nil)
+	}
+	require.Zero(t, c.countSent(isRelayed))
+}
+
 // A relay that repeated a blocked request itself would do so forever after its origin is gone.
 func TestRelayReturnsEveryResponseAndRepeatsNothing(t *testing.T) {
 	c := newCluster()

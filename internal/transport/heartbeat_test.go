@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 func TestLockHeartbeatsOvertakeALargeRequest(t *testing.T) {
@@ -35,4 +36,20 @@ func TestLockHeartbeatsOvertakeALargeRequest(t *testing.T) {
 		}
 	}
 	require.Equal(t, []bool{true, true, false, false}, isHeartbeat)
+}
+
+// responseCounter reports the length of each call of ReceiveResponses.
+type responseCounter chan int
+
+func (r responseCounter) ReceiveResponses(_ string, responses []*wire.Response) { r <- len(responses) }
+
+func (responseCounter) ReceiveDisconnect(string, error) {}
+
+func TestReceiverLearnsOfAnAcknowledgement(t *testing.T) {
+	t.Parallel()
+	server, counts := startServer(t, nil, "", func(*wire.Frame, rpc.Responder) {}), make(responseCounter, 100)
+	pool := NewPool(PoolConfig{Receiver: counts})
+	t.Cleanup(pool.Close)
+	pool.SendRequest(server.address, newRead(1, nil))
+	require.Zero(t, receive(t, counts))
 }

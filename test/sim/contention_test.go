@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const contentionRoundTrip = time.Millisecond
@@ -33,6 +35,7 @@ type contender struct {
 	keys [][]byte
 	// write buffers the mutation of one key. Nil selects a read followed by a put.
 	write        func(txn *coordinator.Txn, key []byte) error
+	scanPrefix   []byte // The function first scans this prefix, unless it is nil.
 	functionTime time.Duration
 	timeout      time.Duration // 0 means none.
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
@@ -82,12 +85,12 @@ func (c *contender) startCall() {
 	}
 	txn, err := c.coordinator.BeginLazily(coordinator.Options{UsesRetry: true, Timeout: c.timeout})
 	mustSucceed(err)
-	call.runBody(txn, c.keys)
+	call.startBody(txn)
 }
 
 func (c *contenderCall) beginAttempt(begin func(done func(error)) *coordinator.Txn) {
 	var txn *coordinator.Txn
-	txn = begin(c.continueWith(&txn, func() { c.runBody(txn, c.keys) }))
+	txn = begin(c.continueWith(&txn, func() { c.startBody(txn) }))
 	c.cancel = txn.CancelBegin
 }
 
@@ -103,6 +106,32 @@ func (c *contenderCall) continueWith(txn **coordinator.Txn, nextStep func()) fun
 				nextStep()
 			}
 		})
+	}
+}
+
+func (c *contenderCall) startBody(txn *coordinator.Txn) {
+	if c.scanPrefix == nil {
+		c.runBody(txn, c.keys)
+		return
+	}
+	scan, err := txn.NewScan(coordinator.KeyRange{Start: c.scanPrefix, End: keyspace.PrefixEnd(c.scanPrefix)}, coordinator.ScanOptions{})
+	mustSucceed(err)
+	c.consumeScan(txn, scan)
+}
+
+func (c *contenderCall) consumeScan(txn *coordinator.Txn, scan *coordinator.Scan) {
+	for {
+		_, progress, err := scan.Next()
+		mustSucceed(err)
+		switch progress {
+		case coordinator.HasItem:
+		case coordinator.NeedsFetch:
+			scan.Fetch(c.continueWith(&txn, func() { c.consumeScan(txn, scan) }))
+			return
+		case coordinator.Exhausted:
+			c.runBody(txn, c.keys)
+			return
+		}
 	}
 }
 
@@ -227,6 +256,41 @@ func TestNoContenderStarves(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkProgress runs c beside workers, and returns an error if it has not committed after duration.
+func (s *simulation) checkProgress(c, workers *contender, duration time.Duration) error {
+	workers.client, c.client = s.startClientWithShare(neverDelegate), s.startClientWithShare(neverDelegate)
+	workers.startWorkers(2)
+	s.scheduler.Advance(300 * time.Millisecond)
+	c.startCall()
+	if s.scheduler.Advance(duration); c.commitCount == 0 {
+		return fmt.Errorf("no commit in %d attempts, beside %d commits of the workers", c.attemptCount, workers.commitCount)
+	}
+	return nil
+}
+
+func TestVerySlowBeginCommitsBesideUpdates(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 2500 * time.Millisecond}
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 50 * time.Millisecond}, time.Minute))
+}
+
+func TestSlowBeginCommitsBesideFastBegins(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 300 * time.Millisecond}
+	fast := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Millisecond}
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, fast, 20*time.Second))
+}
+
+func TestUpdateThatScansARangeCommitsBesideInserts(t *testing.T) {
+	insertCount := 0
+	inserters := &contender{keys: [][]byte{[]byte("{log}")}, functionTime: 20 * time.Millisecond, write: func(txn *coordinator.Txn, prefix []byte) error {
+		insertCount++
+		return txn.Put(fmt.Appendf(nil, "%s%08d", prefix, insertCount), nil)
+	}}
+	scanner := &contender{keys: makeCounterKeys(1), scanPrefix: inserters.keys[0], functionTime: 100 * time.Millisecond}
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(scanner, inserters, 10*time.Second))
 }
 
 func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
