@@ -24,8 +24,11 @@ func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
 func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 	s.appliedAt = now
 	if isLocal {
-		s.applyProposal(s.leader.proposals.entries[0])
-		s.leader.proposals.removeOldest()
+		proposals := &s.leader.proposals
+		proposals.progress.recordEntry(len(proposals.entries[0].data), now)
+		proposals.endMerging(proposals.entries[0])
+		s.applyProposal(proposals.entries[0])
+		proposals.removeOldest()
 	} else {
 		s.applyEncoded(data)
 	}

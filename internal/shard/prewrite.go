@@ -22,6 +22,9 @@ type prewriteResult struct {
 
 // handlePrewrite proposes prewrite once no applied lock is in its way. Apply decides.
 func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
+	if l.proposals.mergeCopy(r, prewrite.StartTs) {
+		return
+	}
 	if !l.lease.isFenced {
 		l.waitForLease(r)
 		return

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
@@ -33,6 +34,14 @@ type proposalQueue struct {
 	// queuedCount and queuedBytes measure the commands of the other entries.
 	queuedCount, queuedBytes int
 	freeList                 []*proposal // Applied entries, for reuse.
+	// prewrites locates the latest proposed prewrite of each transaction.
+	prewrites map[keyspace.Timestamp]commandPosition
+	progress  replicationProgress
+}
+
+type commandPosition struct {
+	entry *proposal
+	index int
 }
 
 // push encodes command at once, while its request is in the processor's cache.
@@ -48,8 +57,35 @@ func (q *proposalQueue) push(command *wire.ShardCommand, origin request) {
 	if _, err := command.MarshalToSizedBufferVT(entry.data[len(data):]); err != nil {
 		panic(fmt.Errorf("encode command of %d bytes: %w", size, err))
 	}
+	if command.Prewrite != nil {
+		if q.prewrites == nil {
+			q.prewrites = map[keyspace.Timestamp]commandPosition{}
+		}
+		q.prewrites[command.Prewrite.StartTs] = commandPosition{entry, len(entry.commands)}
+	}
 	entry.commands, entry.origins = append(entry.commands, command), append(entry.origins, origin)
 	q.queuedCount, q.queuedBytes = q.queuedCount+1, q.queuedBytes+len(entry.data)-previousSize
+}
+
+// mergeCopy reports whether r, a prewrite of the transaction startTS, is a copy of a request that has been proposed.
+// The response to that request then goes to the connection of r. A router resends a prewrite whose replication is slow,
+// and a second command would slow it further.
+func (q *proposalQueue) mergeCopy(r request, startTS keyspace.Timestamp) bool {
+	position, ok := q.prewrites[startTS]
+	if !ok || position.entry.origins[position.index].Request.Id != r.Request.Id {
+		return false
+	}
+	position.entry.origins[position.index].Responder = r.Responder
+	return true
+}
+
+// endMerging precedes the application of entry, which may dispatch its prewrites again.
+func (q *proposalQueue) endMerging(entry *proposal) {
+	for _, command := range entry.commands {
+		if command.Prewrite != nil && q.prewrites[command.Prewrite.StartTs].entry == entry {
+			delete(q.prewrites, command.Prewrite.StartTs)
+		}
+	}
 }
 
 // takeEntry returns the oldest queued entry, or nil.
@@ -80,7 +116,11 @@ func (s *Shard) TakeProposal() []byte {
 	if s.leader == nil {
 		return nil
 	}
-	return s.leader.proposals.takeEntry()
+	data := s.leader.proposals.takeEntry()
+	if data != nil {
+		s.leader.watchReplication()
+	}
+	return data
 }
 
 // propose queues command for the next entry and asks for that entry.

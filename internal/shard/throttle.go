@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// A leader with this much to replicate after the entry in flight leaves prewrites in its loop's queue.
+	// A leader with this much to replicate after the entry in flight leaves prewrites in its loop's queue. Slow
+	// replication lowers the limit on the bytes.
 	maxQueuedCommandCount = 4 << 10
 	maxQueuedBytes        = 2 * maxEntrySize
 	// smallRequestsPerReport keeps the loops from contending for the counter of the node's throttle.
@@ -17,7 +18,7 @@ const (
 // CanServe implements multiraft.StateMachine.
 func (s *Shard) CanServe(received *wire.Request) bool {
 	proposals := &s.leader.proposals
-	return proposals.queuedCount < maxQueuedCommandCount && proposals.queuedBytes < maxQueuedBytes || received.GetPrewrite() == nil
+	return proposals.queuedCount < maxQueuedCommandCount && proposals.queuedBytes < proposals.progress.getQueueLimit() || received.GetPrewrite() == nil
 }
 
 // throttleRequest reports whether r, which has cost, has been refused or is dispatched again later.
