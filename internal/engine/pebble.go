@@ -46,7 +46,8 @@ type PebbleConfig struct {
 	// The engine cannot be closed afterward.
 	OnFailure func(error)
 
-	fileSystem vfs.FS // Replaced by tests.
+	fileSystem   vfs.FS        // Replaced by tests.
+	reclaimDelay time.Duration // Likewise.
 }
 
 // Pebble is an Engine on disk.
@@ -75,6 +76,7 @@ type Pebble struct {
 	rewriteRequests chan region
 
 	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
+	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
 
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
@@ -93,6 +95,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.tableSignal = make(chan struct{}, 1)
 	if err := p.open(); err != nil {
 		return nil, p.describeError(err)
 	}
@@ -101,6 +104,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.background.Go(func() { p.serveRewriteRequests(ctx) })
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
 	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
+	p.background.Go(func() { p.reclaimDeletedSpace(ctx) })
 	return p, nil
 }
 

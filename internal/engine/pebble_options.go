@@ -64,6 +64,8 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { p.handleBackgroundError(err, scheduler) },
 			DataCorruption:  p.handleCorruption,
+			FlushEnd:        func(pebble.FlushInfo) { signal(p.tableSignal) },
+			CompactionEnd:   func(pebble.CompactionInfo) { signal(p.tableSignal) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				p.config.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},

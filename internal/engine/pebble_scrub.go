@@ -78,8 +78,13 @@ func (p *Pebble) scrubTables(ctx context.Context) {
 	}
 }
 
-// verifyTable bypasses the block cache, which could hide the damage. It calls beforeRead with the size of each read.
 func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int) error) error {
+	return p.readTable(table, beforeRead, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+// readTable calls read unless table no longer exists. It bypasses the block cache, which could hide damage, and calls
+// beforeRead with the size of each read.
+func (p *Pebble) readTable(table pebble.SSTableInfo, beforeRead func(size int) error, read func(*sstable.Reader) error) error {
 	path := p.config.fileSystem.PathJoin(p.config.Directory, fmt.Sprint(table.BackingSSTNum, tableExtension))
 	file, err := checkedFS{FS: p.config.fileSystem, engine: p}.Open(path, vfs.SequentialReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -95,7 +100,7 @@ func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int)
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, p.readerOptions)
 	if err == nil {
-		err = reader.ValidateBlockChecksums() // The reader holds no resource but file.
+		err = read(reader) // The reader holds no resource but file.
 	}
 	if err != nil {
 		return describeTableError(path, err)

@@ -51,7 +51,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.isCheckpointing = true
 	s.checkpointCount++
 	s.budget.checkpointCount.Add(1)
-	s.cleanup.beginCheckpoint(s.safePoint)
+	s.cleanup.beginCheckpoint(s.safePoint, s.maxCommitTS)
 	estimatedSize := s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
 	// extraBytes is at least the dirty bytes, so that a checkpoint that defers most items again makes progress in
 	// proportion to that cost. A large batch reserves minExtraBytes, because its buffer would otherwise double.
@@ -85,7 +85,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		s.setPostponedBytes(items.postponedBytes)
 		s.endedCheckpointCount++
 		s.budget.checkpointCount.Add(-1)
-		s.cleanup.storedTS = items.unpurged.getCleanupTS()
+		s.cleanup.setPurgeBacklog(items.unpurged)
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()
 		s.primaryOutcomes.endCheckpoint()
@@ -135,7 +135,9 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	s.restoreDeferredItems()
 	var unpurged purgeBacklog
 	unpurged.addStoredLists(s.space, makeKey(purgePrefix))
-	s.cleanup.storedTS = unpurged.getCleanupTS()
+	s.cleanup.setPurgeBacklog(unpurged)
+	// Any write above the safe point may have been a deletion.
+	s.cleanup.lastDeletionTS, s.cleanup.cleanedTS = s.maxCommitTS, s.safePoint
 	return input
 }
 

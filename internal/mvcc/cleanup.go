@@ -7,16 +7,37 @@ import (
 )
 
 // Only a checkpoint removes a deleted key from the engine. A store that receives few writes would never
-// take one, so it asks for one once many deletions have expired. See journal/mass-deletion.md.
+// take one, so it asks for one: at once if many deletions have expired, and otherwise after a delay. See journal/mass-deletion.md.
 
-// minCleanupKeys is the number of deletions that justify a checkpoint.
-const minCleanupKeys = 1 << 14
+const (
+	// minCleanupKeys is the number of deletions that justify a checkpoint without a delay.
+	minCleanupKeys = 1 << 14
+	// cleanupSafePointCount is the delay, in rises of the safe point, of which there is about one per second.
+	cleanupSafePointCount = 30
+)
 
 // cleanupSchedule holds the safe points at which such a checkpoint is due, or never.
 type cleanupSchedule struct {
 	deletionCount int
 	cachedTS      Timestamp // For deletions that may not have been written back.
 	storedTS      Timestamp // For the tombstones in the purge lists.
+
+	// The following fields cover any number of deletions.
+	lastDeletionTS Timestamp
+	garbageTS      Timestamp // A checkpoint at this safe point removes all that earlier checkpoints stored for deleted keys.
+	hasPurgeLists  bool
+	cleanedTS      Timestamp // The safe point of the last checkpoint.
+	safePointCount int       // The rises of the safe point since that checkpoint, while deleted data may be stored.
+}
+
+func (c *cleanupSchedule) recordSafePointRise() {
+	if c.hasPurgeLists || max(c.lastDeletionTS, c.garbageTS) > c.cleanedTS {
+		c.safePointCount++
+	}
+}
+
+func (c *cleanupSchedule) setPurgeBacklog(backlog purgeBacklog) {
+	c.storedTS, c.hasPurgeLists = backlog.getCleanupTS(), backlog.keyCount > 0
 }
 
 // recordDeletion counts the deletion of a key that may be stored. The checkpoint is postponed while
@@ -28,10 +49,14 @@ func (c *cleanupSchedule) recordDeletion(commitTS Timestamp) {
 }
 
 func (c *cleanupSchedule) isDue(safePoint Timestamp) bool {
-	return min(c.cachedTS, c.storedTS) <= min(safePoint, maxReadTS)
+	return min(c.cachedTS, c.storedTS) <= min(safePoint, maxReadTS) || c.safePointCount >= cleanupSafePointCount
 }
 
-func (c *cleanupSchedule) beginCheckpoint(safePoint Timestamp) {
+func (c *cleanupSchedule) beginCheckpoint(safePoint, maxCommitTS Timestamp) {
+	if c.lastDeletionTS > c.cleanedTS {
+		c.garbageTS = maxCommitTS // An undo run with a deleted value expires only with its latest record.
+	}
+	c.cleanedTS, c.safePointCount = safePoint, 0
 	if c.cachedTS <= safePoint {
 		c.cachedTS = never
 	}

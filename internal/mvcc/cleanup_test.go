@@ -97,3 +97,53 @@ func TestCleanupWaitsForTheCheckpointsOfOtherStores(t *testing.T) {
 	other.Close()
 	require.True(t, store.NeedsCheckpoint())
 }
+
+func TestFewDeletionsAreRemovedFromTheEngine(t *testing.T) {
+	const keyCount = 10
+	for _, variant := range []string{"plain", "overwritten", "checkpointed", "restarted", "other writes"} {
+		t.Run(variant, func(t *testing.T) {
+			store, space := openStoreWithStoredKeys(ampleLimit, keyCount)
+			for index := range keyCount {
+				if variant != "plain" {
+					store.Put(formatKey(index), []byte("done"), 2)
+				}
+				store.Delete(formatKey(index), 3)
+			}
+			switch variant {
+			case "checkpointed":
+				runCheckpoint(store)
+			case "restarted":
+				store = reopenStore(store)
+			}
+			advance := func(safePoint Timestamp) {
+				if variant == "other writes" {
+					store.Put([]byte("other"), nil, safePoint+5)
+				}
+				store.SetSafePoint(safePoint)
+			}
+			safePoint := Timestamp(3)
+			for ; safePoint < 4*cleanupSafePointCount; safePoint++ {
+				advance(safePoint)
+				checkpointIfNeeded(store)
+			}
+			if variant == "other writes" {
+				require.LessOrEqual(t, countKeys(space, dataPrefix), 1)
+			} else {
+				require.Zero(t, countKeys(space, dataPrefix)+countKeys(space, undoPrefix)+countKeys(space, deferredPrefix))
+			}
+			for ; safePoint < 8*cleanupSafePointCount; safePoint++ {
+				advance(safePoint)
+				require.False(t, store.NeedsCheckpoint())
+			}
+		})
+	}
+}
+
+func TestDeletionsAboveAPinnedSafePointCauseNoCheckpoint(t *testing.T) {
+	store, _ := openStoreWithStoredKeys(ampleLimit, 1)
+	store.Delete(formatKey(0), 3)
+	for range 2 * cleanupSafePointCount {
+		store.SetSafePoint(2)
+		require.False(t, store.NeedsCheckpoint())
+	}
+}

@@ -91,7 +91,10 @@ func (s *Store) Close() {
 // a ts below the current safe point. Each call also reclaims some memory, so an idle store relies
 // on periodic calls.
 func (s *Store) SetSafePoint(ts Timestamp) {
-	s.safePoint = max(s.safePoint, ts)
+	if ts > s.safePoint {
+		s.safePoint = ts
+		s.cleanup.recordSafePointRise()
+	}
 	s.undo.dropExpired(s.safePoint)
 	s.reclaimCredit += idleReclaimSegments * s.budget.blockSize
 	s.reclaimMemory()
@@ -121,8 +124,11 @@ func (s *Store) Add(key []byte, delta int64, commitTS Timestamp) {
 func (s *Store) overwrite(key []byte, next keyState) {
 	record := undoRecord{commitTS: next.commitTS}
 	current := s.cache.find(key)
-	if !next.isLive && (current == nil || !s.cache.isFrozen(current) && current.status == statusClean) {
-		s.cleanup.recordDeletion(next.commitTS)
+	if !next.isLive {
+		s.cleanup.lastDeletionTS = max(s.cleanup.lastDeletionTS, next.commitTS)
+		if current == nil || !s.cache.isFrozen(current) && (current.status == statusClean || current.isLive && current.mayBeStored) {
+			s.cleanup.recordDeletion(next.commitTS)
+		}
 	}
 	if current != nil {
 		s.updateItem(current, next, record)
