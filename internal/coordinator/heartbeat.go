@@ -41,6 +41,10 @@ func (m *commit) chooseTTL() time.Duration {
 	default:
 		ttl := max(minAdaptiveTTL, latencyFactor*m.commitLatency) * time.Duration(t.options.Retry.Attempt+1)
 		ttl += time.Duration(t.keys.writeCount)*ttlPerKey + time.Duration(t.keys.writeSize+m.countValidationBytes())*ttlPerByte
+		// A range may take minutes to validate, and one late heartbeat in that time would abort the commit.
+		for _, scanned := range t.ranges {
+			ttl += time.Duration(scanned.keyCount) * ttlPerKey
+		}
 		return min(ttl, MaxAdaptiveTTL).Truncate(time.Millisecond)
 	}
 }

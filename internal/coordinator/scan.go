@@ -38,6 +38,7 @@ type scannedRange struct {
 	isQueued  bool   // See wire.ScanResponse.
 	firstKey  []byte // The first returned key, or nil if there was none.
 	lastKey   []byte // The last returned key, or nil if the scan reached the end of whole.
+	keyCount  int    // Of the returned keys.
 }
 
 func (r *scannedRange) getConsumed() KeyRange {
@@ -210,7 +211,9 @@ func (s *Scan) recordConsumed(lastKey []byte) {
 		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued, firstKey: lastKey}
 		s.txn.ranges = append(s.txn.ranges, s.consumed)
 	}
-	s.consumed.lastKey = lastKey
+	if s.consumed.lastKey = lastKey; lastKey != nil {
+		s.consumed.keyCount++
+	}
 }
 
 // compareKeys compares a and b in scan order.

@@ -1,0 +1,13 @@
+# A scan with a large limit read all deleted entries each time
+
+**Found** by an independent tester (a model) of the versioned store. After 2 million deletions under an open snapshot, each scan with `Limit: 1000` took about 500 ms
+of server CPU time, and one with `Limit: 100` took 0.2 ms.
+
+**Cause.** A scan that expects 256 keys or more bypassed the cache, and only the cache remembers that a range is empty.
+
+**Fix.** A preload that passes more than 8 entries of the engine for each that it returns uses the cache. The count is Pebble's own, so it includes deletions that await a compaction.
+A first rule also cached every preload of fewer than 16 keys, and so the end of each long scan, which `TestLongScanBypassesTheCache` refused.
+
+**Cost.** A long scan caches the live keys of such sparse ranges. In denser ones it still passes up to 8 entries per key.
+
+**Test.** `TestBulkScanReadsDeletedKeysFromTheEngineOnce` in `internal/mvcc`.
