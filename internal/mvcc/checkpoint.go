@@ -34,7 +34,7 @@ func (s *Store) pinsMoreThan(limit int) bool {
 // NeedsCheckpoint reports that a checkpoint should begin, to release memory or disk space or to limit its size.
 func (s *Store) NeedsCheckpoint() bool {
 	// Deletions expire in all stores at once, so these checkpoints run one at a time.
-	isCleanupDue := s.cleanup.isDue(s.safePoint) && s.budget.checkpointCount.Load() == 0
+	isCleanupDue := s.cleanup.isDue(s.safePoint, s.maxCommitTS) && s.budget.checkpointCount.Load() == 0
 	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || isCleanupDue)
 }
 

@@ -7,12 +7,13 @@ import (
 )
 
 // Only a checkpoint removes a deleted key from the engine. A store that receives few writes would never
-// take one, so it asks for one: at once if many deletions have expired, and otherwise after a delay. See journal/mass-deletion.md.
+// take one, so it asks for one: at once if many deletions or all writes have expired, and otherwise after a delay.
+// See journal/mass-deletion.md.
 
 const (
 	// minCleanupKeys is the number of deletions that justify a checkpoint without a delay.
 	minCleanupKeys = 1 << 14
-	// cleanupSafePointCount is the delay, in rises of the safe point, of which there is about one per second.
+	// cleanupSafePointCount is the delay, in rises of the safe point, of which there is at most one per second.
 	cleanupSafePointCount = 30
 )
 
@@ -30,8 +31,12 @@ type cleanupSchedule struct {
 	safePointCount int       // The rises of the safe point since that checkpoint, while deleted data may be stored.
 }
 
+func (c *cleanupSchedule) mayHaveGarbage() bool {
+	return c.hasPurgeLists || max(c.lastDeletionTS, c.garbageTS) > c.cleanedTS
+}
+
 func (c *cleanupSchedule) recordSafePointRise() {
-	if c.hasPurgeLists || max(c.lastDeletionTS, c.garbageTS) > c.cleanedTS {
+	if c.mayHaveGarbage() {
 		c.safePointCount++
 	}
 }
@@ -48,8 +53,10 @@ func (c *cleanupSchedule) recordDeletion(commitTS Timestamp) {
 	}
 }
 
-func (c *cleanupSchedule) isDue(safePoint Timestamp) bool {
-	return min(c.cachedTS, c.storedTS) <= min(safePoint, maxReadTS) || c.safePointCount >= cleanupSafePointCount
+func (c *cleanupSchedule) isDue(safePoint, maxCommitTS Timestamp) bool {
+	isIdle := safePoint >= maxCommitTS // The safe point may not rise again.
+	return min(c.cachedTS, c.storedTS) <= min(safePoint, maxReadTS) || c.safePointCount >= cleanupSafePointCount ||
+		isIdle && c.mayHaveGarbage()
 }
 
 func (c *cleanupSchedule) beginCheckpoint(safePoint, maxCommitTS Timestamp) {

@@ -118,8 +118,10 @@ func TestFewDeletionsAreRemovedFromTheEngine(t *testing.T) {
 			advance := func(safePoint Timestamp) {
 				if variant == "other writes" {
 					store.Put([]byte("other"), nil, safePoint+5)
+					store.SetSafePoint(safePoint)
+				} else {
+					store.SetSafePoint(3) // The safe point of an idle cluster does not rise further.
 				}
-				store.SetSafePoint(safePoint)
 			}
 			safePoint := Timestamp(3)
 			for ; safePoint < 4*cleanupSafePointCount; safePoint++ {
