@@ -171,7 +171,7 @@ func dialAny(ctx context.Context, targets []string) (_ net.Conn, firstErr error)
 // WaitForLookup connects to address if needed, and returns once its name is resolved or ctx ends. A caller
 // whose timeout is shorter than a lookup may take starts that timeout afterward.
 func (p *Pool) WaitForLookup(ctx context.Context, address string) {
-	if c := p.getConnection(address); c != nil {
+	if c := p.getConnection(address, callStream); c != nil {
 		select {
 		case <-c.lookupEnded:
 		case <-ctx.Done():

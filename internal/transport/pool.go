@@ -49,7 +49,7 @@ type PoolConfig struct {
 type connectionMap map[string]*connection
 
 // Pool implements rpc.Sender with one connection per address, opened on demand. Messages wait for
-// the connection and keep their order on it.
+// the connection and keep their order within each streamID.
 type Pool struct {
 	config     PoolConfig
 	ctx        context.Context
@@ -100,7 +100,7 @@ func (s loopSender) SendRequest(address string, request *wire.Request) {
 }
 
 func (p *Pool) sendRequest(address string, request *wire.Request, send sendFunc) {
-	connection := p.getIdentifiedConnection(address)
+	connection := p.getIdentifiedConnection(address, callStream)
 	if connection == nil {
 		return
 	}
@@ -114,7 +114,7 @@ func (p *Pool) sendRequest(address string, request *wire.Request, send sendFunc)
 
 // SendRaft implements rpc.Sender. A message above MaxFrameSize is logged and dropped.
 func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
-	connection := p.getIdentifiedConnection(address)
+	connection := p.getIdentifiedConnection(address, getStreamID(raftMessageField, message))
 	if connection == nil {
 		return
 	}
@@ -136,8 +136,8 @@ func (p *Pool) Close() {
 }
 
 // getIdentifiedConnection is getConnection, but first queues the cluster ID if it is newly known.
-func (p *Pool) getIdentifiedConnection(address string) *connection {
-	connection := p.getConnection(address)
+func (p *Pool) getIdentifiedConnection(address string, id streamID) *connection {
+	connection := p.getConnection(address, id)
 	if connection == nil || connection.isIdentified.Load() {
 		return connection
 	}
@@ -150,9 +150,9 @@ func (p *Pool) getIdentifiedConnection(address string) *connection {
 	return connection
 }
 
-// getConnection returns the connection to address, which it starts if needed, or nil after Close.
-func (p *Pool) getConnection(address string) *connection {
-	if shared := (*p.sharedConnections.Load())[address]; shared != nil {
+// getConnection returns the connection to address for the stream id, which it starts if needed, or nil after Close.
+func (p *Pool) getConnection(address string, id streamID) *connection {
+	if shared := (*p.sharedConnections.Load())[address]; shared != nil && id.maySwitchConnection() {
 		return shared
 	}
 	if existing := (*p.connections.Load())[address]; existing != nil {

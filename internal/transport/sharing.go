@@ -13,8 +13,8 @@ import (
 
 // Two nodes that send each other requests would write requests and responses to separate connections, at twice
 // the packets. While the node with the lower address sends many requests, the other therefore sends its own
-// messages on that connection too. The arriving requests show that it works, so it needs no second check for
-// discarded data. See journal/many-clients.md.
+// messages, except for appends and snapshots, on that connection too. The arriving requests show that it works, so it
+// needs no second check for discarded data. See journal/many-clients.md.
 
 // minSharedRequestCount requests in one livenessInterval start the sharing, and an interval without any ends it.
 // A switch may reorder messages, so the two thresholds are far apart.

@@ -127,3 +127,18 @@ func TestOnlyTheConnectionOfANodeWithALowerAddressIsShared(t *testing.T) {
 	lower.sendBurst(t, higher)
 	require.False(t, higher.isSharingWith(lower), "admin certificate")
 }
+
+func TestAppendsKeepTheirOrderWhenTheSharingStarts(t *testing.T) {
+	t.Parallel()
+	lower, higher := startNodePair(t, nil, nil)
+	const earlierCount = 8
+	for index := range uint64(earlierCount) {
+		higher.SendRaft(lower.address, newAppend(1, index, nil)) // The handler of lower blocks at the second.
+	}
+	shareUntilClosed(t, lower, higher)
+	higher.SendRaft(lower.address, newAppend(1, earlierCount, nil))
+	time.Sleep(livenessInterval) // The last append may overtake the others meanwhile.
+	for index := range uint64(earlierCount + 1) {
+		require.Equal(t, index, receive(t, lower.raftMessages).Index)
+	}
+}

@@ -25,6 +25,10 @@ func isLockHeartbeat(body message) bool {
 	return ok && request.Id == 0 && (request.GetHeartbeat() != nil || request.GetForward().GetIsHeartbeat())
 }
 
+// maySwitchConnection is false for the stream of a group. A follower rejects the appends that overtake others, and
+// the leader then repeats all that are in flight.
+func (id streamID) maySwitchConnection() bool { return id == controlStream || id == callStream }
+
 func getStreamID(field protowire.Number, body message) streamID {
 	if isLockHeartbeat(body) {
 		return controlStream
