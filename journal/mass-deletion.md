@@ -74,4 +74,4 @@ One run per row, on 20 CPUs and tmpfs. The nodes' `GOMAXPROCS` was 20 in the fir
   is about 12 ms, a quarter of the figures above. For 10 to 20 s, one checkpoint, the flush and the compactions take up to 2.3 cores per node, and the
   six nodes saturate 20 CPUs. Pauses between the checkpoints would trade that for a later return of the space, and were not tried.
 - Nothing prevents another long-lived iterator from emptying the block cache.
-- Fewer than 16,384 deletions per shard wait for an ordinary checkpoint, however large their values.
+- Fewer than 16,384 deletions, and large values, were [handled later](bug-deleted-values-keep-space.md).

@@ -53,11 +53,12 @@ type rangeFill struct {
 	entryLimit, skipLimit int
 	isCached              func(key []byte) bool // Lets readEngine omit keys. It is nil outside the loop.
 	// deletedKeys, in the order of step, have tombstones that stay cached until a checkpoint ends.
-	deletedKeys [][]byte
+	deletedKeys       [][]byte
+	cachedAbsentCount int // The cached items of the window that are not live.
 
 	endState   keyState  // Of the key at which the window ends.
 	emptySince Timestamp // The tombstones that readEngine has skipped are at or below it.
-	isSparse   bool      // readEngine has passed more than maxPassedPerEntry entries of the engine for each that it returned.
+	isSparse   bool      // The window has more than maxPassedPerEntry stored or cached entries for each that readEngine returned.
 }
 
 // planPreload returns the preload of the next part of the remaining range.
@@ -86,8 +87,10 @@ func (t *traversal) planPreload() *Preload {
 			visibleCount++
 		case current.isLive:
 			visibleCount++
-		case c.mayHideStoredKey(current):
-			fill.deletedKeys = append(fill.deletedKeys, bytes.Clone(current.key()))
+		default:
+			if fill.cachedAbsentCount++; c.mayHideStoredKey(current) {
+				fill.deletedKeys = append(fill.deletedKeys, bytes.Clone(current.key()))
+			}
 		}
 	}
 	p := t.store.newPreload(t.ts, rollbacks)
@@ -136,7 +139,7 @@ func (f *rangeFill) readEngine(space engine.Space, ts Timestamp) (entries []stor
 			break
 		}
 	}
-	f.isSparse = iterator.CountPassedEntries() > maxPassedPerEntry*len(entries)
+	f.isSparse = iterator.CountPassedEntries()+f.cachedAbsentCount > maxPassedPerEntry*max(len(entries), 1)
 	switch end, last := f.window.end, len(entries)-1; {
 	case last >= 0 && bytes.Equal(entries[last].key, end):
 		f.endState, entries = entries[last].state, entries[:last]

@@ -101,3 +101,16 @@ func TestBulkScanReadsDeletedKeysFromTheEngineOnce(t *testing.T) {
 		require.Zero(t, space.countReads(scan))
 	}
 }
+
+func TestBulkScanPassesCachedTombstonesOnce(t *testing.T) {
+	const keyCount = 4 * maxUnproductiveSteps
+	store, _ := openColdStore([]byte("other")) // The gaps between the cached keys are unknown.
+	store.budget.limit = ampleLimit
+	for index := range keyCount {
+		store.Delete(formatKey(index), 2)
+	}
+	options := ScanOptions{End: []byte("l"), TS: 2, ExpectedCount: 1000}
+	scanPairs(store, options, 1000)
+	_, pauseCount := scanPairs(store, options, 1000)
+	require.LessOrEqual(t, pauseCount, 1) // A last window of a few keys may stay unknown.
+}

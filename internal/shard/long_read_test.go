@@ -82,7 +82,7 @@ func putKeysAfterSnapshot(s *Shard) {
 	s.store.Put([]byte(localTag+"a"), []byte("1"), 2)
 	s.store.Put([]byte(localTag+"z"), []byte("2"), 2)
 	for index := range 2000 {
-		s.store.Put(formatNumberedKey(index), nil, 20)
+		s.store.Put(formatNumberedKey(index), nil, 1<<40)
 	}
 }
 
@@ -109,9 +109,6 @@ func TestScanWaitsForALockAmongTheKeysThatItSkips(t *testing.T) {
 	held := h.leader.locks.getLocks(key)
 	require.NotNil(t, held, "%q", h.output)
 	scan := &wire.ScanRequest{Ts: h.leader.leaseEnd - 1, Range: &wire.KeyRange{Start: []byte(localTag + "b")}, Limit: 1}
-	for index := range 2000 {
-		h.leader.store.Delete(formatNumberedKey(index), 30)
-	}
 	h.sendLabelled("scan", &wire.Request{Body: &wire.Request_Scan{Scan: scan}})
 	require.Equal(t, []string{"scan: error BLOCKED"}, h.waitForResponses(1))
 }
