@@ -18,12 +18,16 @@ const (
 	joinTimeout   = 5 * time.Second
 	// leaderWaitTimeout is how long a wiped node waits for the metadata leader, whose election may need its vote.
 	leaderWaitTimeout = time.Second
+	// announcementIntervalCount report intervals suffice for a cluster to miss a node and announce itself to it.
+	announcementIntervalCount = 6
 )
 
 // joiner is the state of a node that is not initialized.
 type joiner struct {
 	contacts    []string // The empty nodes that probed this one, the most recent last.
 	ownAliases  []string // The addresses in Join that lead to this process.
+	announcer   string   // The latest initialized node outside Join that has answered a poll.
+	startedAt   time.Duration
 	pollCount   int
 	isJoining   bool       // An attempt to join is in progress.
 	lastWarning string     // Why the latest attempt failed.
@@ -51,6 +55,9 @@ func (j *joiner) addContact(address string) {
 func (n *Node) pollPeers() {
 	if !n.canJoin() {
 		return
+	}
+	if n.joiner.pollCount == 0 {
+		n.joiner.startedAt = n.loop.Now()
 	}
 	peers := slices.Concat(n.config.Join, n.joiner.contacts)
 	if nodes := n.identity.record.ClusterMap.GetNodes(); len(nodes) > 0 {
@@ -85,18 +92,23 @@ func (n *Node) probePeer(address string) {
 		case peer.GetPhase() <= wire.InitPhase_PHASE_PREPARED:
 		case n.isPreparedFor(peer.ClusterId):
 			n.activate()
-		case peer.Phase == wire.InitPhase_PHASE_INITIALIZED && !n.joiner.isJoining:
-			n.beginJoin(address)
+		case peer.Phase == wire.InitPhase_PHASE_INITIALIZED:
+			if !slices.Contains(n.config.Join, address) {
+				n.joiner.announcer = address
+			}
+			if !n.joiner.isJoining {
+				n.beginJoin()
+			}
 		}
 	})
 }
 
-// beginJoin makes one attempt to join, after the node at memberAddress has turned out to be initialized.
-func (n *Node) beginJoin(memberAddress string) {
+// beginJoin makes one attempt to join, after a peer has turned out to be initialized.
+func (n *Node) beginJoin() {
 	n.joiner.isJoining = true
 	addresses := n.listJoinPeers()
-	if !slices.Contains(addresses, memberAddress) {
-		addresses = append(addresses, memberAddress)
+	if n.joiner.announcer != "" {
+		addresses = append(addresses, n.joiner.announcer)
 	}
 	n.router.SurveyClusters(addresses, func(results []router.SurveyResult) {
 		results = slices.DeleteFunc(results, func(result router.SurveyResult) bool { return placement.CheckMap(result.ClusterMap) != nil })
@@ -108,10 +120,28 @@ func (n *Node) beginJoin(memberAddress string) {
 			n.postponeJoin(fmt.Sprintf("%s, which --join does not name; if this node belongs to it, add a running node to --join", router.DescribeSurvey(results)))
 		case len(members) == 0:
 			n.config.OnFailure(fmt.Errorf("--join names more than one cluster: %s", router.DescribeSurvey(named)))
+		case n.mayBelongElsewhere(members[0].ClusterMap, results):
+			n.postponeJoin(fmt.Sprintf("a node in --join does not answer, and may be in another cluster: %s", router.DescribeSurvey(results)))
 		default:
 			n.verifyOwnAddress(members)
 		}
 	})
+}
+
+// mayBelongElsewhere reports whether the node, which would be new in chosen, may be a wiped node of the cluster of a
+// silent join peer. Such a cluster announces itself soon, and then the node waits until that peer answers.
+func (n *Node) mayBelongElsewhere(chosen *wire.ClusterMap, results []router.SurveyResult) bool {
+	joinPeers := n.listJoinPeers()
+	isSilent := func(address string) bool {
+		return !slices.ContainsFunc(results, func(result router.SurveyResult) bool { return result.Address == address })
+	}
+	if placement.FindAddress(chosen, n.config.Address) != nil || !slices.ContainsFunc(joinPeers, isSilent) {
+		return false
+	}
+	return n.loop.Now()-n.joiner.startedAt < announcementIntervalCount*n.settings.ReportInterval ||
+		slices.ContainsFunc(results, func(result router.SurveyResult) bool {
+			return hasAllPeers(result.ClusterMap, joinPeers, n.config.Address)
+		})
 }
 
 // postponeJoin ends an attempt to join. A later poll starts the next.

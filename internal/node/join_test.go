@@ -220,3 +220,24 @@ func TestNodeThatAssumedARetiredIDWithoutALeaderGetsANewOneAfterARestart(t *test
 	c.waitUntilMember(removed, "test")
 	require.EqualValues(t, 9, c.getNode(removed).GetStatus().Report.NodeId)
 }
+
+func TestWipedNodeWaitsForItsSilentJoinPeerBesideAnotherCluster(t *testing.T) {
+	c := startCluster(t, 5, 2, Config{})
+	c.removeNode(1)
+	c.startOtherCluster()
+	c.startEmptyNode(1, 11)
+	c.waitUntilMember(1, "other")
+	c.stopNode(3)
+	c.startEmptyNode(2, 1, 2, 3)
+	c.scheduler.Advance(time.Minute)
+	require.NotEqual(t, "other", c.getNode(2).ClusterID())
+	c.restartNode(3)
+	c.waitUntilMember(2, "test")
+}
+
+func TestNewNodeJoinsBesideADeadJoinPeer(t *testing.T) {
+	c := startCluster(t, 3, 2, Config{})
+	c.stopNode(1)
+	c.startEmptyNode(4, 1, 2)
+	c.waitUntilMember(4, "test")
+}
