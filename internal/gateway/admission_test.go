@@ -63,8 +63,8 @@ func repeatWhileUnavailable(ctx context.Context, call func() error) error {
 
 func TestWaitsBlockNoCallOnTheirConnection(t *testing.T) {
 	h := startSmallNode(t)
-	// The memory limit admits about 500 of them. A refusal shows that about as many are in progress.
-	const waitCount = 600
+	// The memory limit admits about 1,000 of them. A refusal shows that about as many are in progress.
+	const waitCount = 1200
 	txn, writerTxn, results := h.begin(), h.begin(), make(chan error, waitCount)
 	for range waitCount {
 		go func() {
@@ -88,7 +88,7 @@ func TestWaitsBlockNoCallOnTheirConnection(t *testing.T) {
 			requireCode(t, connect.CodeUnavailable, err)
 		}
 	}
-	require.Greater(t, firedCount, 250)
+	require.Greater(t, firedCount, 500)
 }
 
 func TestConcurrentLargeCommitsOnOneConnectionFinish(t *testing.T) {

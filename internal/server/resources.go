@@ -14,8 +14,13 @@ import (
 	"github.com/primakv/primakv/internal/monitoring"
 )
 
-// MinMemoryLimit is the minimum of Config.MemoryLimit, in bytes.
-const MinMemoryLimit = 128 << 20
+// MinMemoryLimit is the minimum of Config.MemoryLimit, in bytes. Less does not hold the copies of one transaction
+// of the maximum size on its way through the network, the log and the store.
+const MinMemoryLimit = 256 << 20
+
+// minRuntimeMargin covers the executable's 26 MiB, the blocks that Pebble's readers hold outside its cache,
+// and the garbage by which the Go runtime exceeds its soft limit.
+const minRuntimeMargin = 64 << 20
 
 const maxDefaultMemoryLimit = 4 << 30
 
@@ -66,7 +71,7 @@ type memorySplit struct {
 	goRuntime int64 // The soft limit on all memory of the Go runtime, garbage included.
 }
 
-// splitMemory leaves an eighth of limit to the executable and the C allocator's overhead. Locks,
+// splitMemory leaves an eighth of limit, or minRuntimeMargin, to the executable and the C allocator's overhead. Locks,
 // buffers and garbage need much of the first GiB and grow slowly, so versions get half of the
 // rest: a value there is read several times faster than one in the engine's block cache.
 func splitMemory(limit int64) memorySplit {
@@ -77,7 +82,7 @@ func splitMemory(limit int64) memorySplit {
 		node:      limit / 4,
 		shards:    limit / 16,
 		network:   min(limit/16, 256<<20),
-		goRuntime: limit - limit/8,
+		goRuntime: limit - max(limit/8, minRuntimeMargin),
 	}
 	if !engine.PebbleUsesGoHeap {
 		split.goRuntime -= split.engine

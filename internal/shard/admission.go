@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/rpc"
@@ -21,6 +22,8 @@ const (
 
 	// grantTimeout bounds the time for which memory stays reserved for a prewrite that is not repeated.
 	grantTimeout = 2 * time.Second
+	// After maxProgressCheckCount intervals of rpc.MaxQueueTime, a sender must repeat its prewrite to show that it still waits.
+	maxProgressCheckCount = 5
 )
 
 // measurePrewrite returns the memory of the locks of prewrite, in bytes.
@@ -89,7 +92,7 @@ func (t *admissionTable) releaseAll(failure *wire.Error) {
 	}
 }
 
-// admitPrewrite reports whether prewrite, the body of r, may proceed. Otherwise it has answered r.
+// admitPrewrite reports whether prewrite, the body of r, may proceed. Otherwise r is answered or dispatched again later.
 func (l *leader) admitPrewrite(r *request, prewrite *wire.PrewriteRequest) bool {
 	if _, isAdmitted := r.Responder.(*admission); isAdmitted {
 		return true
@@ -117,12 +120,26 @@ func (l *leader) admitLargePrewrite(r *request, startTS keyspace.Timestamp, size
 	}
 	a.call = rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder}
 	if a.state == admissionWaiting {
-		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d waits for %d bytes of memory for locks", l.config.Group, size))
+		l.reportWait(a)
 		return false
 	}
 	delete(l.admissions.pending, startTS)
 	a.state, r.Responder = admissionInUse, a
+	if heaplimit.IsExceeded() {
+		l.dispatchAfterCollection(*r)
+		return false
+	}
 	return true
+}
+
+func (l *leader) dispatchAfterCollection(r request) {
+	l.config.Loop.Go(heaplimit.WaitForCollection, func() {
+		if l.isCurrent() {
+			l.dispatch(r)
+		} else {
+			r.Fail(l.newStepDownError())
+		}
+	})
 }
 
 func (l *leader) addAdmission(startTS keyspace.Timestamp, size int) *admission {
@@ -132,8 +149,7 @@ func (l *leader) addAdmission(startTS keyspace.Timestamp, size int) *admission {
 	var isGranted bool
 	if a.reservation, isGranted = budget.Reserve(startTS, size, func() { loop.Post(func() { l.grantAdmission(a) }) }); !isGranted {
 		a.state = admissionWaiting
-		releaseCount := budget.GetReleaseCount()
-		loop.After(rpc.MaxQueueTime, func() { l.endAdmissionWait(a, releaseCount) })
+		l.scheduleProgressCheck(a, maxProgressCheckCount)
 	}
 	return a
 }
@@ -151,17 +167,28 @@ func (l *leader) grantAdmission(a *admission) {
 	})
 }
 
-// endAdmissionWait refuses the prewrite of a if the budget's release count is still initialReleaseCount.
-func (l *leader) endAdmissionWait(a *admission, initialReleaseCount uint64) {
-	if a.state != admissionWaiting {
-		return
-	}
-	if l.config.Budgets.locks.GetReleaseCount() == initialReleaseCount {
-		l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
-	} else {
-		l.requestRepetition(a)
-	}
-	a.release()
+// scheduleProgressCheck refuses the prewrite of a if the node releases no large lock for rpc.MaxQueueTime.
+func (l *leader) scheduleProgressCheck(a *admission, remainingCount int) {
+	budget := l.config.Budgets.locks
+	releaseCount := budget.GetReleaseCount()
+	l.config.Loop.After(rpc.MaxQueueTime, func() {
+		switch {
+		case a.state != admissionWaiting:
+		case budget.GetReleaseCount() == releaseCount:
+			l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
+			a.release()
+		case remainingCount == 1:
+			l.requestRepetition(a)
+			a.release()
+		default:
+			l.reportWait(a)
+			l.scheduleProgressCheck(a, remainingCount-1)
+		}
+	})
+}
+
+func (l *leader) reportWait(a *admission) {
+	a.call.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d waits for %d bytes of memory for locks", l.config.Group, a.size))
 }
 
 func (l *leader) requestRepetition(a *admission) {

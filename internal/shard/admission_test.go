@@ -136,3 +136,14 @@ func TestLockDoesNotRetainItsLogEntry(t *testing.T) {
 	require.Nil(t, reference.Value())
 	require.Equal(t, 1, h.follower.Report().LockCount)
 }
+
+func TestLargePrewriteKeepsWaitingWhileLocksAreReleased(t *testing.T) {
+	h := newBudgetHarness(t)
+	h.fillLockBudget()
+	h.sendPut(20, largeValueSize)
+	for range maxProgressCheckCount {
+		h.leader.config.Budgets.locks.Charge(1, 1).Release()
+		h.loop.Advance(rpc.MaxQueueTime)
+	}
+	require.Equal(t, append(slices.Repeat([]string{"20: error QUEUED"}, maxProgressCheckCount), "20: error BLOCKED"), h.output)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/mvcc"
@@ -65,7 +66,12 @@ func (l *leader) readPreloadPart() {
 	l.waiterCount--
 	q.runningCount++
 	var isComplete bool
-	l.config.Loop.Go(func() { isComplete = task.preload.ReadEngine(maxResponseSize) }, func() {
+	l.config.Loop.Go(func() {
+		isComplete = task.preload.ReadEngine(maxResponseSize)
+		if _, size := task.preload.MeasureReads(); size >= heaplimit.MinLargeSize {
+			heaplimit.WaitForCollection()
+		}
+	}, func() {
 		defer l.config.Budgets.preloadSlots.release() // A damaged table may interrupt finishPreload.
 		q.runningCount--
 		isFinished := isComplete || !l.isCurrent() || task.preload.IsExpired()

@@ -64,7 +64,7 @@ var scenarios = []scenario{
 	{name: "shard-outage", nodeCount: 12, shardCount: 4, duration: 7 * time.Second, usesNodes: true, usesProxies: true, execute: runShardOutage},
 	{
 		name: "disk-loss", nodeCount: 3, shardCount: 4, usesNodes: true, usesProxies: true, variant: syncFaultBuild,
-		serverArguments: []string{"--memory-limit=128MiB"}, execute: runDiskLoss,
+		serverArguments: []string{"--memory-limit=256MiB"}, execute: runDiskLoss,
 	},
 	{
 		name: "overload", nodeCount: 3, shardCount: 8, duration: 5 * time.Second, usesNodes: true,

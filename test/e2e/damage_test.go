@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	damageKeyCount    = flag.Int("damage-keys", 300_000, "number of keys in the tests of damaged tables")
-	damageMemoryLimit = flag.String("damage-memory-limit", "128MiB", "memory limit of the nodes in those tests")
+	damageKeyCount    = flag.Int("damage-keys", 600_000, "number of keys in the tests of damaged tables")
+	damageMemoryLimit = flag.String("damage-memory-limit", "256MiB", "memory limit of the nodes in those tests")
 )
 
 // startLoadedCluster returns a cluster of 4 shards whose keys exceed the memory of its nodes.

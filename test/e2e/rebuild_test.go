@@ -17,7 +17,7 @@ import (
 // A checkpoint stores all prepared transactions in one value, which here exceeds the frame limit.
 func TestReplicaIsRebuiltWhileLargeTransactionsArePrepared(t *testing.T) {
 	t.Parallel()
-	const logRetentionMiB = 64
+	const logRetentionMiB = 160 // The memory limit must have room for 36 MiB of locks.
 	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 1, ServerArguments: []string{fmt.Sprintf("--memory-limit=%dMiB", 4*logRetentionMiB)}})
 	client, value := openClient(t, cluster.Endpoints()), make([]byte, keyspace.MaxValueSize)
 	for txnIndex := range 4 {

@@ -1,0 +1,31 @@
+// Package heaplimit slows large allocations while the Go runtime is above its soft memory limit.
+//
+// A collection counts all memory that is allocated during its mark phase as live. Large buffers are allocated so fast that
+// a slow cycle can double the heap, and the runtime then sets the next goal to that size, whatever the limit is.
+package heaplimit
+
+import (
+	"runtime"
+	"runtime/metrics"
+)
+
+// MinLargeSize is the size, in bytes, from which an allocation justifies the cost of IsExceeded.
+const MinLargeSize = 128 << 10
+
+// IsExceeded reports whether the memory in use, garbage included, exceeds the limit of debug.SetMemoryLimit.
+func IsExceeded() bool {
+	samples := []metrics.Sample{
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	return samples[1].Value.Uint64()-samples[2].Value.Uint64()-samples[3].Value.Uint64() > samples[0].Value.Uint64()
+}
+
+// WaitForCollection blocks for a complete garbage collection if IsExceeded. Concurrent callers share the collection.
+// It does not wait for more than one, because the live memory itself may exceed the limit.
+func WaitForCollection() {
+	if IsExceeded() {
+		runtime.GC()
+	}
+}

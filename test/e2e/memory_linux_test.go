@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/server"
+	"github.com/primakv/primakv/primakvtest"
+	"github.com/primakv/primakv/test/knownbug"
+	"github.com/primakv/primakv/test/slowtest"
+)
+
+func startMinimumMemoryCluster(t *testing.T, shardCount int) *localcluster.Cluster {
+	cluster, _ := startCluster(t, localcluster.Config{
+		ShardCount: shardCount, ServerArguments: []string{fmt.Sprintf("--memory-limit=%dMiB", server.MinMemoryLimit>>20)},
+	})
+	return cluster
+}
+
+// checkPeakMemory returns an error if the resident memory of a node has ever exceeded limit bytes.
+func checkPeakMemory(t *testing.T, cluster *localcluster.Cluster, limit int) error {
+	for index := range cluster.Endpoints() {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.PID(index)))
+		require.NoError(t, err)
+		_, field, _ := strings.Cut(string(status), "VmHWM:")
+		var peakKiB int
+		_, err = fmt.Sscan(field, &peakKiB)
+		require.NoError(t, err)
+		if peakKiB<<10 > limit {
+			return fmt.Errorf("node %d has used %d MiB, expected at most %d MiB", index+1, peakKiB>>10, limit>>20)
+		}
+	}
+	return nil
+}
+
+// putLargeValues commits txnCount transactions of keyCount incompressible values of the maximum size.
+func putLargeValues(t *testing.T, client *primakv.Client, workerCount, txnCount, keyCount int) {
+	value := make([]byte, keyspace.MaxValueSize)
+	_, _ = rand.Read(value) // It never fails.
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	for txnIndex := range txnCount {
+		workers.Go(func() error {
+			return client.Update(newContext(t), func(txn *primakv.Txn) (err error) {
+				for keyIndex := 0; keyIndex < keyCount && err == nil; keyIndex++ {
+					err = txn.Put(fmt.Appendf(nil, "%d/%d", txnIndex, keyIndex), value)
+				}
+				return err
+			})
+		})
+	}
+	require.NoError(t, workers.Wait())
+}
+
+func TestAbandonedTransactionsAreRefusedWithinTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startMinimumMemoryCluster(t, 16)
+	client := openClient(t, cluster.Endpoints())
+	var err error
+	for index := 0; err == nil && index < server.MinMemoryLimit/keyspace.MaxValueSize; index++ {
+		txn, beginErr := client.Begin(t.Context(), primakv.WithLockTTL(10*time.Minute))
+		require.NoError(t, beginErr)
+		require.NoError(t, txn.Put(fmt.Append(nil, index), make([]byte, keyspace.MaxValueSize)))
+		err = primakvtest.Abandon(newContext(t), txn, primakvtest.AfterFullPrewrite)
+	}
+	require.ErrorIs(t, err, primakv.ErrOverloaded)
+	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Put([]byte("small"), nil) }))
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+}
+
+func TestScansOfLargeValuesStayNearTheMemoryLimit(t *testing.T) {
+	slowtest.Require(t)
+	const keyCount, readerCount = 300, 64
+	cluster := startMinimumMemoryCluster(t, 16)
+	client := openClient(t, cluster.Endpoints())
+	putLargeValues(t, client, 1, keyCount, 1)
+	var readers errgroup.Group
+	for index := range readerCount {
+		readers.Go(func() error {
+			ctx := newContext(t)
+			return client.View(ctx, func(txn *primakv.Txn) error {
+				for _, err := range txn.Scan(ctx, fmt.Append(nil, index), nil, primakv.ScanOptions{Limit: 1, KeysOnly: true}) {
+					return err
+				}
+				return nil
+			})
+		})
+	}
+	require.NoError(t, readers.Wait())
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*3/2))
+	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+}
+
+func TestLargestTransactionsStayNearTheMemoryLimit(t *testing.T) {
+	slowtest.Require(t)
+	cluster := startMinimumMemoryCluster(t, 16)
+	putLargeValues(t, openClient(t, cluster.Endpoints()), 32, 32, 9)
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*2))
+	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+}
