@@ -14,4 +14,6 @@ can hold, and an aborted upload gets `unavailable`. The 64 commits take 7 s.
 A body above 4 KiB without a declared size reserves 24 MiB until it ends. `net/http` documents connection windows only below 4 MiB, but accepts this one.
 An aborted *response* is still a stream reset, since its status cannot pass the unsent data.
 
+**Limit.** A commit that waits for memory until its snapshot expires gets `aborted`. Under the race detector on a busy machine, with 2.5 s per commit and 40 callers, 10 of the first 14 did.
+
 **Tests.** `TestConcurrentLargeCommitsOnOneConnectionFinish` and `TestStalledUploadGetsUnavailable` in `internal/gateway`.

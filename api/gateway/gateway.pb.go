@@ -1304,7 +1304,7 @@ func (x *Watch) GetNowNs() int64 {
 
 type WaitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 1 to 1,024.
+	// From 1 to 10,000.
 	Watches []*Watch `protobuf:"bytes,1,rep,name=watches,proto3" json:"watches,omitempty"`
 	// At most 50,000. The default is 30,000.
 	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
