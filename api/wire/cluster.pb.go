@@ -640,8 +640,10 @@ func (x *RestoreState) GetRunId() string {
 
 // FenceRequest raises Watermarks.restore_fence of one shard to ts, and is answered once that is applied.
 type FenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	// Raises Watermarks.recovery_fence instead.
+	IsRecovery    bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +685,13 @@ func (x *FenceRequest) GetTs() uint64 {
 	return 0
 }
 
+func (x *FenceRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
 type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -693,9 +702,14 @@ type Watermarks struct {
 	// Primary records below outcome_horizon are dropped.
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	// Prewrites that start below restore_fence get RESTORE_INCOMPLETE. Only a shard has it; see FenceRequest.
-	RestoreFence  uint64 `protobuf:"varint,4,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreFence uint64 `protobuf:"varint,4,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`
+	// A forced election of some shard may have discarded the locks of transactions that start below recovery_fence.
+	// Only a shard has it.
+	RecoveryFence uint64 `protobuf:"varint,5,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
+	// The latest epoch of this shard for which every shard has raised its recovery_fence.
+	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -752,6 +766,20 @@ func (x *Watermarks) GetOutcomeHorizon() uint64 {
 func (x *Watermarks) GetRestoreFence() uint64 {
 	if x != nil {
 		return x.RestoreFence
+	}
+	return 0
+}
+
+func (x *Watermarks) GetRecoveryFence() uint64 {
+	if x != nil {
+		return x.RecoveryFence
+	}
+	return 0
+}
+
+func (x *Watermarks) GetAnnouncedEpoch() uint64 {
+	if x != nil {
+		return x.AnnouncedEpoch
 	}
 	return 0
 }
@@ -3564,16 +3592,20 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1a.primakv.wire.RestorePhaseR\x05phase\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\tR\x05runId\"\x1e\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\"?\n" +
 	"\fFenceRequest\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\x93\x01\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
+	"\vis_recovery\x18\x02 \x01(\bR\n" +
+	"isRecovery\"\xe3\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x12#\n" +
-	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\"\x16\n" +
+	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\x12%\n" +
+	"\x0erecovery_fence\x18\x05 \x01(\x04R\rrecoveryFence\x12'\n" +
+	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\"\x16\n" +
 	"\x14GetClusterMapRequest\"\x88\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +

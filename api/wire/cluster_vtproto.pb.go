@@ -166,6 +166,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	}
 	r := new(FenceRequest)
 	r.Ts = m.Ts
+	r.IsRecovery = m.IsRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -186,6 +187,8 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.Horizon = m.Horizon
 	r.OutcomeHorizon = m.OutcomeHorizon
 	r.RestoreFence = m.RestoreFence
+	r.RecoveryFence = m.RecoveryFence
+	r.AnnouncedEpoch = m.AnnouncedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1628,6 +1631,16 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovery {
+		i--
+		if m.IsRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Ts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ts))
 		i--
@@ -1665,6 +1678,16 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RecoveryFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryFence))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RestoreFence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreFence))
@@ -4437,6 +4460,9 @@ func (m *FenceRequest) SizeVT() (n int) {
 	if m.Ts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ts))
 	}
+	if m.IsRecovery {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4458,6 +4484,12 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.RestoreFence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreFence))
+	}
+	if m.RecoveryFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryFence))
+	}
+	if m.AnnouncedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnnouncedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6457,6 +6489,26 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6580,6 +6632,44 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+			}
+			m.RecoveryFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedEpoch", wireType)
+			}
+			m.AnnouncedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13658,6 +13748,26 @@ func (m *FenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13781,6 +13891,44 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+			}
+			m.RecoveryFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedEpoch", wireType)
+			}
+			m.AnnouncedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -962,9 +962,10 @@ type ReplicaState struct {
 	// If not 0: the space in the replica's log records, which a repair has replaced with this one.
 	LogSpace uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
 	// The fence and the epoch, as in RaftMessage. The write-ahead log may have later ones.
-	FenceTerm     uint64 `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex    uint64 `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FenceTerm     uint64       `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex    uint64       `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Epoch         uint64       `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeFences    []*NodeFence `protobuf:"bytes,16,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1105,13 @@ func (x *ReplicaState) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetNodeFences() []*NodeFence {
+	if x != nil {
+		return x.NodeFences
+	}
+	return nil
+}
+
 // LogRecord is one record of the write-ahead log.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1117,9 +1125,10 @@ type LogRecord struct {
 	FirstIndex uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	Entries    []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ReplicaState.
-	FenceTerm     uint64 `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex    uint64 `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FenceTerm     uint64       `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex    uint64       `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Epoch         uint64       `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeFences    []*NodeFence `protobuf:"bytes,11,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1231,13 @@ func (x *LogRecord) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *LogRecord) GetNodeFences() []*NodeFence {
+	if x != nil {
+		return x.NodeFences
+	}
+	return nil
 }
 
 // ReplicaStatus is one replica's view of its group.
@@ -1502,7 +1518,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
 	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\xcb\x03\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\x85\x04\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1523,7 +1539,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"fence_term\x18\r \x01(\x04R\tfenceTerm\x12\x1f\n" +
 	"\vfence_index\x18\x0e \x01(\x04R\n" +
 	"fenceIndex\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xb2\x02\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x128\n" +
+	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
+	"nodeFences\"\xec\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1538,7 +1556,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vfence_index\x18\t \x01(\x04R\n" +
 	"fenceIndex\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\xa9\x05\n" +
+	" \x01(\x04R\x05epoch\x128\n" +
+	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
+	"nodeFences\"\xa9\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1646,13 +1666,15 @@ var file_wire_raft_proto_depIdxs = []int32{
 	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
 	10, // 8: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
 	3,  // 9: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	7,  // 10: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	4,  // 11: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 10: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
+	7,  // 11: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	6,  // 12: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 13: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }

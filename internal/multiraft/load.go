@@ -9,6 +9,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -145,7 +146,7 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 // missing entries were released because a later record replaces them. Otherwise the log ends before
 // the gap, like a stale copy.
 func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap bool) (hasGap bool) {
-	s.recordPosition, s.fence = position, s.fence.Merge(decodeFence(record))
+	s.recordPosition, s.fence = position, s.fence.Merge(recovery.DecodeFence(record))
 	if record.Term > s.term || record.Term == s.term && s.vote == 0 {
 		s.term, s.vote = record.Term, record.Vote
 	}

@@ -31,7 +31,7 @@ func (s *store) lacksEntry(position recovery.Position) bool {
 
 // startReplica adds the first replica on s of this process.
 func (w *worker) startReplica(s *store) *replica {
-	r := w.addReplica(s, recovery.Start(w.loop.Rand(), w.config.Marker.GetSlot(s.group), s.getDiskState()))
+	r := w.addReplica(s, recovery.Start(w.loop.Rand(), w.config.Marker.GetSlot(s.group), s.getDiskState(), s.fence.Position))
 	if !w.topology.isReplicated {
 		r.recovery.Trust() // No peer can have a later state.
 	}
@@ -52,9 +52,14 @@ func (r *replica) mergeFence(message *wire.RaftMessage) {
 	r.saveFence()
 }
 
-// saveFence writes a fence that has risen to the log, since a reboot erases the restart marker.
+// saveFence writes a fence that has risen to the log, since a reboot erases the restart marker. It skips one that
+// RecordReplication has only extended to all nodes, on which no quorum relies.
 func (r *replica) saveFence() {
-	if fence := r.recovery.GetFence(); fence != r.store.fence && !r.store.isEmpty() && !r.isInstallingSnapshot() {
+	fence, stored := r.recovery.GetFence(), r.store.fence
+	if fence.NodeFences == nil {
+		stored.NodeFences = nil
+	}
+	if !fence.IsEqual(stored) && !r.store.isEmpty() && !r.isInstallingSnapshot() {
 		r.store.fence = fence
 		r.writeRecord(nil)
 	}

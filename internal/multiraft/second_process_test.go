@@ -120,3 +120,24 @@ func TestLaggingVoterStaysTrustedWhenAnotherReplicaRejoins(t *testing.T) {
 	c.getNode(3).isIsolated = false
 	c.write(0, 1)
 }
+
+// Node 4 restarts after its addition has raised a fence, which node 3 has not reached.
+func TestLaggingVoterStaysTrustedWhenAnotherReplicaRestarts(t *testing.T) {
+	for name, laterCount := range map[string]int{"fence in the log": 1, "fence in a checkpoint": 300} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, smallTiming, 4, threeNodes)
+			c.Advance(time.Second)
+			c.getNode(3).isIsolated = true
+			c.setPlacement(0, 1, 3, 4)
+			c.Advance(5 * time.Second)
+			c.write(0, laterCount)
+			c.Advance(time.Second)
+			c.kill(4)
+			c.start(4)
+			c.Advance(time.Second)
+			c.crash(1)
+			c.getNode(3).isIsolated = false
+			c.write(0, 1)
+		})
+	}
+}

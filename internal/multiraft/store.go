@@ -54,27 +54,16 @@ type entryLocation struct {
 func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
 	return &store{
 		group: checkpoint.Group, space: space, log: config.Log, checkpoint: checkpoint,
-		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex, fence: decodeFence(checkpoint),
+		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex, fence: recovery.DecodeFence(checkpoint),
 		baseIndex: checkpoint.AppliedIndex, baseTerm: checkpoint.AppliedTerm,
 		cacheLimit: config.Timing.EntryCacheBytes,
 	}
 }
 
-// storedFence is a wire.ReplicaState or a wire.LogRecord.
-type storedFence interface {
-	GetFenceTerm() uint64
-	GetFenceIndex() uint64
-	GetEpoch() uint64
-}
-
-func decodeFence(stored storedFence) recovery.Fence {
-	return recovery.Fence{Position: recovery.Position{Term: stored.GetFenceTerm(), Index: stored.GetFenceIndex()}, Epoch: stored.GetEpoch()}
-}
-
 // copyHardState sets the fields of state that belong to this replica, and not to the group.
 func (s *store) copyHardState(state *wire.ReplicaState) {
 	state.Term, state.Vote = s.term, s.vote
-	state.FenceTerm, state.FenceIndex, state.Epoch = s.fence.Term, s.fence.Index, s.fence.Epoch
+	state.FenceTerm, state.FenceIndex, state.Epoch, state.NodeFences = s.fence.Term, s.fence.Index, s.fence.Epoch, s.fence.NodeFences
 }
 
 // withCheckpoint returns the successor of s that has its log and hard state, and checkpoint in space.
@@ -113,7 +102,7 @@ func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
 	record := &wire.LogRecord{
 		FormatVersion: formatVersion, Space: s.getLogSpace(),
 		Term: s.term, Vote: s.vote, Commit: s.commit, Entries: encodeEntries(entries),
-		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, Epoch: s.fence.Epoch,
+		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, Epoch: s.fence.Epoch, NodeFences: s.fence.NodeFences,
 	}
 	if len(entries) > 0 {
 		record.FirstIndex = entries[0].GetIndex()
@@ -185,7 +174,7 @@ func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
 		return end
 	case index < s.lastIndex():
 		return s.locate(index + 1).position
-	case s.term != s.checkpoint.Term || s.vote != s.checkpoint.Vote || s.fence != decodeFence(s.checkpoint):
+	case s.term != s.checkpoint.Term || s.vote != s.checkpoint.Vote || !s.fence.IsEqual(recovery.DecodeFence(s.checkpoint)):
 		return s.recordPosition
 	}
 	return end

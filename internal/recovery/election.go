@@ -98,7 +98,7 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 		if s.election.isForced {
 			// An earlier fence would void the markers of the voters, which a forced majority needs.
 			s.election.isFenced = true
-			s.RaiseFence(Fence{Position{Term: c.Term}, GetEpoch(c.Term)})
+			s.RaiseFence(Fence{Position: Position{Term: c.Term}, Epoch: GetEpoch(c.Term)})
 		}
 	case !s.hasIntactMajority(votes):
 		s.election.isFenced = true

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -25,31 +26,54 @@ func ConvertTimeToEpoch(unixTimeMs uint64) uint64 {
 	return unixTimeMs / uint64(time.Second.Milliseconds()/epochsPerSecond)
 }
 
-// Fence is what a replica stores of the events that make the data of other replicas obsolete. Both fields only rise.
+// Fence is what a replica stores of the events that make the data of other replicas obsolete. All fields only rise.
 type Fence struct {
 	// Position voids a marker whose log ends before it.
 	Position
 	// Epoch is that of the latest forced election that was won. It supersedes a log that ends in an earlier one.
 	Epoch uint64
+	// NodeFences is immutable. It is nil if Position applies to all nodes, and otherwise that is its maximum.
+	NodeFences []*wire.NodeFence
 }
 
-// Merge returns the higher value of each field.
+// EncodedFence is a wire.RaftMessage, a wire.ReplicaState or a wire.LogRecord.
+type EncodedFence interface {
+	GetFenceTerm() uint64
+	GetFenceIndex() uint64
+	GetEpoch() uint64
+	GetNodeFences() []*wire.NodeFence
+}
+
+// DecodeFence returns the fence in encoded.
+func DecodeFence(encoded EncodedFence) Fence {
+	return Fence{Position{encoded.GetFenceTerm(), encoded.GetFenceIndex()}, encoded.GetEpoch(), encoded.GetNodeFences()}
+}
+
+// IsEqual reports whether all fields of f and other are equal.
+func (f Fence) IsEqual(other Fence) bool {
+	return f.Position == other.Position && f.Epoch == other.Epoch && slices.EqualFunc(f.NodeFences, other.NodeFences, func(a, b *wire.NodeFence) bool {
+		return a.NodeId == b.NodeId && getPosition(a) == getPosition(b)
+	})
+}
+
+// Merge returns the higher epoch, and the higher position for each node.
 func (f Fence) Merge(other Fence) Fence {
-	if f.IsBefore(other.Position) {
-		f.Position = other.Position
+	if len(other.NodeFences) == 0 {
+		f = f.raiseForNode(allNodes, other.Position)
+	}
+	for _, nodeFence := range other.NodeFences {
+		f = f.raiseForNode(nodeFence.NodeId, getPosition(nodeFence))
 	}
 	f.Epoch = max(f.Epoch, other.Epoch)
 	return f
 }
 
 // GetFence returns what the caller must store before its next vote or probe response.
-func (s *State) GetFence() Fence { return Fence{s.record.fence, s.epoch} }
+func (s *State) GetFence() Fence { return Fence{s.record.fence, s.epoch, s.nodeFences} }
 
 // RaiseFence merges a stored or received fence. It may end the replica's trust.
 func (s *State) RaiseFence(fence Fence) {
-	if s.record.fence.IsBefore(fence.Position) {
-		s.raiseNodeFence(allNodes, fence.Position)
-	}
+	s.setNodeFences(s.GetFence().Merge(fence))
 	if fence.Epoch > s.epoch {
 		if s.epoch = fence.Epoch; s.isSuperseded() {
 			s.rejoin = rejoin{}

@@ -34,7 +34,7 @@ func TestMarkerLayoutMatchesItsFormatVersion(t *testing.T) {
 
 func BenchmarkRecordWriteAndSync(b *testing.B) {
 	disk := DiskState{1, 1, 1, Position{1, 1}}
-	state := Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk)
+	state := Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk, Position{})
 	state.Trust()
 	for b.Loop() {
 		disk.Last.Index++

@@ -11,7 +11,7 @@ import (
 
 // startTrustedReplica returns a replica with the log of disk, of which *last is the current end.
 func startTrustedReplica(disk DiskState, last *Position) *State {
-	s := Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk)
+	s := Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk, Position{})
 	s.Attach(Replica{
 		ID: 1, GetCommitted: func() Position { return Position{} }, Send: func(*wire.RaftMessage) {},
 		LacksEntry: func(position Position) bool { return position.Term != last.Term },
@@ -21,7 +21,7 @@ func startTrustedReplica(disk DiskState, last *Position) *State {
 }
 
 func (s *State) resumesOn(term uint64, last Position) bool {
-	return Start(s.random, s.slot, DiskState{ReplicaID: 1, Term: term, Last: last}).trust == resumed
+	return Start(s.random, s.slot, DiskState{ReplicaID: 1, Term: term, Last: last}, Position{}).trust == resumed
 }
 
 // The leader of term 6 replaces entry 10 of term 5 with one of term 4.
@@ -63,7 +63,7 @@ func TestHeartbeatKeepsAMarkerValidOnlyForACommittedFenceOfAnotherNode(t *testin
 func TestUnsyncedEntryOfANewEpochKeepsNoMarkerValid(t *testing.T) {
 	last, forcedTerm := Position{5, 10}, uint64(1<<epochShift)
 	s := startTrustedReplica(DiskState{ReplicaID: 1, Term: forcedTerm, Last: last}, &last)
-	s.RaiseFence(Fence{Position{Term: forcedTerm}, 1})
+	s.RaiseFence(Fence{Position: Position{Term: forcedTerm}, Epoch: 1})
 	s.Trust()
 	s.RecordWrite(Position{forcedTerm, 11})
 	require.False(t, s.resumesOn(forcedTerm, last))

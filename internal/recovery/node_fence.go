@@ -10,7 +10,7 @@ import (
 // A node that has moved may leave a running process behind, whose replica is trusted. Each fence therefore names the
 // nodes that it was raised for, and ends the trust of any replica on them that has not reached it. Appends are withheld
 // until the fence is raised, so such a replica learns of the fence before it can reach it. The trusted replicas of
-// other nodes may lag. It is always safe to apply a fence to all nodes, as a replica does with the one that it has stored.
+// other nodes may lag. It is always safe to apply a fence to all nodes, as a replica does if only its marker has the fence.
 
 // allNodes is the node ID of a fence that applies to every node.
 const allNodes = 0
@@ -41,32 +41,37 @@ func (s *State) knowsReplicaFence(message *wire.RaftMessage, id uint64) bool {
 	return !getNodeFence(message.NodeFences, getFence(message), keyspace.GetNodeID(id)).IsBefore(s.getReplicaFence(id))
 }
 
-func (s *State) mergeNodeFences(message *wire.RaftMessage) {
-	if len(message.NodeFences) == 0 {
-		s.raiseNodeFence(allNodes, getFence(message))
+// raiseForNode returns f with at least position for the node nodeID, and for all markers.
+func (f Fence) raiseForNode(nodeID uint32, position Position) Fence {
+	if !getNodeFence(f.NodeFences, f.Position, nodeID).IsBefore(position) {
+		return f
 	}
-	for _, fence := range message.NodeFences {
-		s.raiseNodeFence(fence.NodeId, getPosition(fence))
-	}
-}
-
-// raiseNodeFence raises the fence for the node nodeID, and that for all markers.
-func (s *State) raiseNodeFence(nodeID uint32, fence Position) {
-	if !getNodeFence(s.nodeFences, s.record.fence, nodeID).IsBefore(fence) {
-		return
-	}
-	previous, fences := s.getReplicaFence(s.replica.ID), slices.Clone(s.nodeFences)
+	fences := slices.Clone(f.NodeFences)
 	if fences == nil {
-		fences = []*wire.NodeFence{{NodeId: allNodes, Term: s.record.fence.Term, Index: s.record.fence.Index}}
+		fences = []*wire.NodeFence{{NodeId: allNodes, Term: f.Term, Index: f.Index}}
 	}
 	fences = slices.DeleteFunc(fences, func(other *wire.NodeFence) bool {
-		return (nodeID == allNodes || nodeID == other.NodeId) && !fence.IsBefore(getPosition(other))
+		return (nodeID == allNodes || nodeID == other.NodeId) && !position.IsBefore(getPosition(other))
 	})
-	if s.nodeFences = nil; len(fences) > 0 {
-		fences = append(fences, &wire.NodeFence{NodeId: nodeID, Term: fence.Term, Index: fence.Index})
-		s.nodeFences = fences
+	if f.NodeFences = nil; len(fences) > 0 {
+		fences = append(fences, &wire.NodeFence{NodeId: nodeID, Term: position.Term, Index: position.Index})
+		f.NodeFences = fences
 	}
-	s.raiseFence(fence)
+	if f.IsBefore(position) {
+		f.Position = position
+	}
+	return f
+}
+
+func (s *State) raiseNodeFence(nodeID uint32, position Position) {
+	s.setNodeFences(s.GetFence().raiseForNode(nodeID, position))
+}
+
+// setNodeFences adopts the positions of raised, none of which may be lower than the current one.
+func (s *State) setNodeFences(raised Fence) {
+	previous := s.getReplicaFence(s.replica.ID)
+	s.nodeFences = raised.NodeFences
+	s.raiseFence(raised.Position)
 	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.reached.IsBefore(required) {
 		s.rejoin = rejoin{leaderMessage: s.rejoin.leaderMessage} // Another process may have been accepted after this one.
 		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)

@@ -15,7 +15,7 @@ type State struct {
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
 	epoch uint64 // See Fence.
-	// nodeFences is immutable. It is nil if record.fence applies to all nodes, and otherwise that is its maximum.
+	// nodeFences is Fence.NodeFences for record.fence.
 	nodeFences []*wire.NodeFence
 
 	minForcedEpoch uint64 // Not 0 from Force to EndForce.
@@ -36,7 +36,8 @@ type State struct {
 }
 
 // Start returns the state of a replica that has loaded disk: resumed if slot matches it, and otherwise recovering.
-func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
+// storedFence is the position of the fence on disk, which the caller must pass to RaiseFence after Attach.
+func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState, storedFence Position) *State {
 	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot}
 	s.runID = s.drawID()
 	previous := slot.load()
@@ -45,7 +46,10 @@ func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState) *State {
 		reached = disk.Last // The disk may also lack the epoch that supersedes it.
 	}
 	if previous.matches(disk) && !reached.IsBefore(previous.fence) {
-		s.trust, s.record.fence, s.reached = wire.ReplicaTrust_TRUST_RESUMED, previous.fence, reached
+		s.trust, s.reached = wire.ReplicaTrust_TRUST_RESUMED, reached
+		if storedFence.IsBefore(previous.fence) {
+			s.record.fence = previous.fence // A marker names no node, so this applies to all.
+		}
 	}
 	return s
 }
@@ -123,10 +127,7 @@ func (s *State) Stamp(message *wire.RaftMessage) {
 }
 
 // MergeFence must precede the handling of each incoming message.
-func (s *State) MergeFence(message *wire.RaftMessage) {
-	s.mergeNodeFences(message)
-	s.RaiseFence(Fence{getFence(message), message.Epoch})
-}
+func (s *State) MergeFence(message *wire.RaftMessage) { s.RaiseFence(DecodeFence(message)) }
 
 func getFence(message *wire.RaftMessage) Position {
 	return Position{message.FenceTerm, message.FenceIndex}

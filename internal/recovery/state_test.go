@@ -25,7 +25,7 @@ type testReplica struct {
 
 func startTestReplica() *testReplica {
 	disk := DiskState{ReplicaID: 1, Term: 1, Last: Position{1, 10}}
-	r := &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk)}
+	r := &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk, Position{})}
 	r.Attach(Replica{
 		ID:            1,
 		GetCommitted:  func() Position { return disk.Last },
