@@ -35,6 +35,7 @@ type leadership struct {
 	ageTicks       int
 	changeIndex    uint64 // The index of the last proposed configuration change.
 	lastTickCommit uint64 // The commit index at the previous tick.
+	readyCount     uint64
 	snapshotCount  uint64
 
 	nextReadCallbacks []func() // They wait for a round that has not started.
@@ -56,7 +57,8 @@ type peer struct {
 	readyTicks      int
 	isTrusted       bool
 	hasApplyBacklog bool
-	firstSentIndex  uint64 // Of the latest append that had entries.
+	// The first entry, and the leadership's readyCount, of the latest append that had entries.
+	firstSentIndex, lastSentReady uint64
 
 	lagTracker lagTracker
 	recovery   recovery.Peer

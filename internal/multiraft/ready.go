@@ -49,6 +49,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	if r.leadership != nil {
 		r.leadership.isProbeDue = false
+		r.leadership.readyCount++
 		r.raisePendingFences()
 		r.completeReadRounds(ready.ReadStates)
 	}
@@ -133,10 +134,12 @@ func (r *replica) emptyRepeatedProbe(message *raftpb.Message) {
 	}
 	if p := r.leadership.getPeer(message.GetTo()); p != nil {
 		firstIndex := message.Entries[0].GetIndex()
-		if firstIndex == p.firstSentIndex && r.getProgress(p.id).State == tracker.StateProbe {
+		// A later message of the same batch may have ended the state in which Raft made this one.
+		if firstIndex == p.firstSentIndex && (p.lastSentReady == r.leadership.readyCount || r.getProgress(p.id).State == tracker.StateProbe) {
 			message.Entries = nil
+		} else {
+			p.firstSentIndex, p.lastSentReady = firstIndex, r.leadership.readyCount
 		}
-		p.firstSentIndex = firstIndex
 	}
 }
 

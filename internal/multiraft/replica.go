@@ -167,8 +167,18 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		r.acceptTransfer(message)
 	default:
-		r.step(decodeMessage(message))
+		r.stepAppend(decodeMessage(message))
 	}
+}
+
+// stepAppend skips the committed entries of message. Raft would ignore the others too, and so reject every later append
+// in flight. A heartbeat that overtakes message can raise the commit index.
+func (r *replica) stepAppend(message *raftpb.Message) {
+	if index, commit := message.GetIndex(), r.store.commit; index < commit && commit < index+uint64(len(message.Entries)) {
+		last := message.Entries[commit-index-1]
+		message.Index, message.LogTerm, message.Entries = last.Index, last.Term, message.Entries[commit-index:]
+	}
+	r.step(message)
 }
 
 // stepHeartbeat accepts the commit index of heartbeat only if the log is a prefix of the leader's.
