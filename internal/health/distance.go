@@ -26,6 +26,9 @@ func (w *distanceWindow) recordTick(peers []*peer) {
 // summarize orders the medians of the whole window and of its end. When all round trips change together, each
 // node's peak thus rises before, and falls after, the sustained value of any other.
 func (w distanceWindow) summarize() summary {
+	if len(w) < windowLength {
+		return summary{peak: saturatedPeak} // The median of a restarted node's first samples may be far too low for a reference.
+	}
 	recent := computeLowerMedian(slices.Clone(w[max(0, len(w)-windowLength):]))
 	if len(w) <= distanceLength/2 {
 		return summary{peak: recent}

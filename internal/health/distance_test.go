@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,5 +24,12 @@ func TestDistantNodeDeclinesLeadershipsWithHysteresis(t *testing.T) {
 		nodes[1].sendDelay = step.sendDelay
 		scheduler.Advance(time.Minute)
 		require.Equal(t, []wire.HealthCondition{normal, step.expected, normal}, listConditions(nodes[0]), "send delay %v", step.sendDelay)
+	}
+}
+
+func TestFirstRoundTripsOfRestartedPeersAreNoReference(t *testing.T) {
+	for length := range windowLength {
+		window := slices.Repeat(distanceWindow{time.Microsecond}, length)
+		require.False(t, distance.isExcessive(10*time.Millisecond, window.summarize().peak), "after %d ticks", length)
 	}
 }
