@@ -18,6 +18,8 @@ const (
 	overloadLayoutRate = 400_000
 	// baselineFraction of the peak is offered before and after the overload.
 	baselineFraction = 0.25
+	// A goodput below collapseFraction of the peak is a collapse, and not a matter of speed.
+	collapseFraction = 0.1
 	recoveryWindow   = 250 * time.Millisecond
 	targetP99        = 25.0 // In milliseconds.
 )
@@ -47,7 +49,25 @@ func runOverload(r *run) error {
 	r.addFigure("goodput_percent_of_peak", 100*goodput/peak)
 	r.addFigure("baseline_p99_ms", baselineP99)
 	r.addFigure("p99_recovery_ms", convertToMilliseconds(measureRecovery(after, max(2*baselineP99, targetP99))))
-	return r.checkPeakMemory(overloadMemoryLimitMiB)
+	return errors.Join(checkGoodput(overloadPhase, goodput, collapseFraction*peak, after), r.checkPeakMemory(overloadMemoryLimitMiB))
+}
+
+// checkGoodput requires that the overload, which had goodput, starved no client and did not push the cluster below
+// minGoodput, and that no transaction failed in the second half of the phase after it.
+func checkGoodput(overload loadPhase, goodput, minGoodput float64, after *workload) error {
+	if goodput < minGoodput {
+		return fmt.Errorf("the overload had a goodput of %.0f txn/s, expected at least %.0f", goodput, minGoodput)
+	}
+	for index, w := range overload {
+		if w.stop().computeGoodput(w.startedAt, w.stoppedAt) == 0 {
+			return fmt.Errorf("client %d committed no transaction during the overload", index+1)
+		}
+	}
+	recovered := after.samples.selectScheduled((after.startedAt+after.stoppedAt)/2, after.stoppedAt)
+	if failedCount := recovered.countFailed(); failedCount > 0 {
+		return fmt.Errorf("%d of the last %d transactions after the overload failed, expected none", failedCount, len(recovered))
+	}
+	return nil
 }
 
 // openSessions returns ClientCount sessions, each with its own client.
