@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -129,7 +130,16 @@ func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
 			}
 			require.InEpsilon(t, modelCapacity, total, 0.02)
 			require.InEpsilon(t, slices.Min(completed), slices.Max(completed), 0.3)
-			require.LessOrEqual(t, inFlightCount, max(modelCapacity/20, senderCount*minLimit), "the leader's queue exceeds 50 ms")
+			var violation error
+			if inFlightCount >= modelCapacity/20 {
+				violation = fmt.Errorf("the leader's queue is %d ms, expected less than 50 ms", inFlightCount*1000/modelCapacity)
+			}
+			if senderCount == 200 {
+				require.LessOrEqual(t, inFlightCount, senderCount*minLimit)
+				knownbug.Expect(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
 			require.Positive(t, senders[0].refused)
 			require.Zero(t, m.refusalCount)
 			require.False(t, senders[0].window.TryRefuse(0))
