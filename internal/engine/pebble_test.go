@@ -113,6 +113,13 @@ func TestOpenReportsDamage(t *testing.T) {
 }
 
 func TestOpenDoesNotMistakeRefusalForDamage(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EMFILE, syscall.EACCES} {
+		t.Run(cause.Error(), func(t *testing.T) { failEachOperationOfOpen(t, cause) })
+	}
+}
+
+// failEachOperationOfOpen requires that no operation that fails with cause results in ErrCorrupt.
+func failEachOperationOfOpen(t *testing.T, cause error) {
 	// Each iteration fails one later operation, until Open needs no more.
 	for failingIndex, isInjected := int64(1), true; isInjected; failingIndex++ {
 		disk := vfs.NewMem()
@@ -123,7 +130,7 @@ func TestOpenDoesNotMistakeRefusalForDamage(t *testing.T) {
 		config := PebbleConfig{Directory: "engine", MustExist: true}
 		config.fileSystem = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
-				return syscall.EMFILE
+				return cause
 			}
 			return nil
 		}))

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/backup"
 )
 
 // These tenants read data that is on the disk.
@@ -127,10 +128,26 @@ func repeatBackup(ctx context.Context, r *run) error {
 	for path := filepath.Join(r.directory, "backup.pkv"); ctx.Err() == nil; {
 		start := readClock()
 		_, err := runCommand(r.ctx, r.nodeExecutable, "backup", path, "--endpoints", strings.Join(r.Endpoints, ","))
-		if err := cmp.Or(err, os.Remove(path)); err != nil {
+		if err != nil {
 			return err
 		}
 		r.raiseDuration("backup_ms", start)
+		if err := cmp.Or(r.checkColdBackup(path), os.Remove(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkColdBackup requires that the backup at path is intact, and has at least as many keys as the cold tenant.
+func (r *run) checkColdBackup(path string) error {
+	file, err := backup.Open(r.ctx, path, func(int) {})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if int(file.KeyCount) < r.cold.keyCount {
+		return fmt.Errorf("the backup has %d keys, expected at least %d", file.KeyCount, r.cold.keyCount)
 	}
 	return nil
 }
