@@ -9,10 +9,13 @@ var errSimulatedDamage = errors.New("simulated checksum mismatch")
 
 // Corrupt makes the entries of the space id from start onward unreadable, until the space is dropped.
 // As on disk, the damage is unknown until a read or Scrub finds it, and again after a crash.
-func (m *Memory) Corrupt(id SpaceID, start []byte) {
+func (m *Memory) Corrupt(id SpaceID, start []byte) { m.CorruptRange(id, start, nil) }
+
+// CorruptRange is Corrupt for the entries in [start, end). A nil end means no upper bound.
+func (m *Memory) CorruptRange(id SpaceID, start, end []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.corruptions[id] = corruption{engine: m, id: id, start: start}
+	m.corruptions[id] = corruption{engine: m, id: id, start: start, end: end}
 }
 
 // EndCorruption makes the space id readable again, as after a transient I/O error.
@@ -37,11 +40,12 @@ type corruption struct {
 	engine *Memory
 	id     SpaceID
 	start  []byte
+	end    []byte
 }
 
 // checkRead returns only if the entry with key is readable.
 func (c corruption) checkRead(key []byte) {
-	if c.engine != nil && bytes.Compare(key, c.start) >= 0 && !isMirrored(c.id, key) {
+	if c.engine != nil && bytes.Compare(key, c.start) >= 0 && (c.end == nil || bytes.Compare(key, c.end) < 0) && !isMirrored(c.id, key) {
 		damage := &DamageError{Space: c.id, Cause: errSimulatedDamage}
 		c.engine.addDamage(damage)
 		panic(damage)
@@ -52,7 +56,7 @@ func (c corruption) checkRead(key []byte) {
 func (m *Memory) withCorruptionsOf(original *Memory) *Memory {
 	m.corruptions = map[SpaceID]corruption{}
 	for id, copied := range original.corruptions {
-		m.Corrupt(id, copied.start)
+		m.CorruptRange(id, copied.start, copied.end)
 	}
 	return m
 }
