@@ -57,6 +57,8 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 		l.waiterCount++ // Unlike other waiters, it is never refused.
 		txn.waiters = append(txn.waiters, r)
 		l.requestProposalFor(r)
+	case command.Commit != nil && l.needsLockCheck(txn):
+		l.checkLocks(r, txn)
 	case command.Finalize != nil:
 		txn.isDeciding = true
 		l.releaseEarly(r, command, txn)
@@ -109,7 +111,11 @@ func (l *leader) completeDecision(r request, command *wire.ShardCommand, record 
 }
 
 func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Error) {
-	if err.GetCode() == wire.ErrorCode_INVARIANT_VIOLATION {
+	switch finalize := r.Request.GetFinalize(); {
+	case err.GetCode() != wire.ErrorCode_INVARIANT_VIOLATION:
+	case finalize != nil && finalize.StartTs < l.getRecoveryFence():
+		l.config.Logger.Warn("a forced election has left a transaction partly applied", "shard", l.config.Group, "error", err.Message)
+	default:
 		l.counters.InvariantViolations++
 		l.config.Logger.Error("invariant violation", "shard", l.config.Group, "error", err.Message)
 	}

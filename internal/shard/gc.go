@@ -24,6 +24,8 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
 	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
 	current.RestoreFence = max(current.RestoreFence, watermarks.GetRestoreFence())
+	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
+	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())
 	s.store.DropOutcomes(current.Horizon, current.OutcomeHorizon)
 }

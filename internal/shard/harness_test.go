@@ -101,9 +101,14 @@ func (h *harness) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done f
 }
 
 func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
-	if abort := request.GetAbort(); abort != nil {
-		h.output = append(h.output, fmt.Sprintf("to primary: abort %d", abort.StartTs))
-	} else {
+	switch body := request.Body.(type) {
+	case *wire.Request_Abort:
+		h.output = append(h.output, fmt.Sprintf("to primary: abort %d", body.Abort.StartTs))
+	case *wire.Request_Fence:
+		h.output = append(h.output, fmt.Sprintf("to other shard: recovery fence %d", body.Fence.Ts))
+	case *wire.Request_InspectLock:
+		h.output = append(h.output, fmt.Sprintf("to secondary: inspect %d", body.InspectLock.StartTs))
+	default:
 		h.output = append(h.output, fmt.Sprintf("to primary: status %d", request.GetGetStatus().StartTs))
 	}
 	h.primaryCalls = append(h.primaryCalls, done)
@@ -169,7 +174,7 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "oracle-replies":
 		h.oracleCalls[0](arguments.getNumber("ts"), nil)
 		h.oracleCalls = h.oracleCalls[1:]
-	case "primary-replies":
+	case "primary-replies", "shard-replies":
 		h.primaryCalls[0](h.buildPrimaryResponse(arguments))
 		h.primaryCalls = h.primaryCalls[1:]
 	case "watermarks":
@@ -178,6 +183,8 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		})
 	case "stored": // Reads the store directly, which requests below the safe point cannot.
 		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)
+	case "violations":
+		return fmt.Sprint(h.leader.counters.InvariantViolations)
 	case "report":
 		report := h.leader.Report()
 		return fmt.Sprintf("floor=%d locks=%d commands=%d", report.RecordFloor, report.LockCount, report.AppliedCommands)
@@ -205,6 +212,9 @@ func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response
 	status := &wire.TxnStatus{State: arguments.getOutcome(), CommitTs: arguments.getNumber("at")}
 	if arguments.data.HasArg("pending") {
 		status.State = wire.TxnState_PREPARED
+	}
+	if arguments.data.HasArg("no-record") {
+		status.State = wire.TxnState_NONE
 	}
 	if !arguments.data.HasArg("not-participant") {
 		status.Participants = []uint32{1, 2}
@@ -307,7 +317,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "inspect":
 		request.Body = &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: startTS, Primary: primary}}
 	case "fence":
-		request.Body = &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: commitTS}}
+		request.Body = &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: commitTS, IsRecovery: a.data.HasArg("recovery")}}
 	case "heartbeat":
 		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":

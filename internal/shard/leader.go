@@ -33,6 +33,7 @@ type leader struct {
 	responses    responseBuffer
 	lease        lease
 	oracle       oracleSync
+	announcement announcement
 	intents      intentTable
 	turns        turnTable
 	openTurns    openTurnTable
@@ -64,6 +65,7 @@ func (s *Shard) StartLeading() {
 	// commit that this leader takes part in.
 	l.lease.limit = s.leaseEnd
 	l.oracle.mayLackLeases = recovery.GetEpoch(s.config.Replica.GetTerm().Term) != 0
+	l.prepareAnnouncement()
 	l.syncOracle(s.leaseEnd)
 }
 

@@ -47,6 +47,9 @@ type leaderTxnState struct {
 	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
+	// checkedFence is the recovery fence at the start of the last successful checkLocks.
+	checkedFence    keyspace.Timestamp
+	isCheckingLocks bool
 	// release is the outcome, once known. Invariant: its Finalize is queued or proposed, so it
 	// precedes in the log every command that is proposed later.
 	release *wire.FinalizeRequest

@@ -145,6 +145,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	}
 	if !l.lease.isFenced {
 		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
+		l.startAnnouncement(oracleTS)
 		l.wake(&l.lease.waiters)
 	}
 	checked = slices.DeleteFunc(checked, func(r request) bool {

@@ -6,9 +6,13 @@ import (
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
-// handleFence replies once the fence is applied. Every prewrite that it does not refuse is then applied too.
+// handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.
 func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
-	l.propose(&wire.ShardCommand{Watermarks: &wire.Watermarks{RestoreFence: fence.Ts}}, r)
+	watermarks := &wire.Watermarks{RestoreFence: fence.Ts}
+	if fence.IsRecovery {
+		watermarks = &wire.Watermarks{RecoveryFence: fence.Ts}
+	}
+	l.propose(&wire.ShardCommand{Watermarks: watermarks}, r)
 }
 
 // decidePrewrite is txnstate.DecidePrewrite, but creates no record below the restore fence.
