@@ -108,3 +108,23 @@ func TestLargestTransactionsStayNearTheMemoryLimit(t *testing.T) {
 	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*2))
 	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
+
+// The log holds the work of a node with more memory, and a restart applies it at once.
+func TestRestartWithALowerLimitStaysNearIt(t *testing.T) {
+	slowtest.Require(t)
+	config := localcluster.Config{Executable: binaryPath, DataDirectory: t.TempDir(), ShardCount: 16, ServerArguments: []string{"--memory-limit=2GiB"}}
+	printLogsOnFailure(t, config.DataDirectory)
+	cluster, err := localcluster.Start(newContext(t), config)
+	require.NoError(t, err)
+	t.Cleanup(cluster.KillAll)
+	putLargeValues(t, openClient(t, cluster.Endpoints()), 16, 100, 4)
+	cluster.KillAll()
+	require.NoError(t, cluster.Stop())
+
+	config.ServerArguments = []string{fmt.Sprintf("--memory-limit=%dMiB", server.MinMemoryLimit>>20)}
+	restarted, err := localcluster.Start(newContext(t), config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, restarted.Stop()) })
+	putLargeValues(t, openClient(t, restarted.Endpoints()), 1, 1, 9)
+	knownbug.ExpectRace(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
+}
