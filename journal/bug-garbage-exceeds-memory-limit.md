@@ -12,8 +12,9 @@ At 128 MiB, a bulk load still reached 141 MiB, and one writer of 9 MiB transacti
 used the old minimum; they use the new one, the latter with twice the keys.
 
 **Still open.** Nothing reserves the copies of a transaction in Raft's messages, the log, a checkpoint's batch and Pebble's blocks. At 256 MiB, concurrent transactions of 9 MiB
-peaked at 244 to 331 MiB, and scans of 1 MiB values at up to 296 MiB. The tests below mark that as an expected failure.
+peaked at 244 to 337 MiB, and scans of 1 MiB values at up to 296 MiB. A restart at 256 MiB after a crash at 2 GiB peaked at up to 459 MiB while it applied its log;
+a profile showed locks, their copies in checkpoints, and batches. Making each checkpoint wait for a collection lowered neither peak, and was dropped. The tests below mark both as expected failures.
 
 **Cost.** Below 512 MiB the Go heap is up to 32 MiB smaller. Under those loads, collections were about three times as frequent.
 
-**Tests.** `TestWaitForCollectionRemovesTheGarbageAboveTheLimit`, `TestLargestTransactionsStayNearTheMemoryLimit`, `TestScansOfLargeValuesStayNearTheMemoryLimit`.
+**Tests.** `TestWaitForCollectionRemovesTheGarbageAboveTheLimit`, `TestLargestTransactionsStayNearTheMemoryLimit`, `TestScansOfLargeValuesStayNearTheMemoryLimit`, `TestRestartWithALowerLimitStaysNearIt`.
