@@ -785,9 +785,11 @@ func (x *Watermarks) GetAnnouncedEpoch() uint64 {
 }
 
 type GetClusterMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response is empty unless the map has more nodes than this, removed ones included.
+	KnownNodeCount uint32 `protobuf:"varint,1,opt,name=known_node_count,json=knownNodeCount,proto3" json:"known_node_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetClusterMapRequest) Reset() {
@@ -818,6 +820,13 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
 	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
+	if x != nil {
+		return x.KnownNodeCount
+	}
+	return 0
 }
 
 type ClusterMap struct {
@@ -3605,8 +3614,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x12#\n" +
 	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\x12%\n" +
 	"\x0erecovery_fence\x18\x05 \x01(\x04R\rrecoveryFence\x12'\n" +
-	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\"\x16\n" +
-	"\x14GetClusterMapRequest\"\x88\x02\n" +
+	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\"@\n" +
+	"\x14GetClusterMapRequest\x12(\n" +
+	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\x88\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +

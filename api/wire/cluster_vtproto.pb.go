@@ -205,6 +205,7 @@ func (m *GetClusterMapRequest) CloneVT() *GetClusterMapRequest {
 		return (*GetClusterMapRequest)(nil)
 	}
 	r := new(GetClusterMapRequest)
+	r.KnownNodeCount = m.KnownNodeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1741,6 +1742,11 @@ func (m *GetClusterMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownNodeCount))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4501,6 +4507,9 @@ func (m *GetClusterMapRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.KnownNodeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownNodeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6725,6 +6734,25 @@ func (m *GetClusterMapRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetClusterMapRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownNodeCount", wireType)
+			}
+			m.KnownNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13984,6 +14012,25 @@ func (m *GetClusterMapRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetClusterMapRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownNodeCount", wireType)
+			}
+			m.KnownNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

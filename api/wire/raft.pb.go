@@ -1276,8 +1276,10 @@ type ReplicaStatus struct {
 	LaggingNodeIds []uint32 `protobuf:"varint,16,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// Set by a leader: the nodes of the learners whose copy has made no progress for 10 s.
 	StalledNodeIds []uint32 `protobuf:"varint,17,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a leader: the same for the voters.
+	StalledVoterNodeIds []uint32 `protobuf:"varint,18,rep,packed,name=stalled_voter_node_ids,json=stalledVoterNodeIds,proto3" json:"stalled_voter_node_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1450,6 +1452,13 @@ func (x *ReplicaStatus) GetStalledNodeIds() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetStalledVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.StalledVoterNodeIds
+	}
+	return nil
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -1558,7 +1567,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x128\n" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
-	"nodeFences\"\xa9\x05\n" +
+	"nodeFences\"\xde\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1586,7 +1595,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12(\n" +
 	"\x10lagging_node_ids\x18\x10 \x03(\rR\x0elaggingNodeIds\x12(\n" +
-	"\x10stalled_node_ids\x18\x11 \x03(\rR\x0estalledNodeIds*?\n" +
+	"\x10stalled_node_ids\x18\x11 \x03(\rR\x0estalledNodeIds\x123\n" +
+	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIds*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
