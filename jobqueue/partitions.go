@@ -7,6 +7,10 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 // The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each
@@ -22,12 +26,30 @@ type partitionCache struct {
 	mutex sync.RWMutex
 	// counts holds the highest count seen per tenant. One that never commits only adds empty partitions.
 	counts map[string]int
-	// committedCounts lets a writer skip its read. Invariant: at most the committed count of the tenant.
-	committedCounts map[string]int
+	// committedCounts lets a writer skip its read.
+	committedCounts map[clusterTenant]committedCount
 	refreshAt       time.Time
 	// generation ends, and is replaced, when a count increases.
 	generation    context.Context
 	endGeneration context.CancelFunc
+}
+
+// clusterTenant names a stored count. A Queue can outlive a restore, or be used with several clusters.
+type clusterTenant struct {
+	cluster coordinator.ClusterTag // Zero if the Txn is no *primakv.Txn.
+	tenant  string
+}
+
+func locateCount(txn Txn, tenant string) clusterTenant {
+	if own, ok := txn.(*primakv.Txn); ok {
+		return clusterTenant{(*client.Txn)(own).GetClient().ClusterTag(), tenant}
+	}
+	return clusterTenant{tenant: tenant}
+}
+
+type committedCount struct {
+	count  int // Invariant: at most the stored one.
+	readAt time.Time
 }
 
 // countWriters holds, per key of a count, the highest start timestamp of a transaction in which any Queue has
@@ -52,7 +74,7 @@ func mayHaveWrittenCount(txn Txn, key []byte) bool {
 }
 
 func newPartitionCache() *partitionCache {
-	c := &partitionCache{counts: map[string]int{}, committedCounts: map[string]int{}}
+	c := &partitionCache{counts: map[string]int{}, committedCounts: map[clusterTenant]committedCount{}}
 	c.generation, c.endGeneration = context.WithCancel(context.Background())
 	return c
 }
@@ -80,16 +102,21 @@ func (c *partitionCache) raiseCount(tenant string, count int) {
 	}
 }
 
-func (c *partitionCache) getCommittedCount(tenant string) int {
+// getCommittedCount trusts a count of an unknown cluster for one partitionRefreshInterval.
+func (c *partitionCache) getCommittedCount(key clusterTenant) int {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.committedCounts[tenant]
+	committed := c.committedCounts[key]
+	if key == (clusterTenant{tenant: key.tenant}) && time.Since(committed.readAt) > partitionRefreshInterval {
+		return 0
+	}
+	return committed.count
 }
 
-func (c *partitionCache) raiseCommittedCount(tenant string, count int) {
+func (c *partitionCache) setCommittedCount(key clusterTenant, count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.committedCounts[tenant] = max(c.committedCounts[tenant], count)
+	c.committedCounts[key] = committedCount{count, time.Now()}
 }
 
 func (c *partitionCache) getRefreshTime() time.Time {
@@ -139,7 +166,7 @@ func (q *Queue) readPartitionCount(ctx context.Context, txn Txn, tenant string) 
 
 // recordPartitionCount raises the stored count of tenant to the configured one.
 func (q *Queue) recordPartitionCount(ctx context.Context, txn Txn, tenant string) error {
-	if count := q.PartitionCount(tenant); count > 1 && q.partitions.getCommittedCount(tenant) < count {
+	if count := q.PartitionCount(tenant); count > 1 && q.partitions.getCommittedCount(locateCount(txn, tenant)) < count {
 		return q.raiseStoredCount(ctx, txn, tenant, count)
 	}
 	return nil
@@ -156,7 +183,7 @@ func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, co
 		return txn.Put(key, binary.LittleEndian.AppendUint64(nil, uint64(count)))
 	}
 	if !mayHaveWrittenCount(txn, key) {
-		q.partitions.raiseCommittedCount(tenant, storedCount)
+		q.partitions.setCommittedCount(locateCount(txn, tenant), storedCount)
 	}
 	return nil
 }

@@ -6,10 +6,10 @@
 
 **Cause.** The gateway turned every timeout into `fired: false`, while the watch session retried its unreachable leader.
 
-**Fix.** At its timeout a wait asks each leader for a response, and fails with `unavailable` if one has not come within 5 s. The response must be to a request
-after the one that added the watch, since a leader examines a new range only at the end of its batch. It costs one or two round trips per timeout.
+**Fix.** At its timeout a wait asks each leader to confirm its watches, which the leader does once a quorum has acknowledged it. The wait fails with
+`unavailable` if a confirmation has not come within 5 s. It costs two round trips per timeout.
 
-**Wrong guess.** The first test expected `unavailable` right after the peers stopped. A node that leads the shard still confirms until it steps down, about an
-election timeout later. The next call misses nothing.
+**Failed attempt.** The first fix accepted any response, and put up with a deposed leader for an election timeout. An independent tester (a model) of the fixes
+showed that the window has no such bound: a node that was paused for 10 s confirmed as soon as it resumed, 7 to 9 s after the commit.
 
 **Test.** `TestWaitWithoutLeaderIsUnavailable`.

@@ -28,6 +28,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.SessionId = m.SessionId
 	r.Sequence = m.Sequence
 	r.Clock = m.Clock
+	r.IdToConfirm = m.IdToConfirm
 	if rhs := m.Added; rhs != nil {
 		tmpContainer := make([]*Watch, len(rhs))
 		for k, v := range rhs {
@@ -77,6 +78,7 @@ func (m *WatchResponse) CloneVT() *WatchResponse {
 		return (*WatchResponse)(nil)
 	}
 	r := new(WatchResponse)
+	r.ConfirmedId = m.ConfirmedId
 	if rhs := m.FiredIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -127,6 +129,11 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdToConfirm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdToConfirm))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.RemovedIds) > 0 {
 		var pksize2 int
@@ -272,6 +279,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RefusedIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RefusedIds {
@@ -343,6 +355,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IdToConfirm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdToConfirm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -392,6 +407,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ConfirmedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -583,6 +601,25 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedIds", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdToConfirm", wireType)
+			}
+			m.IdToConfirm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdToConfirm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -950,6 +987,25 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedIds", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedId", wireType)
+			}
+			m.ConfirmedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1158,6 +1214,25 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedIds", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdToConfirm", wireType)
+			}
+			m.IdToConfirm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdToConfirm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1524,6 +1599,25 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedIds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedId", wireType)
+			}
+			m.ConfirmedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -55,3 +55,26 @@ func TestWaitersFailWhenTheirClusterIsReplaced(t *testing.T) {
 		require.ErrorContains(t, err, "cluster ID mismatch")
 	}
 }
+
+func TestCommitInFlightIsUnknownWhenItsClusterIsReplaced(t *testing.T) {
+	t.Parallel()
+	address := reserveAddress(t)
+	source, application := startSingleNode(t, address, address), openClient(t, []string{address})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	txn, err := application.Begin(ctx, coordinator.Options{})
+	require.NoError(t, err)
+	require.NoError(t, txn.Put([]byte("key"), nil))
+	require.NoError(t, txn.Prepare(ctx))
+	// After a later timestamp, the commit needs no check by the oracle.
+	require.NoError(t, writeEntries(ctx, application, newEntries("later")))
+	require.NoError(t, source.Close())
+	result := make(chan error)
+	go func() { result <- txn.Commit(ctx) }()
+
+	startSingleNode(t, address, address)
+	err = <-result
+	require.NoError(t, ctx.Err(), "the call returns before its context ends")
+	require.ErrorIs(t, err, coordinator.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "cluster ID mismatch")
+}

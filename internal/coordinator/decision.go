@@ -102,7 +102,8 @@ func newInspectRequest(shard keyspace.GroupID, id TxnID) *wire.Request {
 	return &wire.Request{Group: shard, Body: &wire.Request_InspectLock{InspectLock: body}}
 }
 
-// callUntilAnswered repeats request after UNAVAILABLE and OVERLOADED, unless isCancelled reports true.
+// callUntilAnswered repeats request after UNAVAILABLE and OVERLOADED, unless isCancelled reports true or
+// another cluster has replaced this one.
 func (c *Coordinator) callUntilAnswered(request *wire.Request, isCancelled func() bool, done func(*wire.Response)) {
 	c.callWithBackoff(request, minResendDelay, isCancelled, done)
 }
@@ -113,6 +114,10 @@ func (c *Coordinator) callWithBackoff(request *wire.Request, maxDelay time.Durat
 		code := response.Error.GetCode()
 		if (code != wire.ErrorCode_UNAVAILABLE && code != wire.ErrorCode_OVERLOADED) || isCancelled() {
 			done(response)
+			return
+		}
+		if failure := c.router.CheckReplacement(); failure != nil {
+			done(&wire.Response{Error: failure})
 			return
 		}
 		c.runAfterRandomDelay(maxDelay, func() {

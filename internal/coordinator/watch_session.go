@@ -41,6 +41,8 @@ type remoteSession struct {
 	sentID       uint64   // The watches up to this ID have been sent.
 	removedIDs   []uint64 // Not sent yet.
 	pendingCount int      // The unanswered requests.
+	// isConfirmationSent means that a request has covered all of watchSession.unconfirmed.
+	isConfirmationSent bool
 }
 
 func (c *Coordinator) getWatchSession(shard keyspace.GroupID) *watchSession {
@@ -75,6 +77,7 @@ func (s *watchSession) addWatch(added *shardWatch) {
 
 func (s *watchSession) requestConfirmation(w *shardWatch) {
 	s.unconfirmed.Set(w.watch.Id, w)
+	s.remote.isConfirmationSent = false
 	s.deferSend()
 }
 
@@ -104,29 +107,29 @@ func (s *watchSession) deferSend() {
 	}
 }
 
-// send passes all changes to the leader, and keeps a poll pending while there is a watch. For a confirmation,
-// it sends a second poll, at which the leader answers the first.
+// send passes all changes to the leader, and keeps a poll pending while there is a watch.
 func (s *watchSession) send() {
 	for remote := &s.remote; !remote.isOpening; {
-		body, earlierID := &wire.WatchRequest{RemovedIds: remote.removedIDs}, remote.sentID
+		body := &wire.WatchRequest{RemovedIds: remote.removedIDs}
 		s.watches.Ascend(remote.sentID+1, func(id uint64, w *shardWatch) bool {
 			body.Added, remote.sentID = append(body.Added, &w.watch), id
 			return len(body.Added) < maxRequestKeyCount
 		})
-		switch hasChanges := len(body.Added)+len(body.RemovedIds) > 0; {
-		case !hasChanges && remote.pendingCount > min(s.unconfirmed.Len(), 1):
+		if lastID, _, exists := s.unconfirmed.Max(); exists && lastID <= remote.sentID && !remote.isConfirmationSent {
+			body.IdToConfirm, remote.isConfirmationSent = lastID, true
+		}
+		switch hasChanges := len(body.Added)+len(body.RemovedIds) > 0 || body.IdToConfirm != 0; {
+		case !hasChanges && remote.pendingCount > 0:
 			return
 		case !hasChanges && s.watches.Len() == 0:
 			*remote = remoteSession{} // The leader drops a session that does not poll.
 			return
 		}
-		s.poll(body, earlierID)
+		s.poll(body)
 	}
 }
 
-// poll sends body. Its response confirms the watches up to earlierID, which earlier requests have added. The
-// leader may answer the request that adds a watch before it has examined the range.
-func (s *watchSession) poll(body *wire.WatchRequest, earlierID uint64) {
+func (s *watchSession) poll(body *wire.WatchRequest) {
 	remote := &s.remote
 	if remote.id == 0 {
 		remote.id = s.loop.Rand().Uint64() | 1
@@ -142,7 +145,7 @@ func (s *watchSession) poll(body *wire.WatchRequest, earlierID uint64) {
 			if refusedIDs := response.GetWatch().GetRefusedIds(); len(refusedIDs) > 0 {
 				s.finishWatches(refusedIDs, fmt.Errorf("%w: shard %d has too many watches", ErrOverloaded, s.shard))
 			}
-			s.confirmWatches(earlierID)
+			s.confirmWatches(response.GetWatch().GetConfirmedId())
 			s.deferSend()
 		case response.Error.Code == wire.ErrorCode_NOT_LEADER || response.Error.Code == wire.ErrorCode_UNAVAILABLE:
 			s.reopen()

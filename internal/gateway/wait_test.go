@@ -1,10 +1,10 @@
 package gateway_test
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -19,11 +19,11 @@ func TestWaitWithoutLeaderIsUnavailable(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	node := api.NewGatewayClient(http.DefaultClient, "http://"+cluster.Endpoints()[0])
-	wait := func(timeoutMs uint32) (*api.WaitResponse, error) {
-		return node.Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "job/"}}, TimeoutMs: timeoutMs})
+	wait := func(prefix string, timeoutMs uint32) (*api.WaitResponse, error) {
+		return node.Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: prefix}}, TimeoutMs: timeoutMs})
 	}
 	for _, timeoutMs := range []uint32{1, 200} {
-		response, err := wait(timeoutMs)
+		response, err := wait("job/", timeoutMs)
 		require.NoError(t, err)
 		require.False(t, response.Fired)
 	}
@@ -32,8 +32,15 @@ func TestWaitWithoutLeaderIsUnavailable(t *testing.T) {
 		require.NoError(t, stopped.Close())
 	}
 	cluster.Servers = cluster.Servers[:1]
-	for deadline := time.Now().Add(30 * time.Second); err == nil && time.Now().Before(deadline); { // The node may lead for an election timeout.
-		_, err = wait(200)
+	// The node still leads the shards of some tags, but cannot confirm that.
+	results := make(chan error, 32)
+	for tag := range cap(results) {
+		go func() {
+			_, err := wait(fmt.Sprintf("{%d}", tag), 1)
+			results <- err
+		}()
 	}
-	requireCode(t, connect.CodeUnavailable, err)
+	for range cap(results) {
+		requireCode(t, connect.CodeUnavailable, <-results)
+	}
 }

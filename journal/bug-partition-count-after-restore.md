@@ -1,0 +1,11 @@
+# A `Queue` that outlived a restore stranded its jobs
+
+**Found by** an independent tester (a model) of the fixes to transactions and restores.
+
+**How it showed.** A producer kept its `Queue` across a restore of a backup that lacked its partition count. Workers with a lower count never claimed 16 of its 20 jobs.
+
+**Cause.** The cache of committed counts named no cluster, so the count was not stored again.
+
+**Fix.** It is kept per cluster. Another implementation of `jobqueue.Txn` does not reveal its cluster, so its entries expire after 9 s.
+
+**Test.** `TestQueueStoresItsPartitionCountInEachCluster`.
