@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,9 @@ func (e *DamageError) Error() string { return fmt.Sprintf("space %d is damaged: 
 
 func (e *DamageError) Unwrap() error { return e.Cause }
 
+// ErrMetadataLost matches the damage of a space that has no intact copy of its mirrored keys. Such a space can only be dropped.
+var ErrMetadataLost = fmt.Errorf("%w: a space has no intact copy of its metadata", ErrCorrupt)
+
 // CatchDamage runs work, and returns the *DamageError of the read that interrupted it, or nil.
 func CatchDamage(work func()) (err error) {
 	defer func() {
@@ -35,7 +39,7 @@ func CatchDamage(work func()) (err error) {
 	return nil
 }
 
-// damageSet holds the first error of each damaged space. It is safe for concurrent use.
+// damageSet holds the first error of each damaged space, unless ErrMetadataLost follows it. It is safe for concurrent use.
 type damageSet struct {
 	mutex  sync.Mutex
 	errors map[SpaceID]error
@@ -60,7 +64,7 @@ func (d *damageSet) addDamage(damage *DamageError) {
 	if d.errors == nil {
 		d.errors = map[SpaceID]error{}
 	}
-	if d.errors[damage.Space] == nil {
+	if d.errors[damage.Space] == nil || errors.Is(damage, ErrMetadataLost) {
 		d.errors[damage.Space] = damage
 	}
 }

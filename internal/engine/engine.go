@@ -3,8 +3,8 @@
 //
 // Operations return no errors. A read of a damaged table panics with a DamageError, which concerns one
 // space. The keys of NodeSpace, and those that start with byte 0, are stored twice and are readable after
-// opening. A node cannot continue after any other failure, so the engine reports it to the failure
-// handler that it was opened with, which does not return.
+// opening, unless GetDamage returns ErrMetadataLost. A node cannot continue after any other failure, so
+// the engine reports it to the failure handler that it was opened with, which does not return.
 package engine
 
 // SpaceID identifies a Space within one engine.
@@ -23,7 +23,7 @@ type Engine interface {
 	Space(id SpaceID) Space
 	// NewView returns the current content of the space id.
 	NewView(id SpaceID) View
-	// ListSpaces returns the non-empty spaces in ascending order.
+	// ListSpaces returns the non-empty or damaged spaces in ascending order.
 	ListSpaces() []SpaceID
 	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.
 	DropSpace(id SpaceID)

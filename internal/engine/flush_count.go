@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -63,15 +64,15 @@ func (p *Pebble) verifyManifest() error {
 	if err != nil {
 		return err
 	}
-	_, err = db.SSTables() // It fails if a table is missing.
+	p.missingTables, err = p.findMissingTables(db)
 	return errors.Join(err, p.verifyFlushCount(db), db.Close())
 }
 
 func (p *Pebble) verifyFlushCount(db *pebble.DB) error {
 	storedCount, err := getStoredFlushCount(db)
 	switch {
-	case pebble.IsCorruptionError(err):
-		return nil // A damaged table says nothing of the manifest.
+	case pebble.IsCorruptionError(err), errors.Is(err, fs.ErrNotExist):
+		return nil // A damaged or missing table says nothing of the manifest.
 	case err == nil && storedCount < p.flushCount:
 		return fmt.Errorf("%w: the manifest ends at flush %d of %d", ErrCorrupt, storedCount, p.flushCount)
 	}

@@ -60,3 +60,8 @@ func (m *Memory) withCorruptionsOf(original *Memory) *Memory {
 	}
 	return m
 }
+
+// LoseMetadata marks the space id as Pebble does at opening if neither copy of its mirrored keys is intact.
+func (m *Memory) LoseMetadata(id SpaceID) {
+	m.addDamage(&DamageError{Space: id, Cause: ErrMetadataLost})
+}

@@ -22,8 +22,7 @@ import (
 	"github.com/primakv/primakv/internal/durable"
 )
 
-// ErrCorrupt matches the errors that report damage to the whole engine, such as a damaged manifest or a
-// missing file.
+// ErrCorrupt matches the errors that report damage to the whole engine, such as a damaged or missing manifest.
 var ErrCorrupt = errors.New("storage engine is corrupt")
 
 const (
@@ -61,6 +60,8 @@ type Pebble struct {
 	config        PebbleConfig
 	db            *pebble.DB
 	readerOptions sstable.ReaderOptions
+	// missingTables holds the names of the tables that only the manifest had at opening. See pebble_missing.go.
+	missingTables []string
 	// pooledBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	pooledBatches chan *pebble.Batch
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
@@ -204,6 +205,9 @@ func (p *Pebble) ListSpaces() []SpaceID {
 	ids, err := p.listSpacesWithTables()
 	p.check(err)
 	return slices.DeleteFunc(ids, func(id SpaceID) (isEmpty bool) {
+		if p.GetDamage(id) != nil {
+			return false
+		}
 		iterator := p.Space(id).NewIterator(nil, nil)
 		defer iterator.Close()
 		return CatchDamage(func() { isEmpty = !iterator.First() }) == nil && isEmpty

@@ -159,9 +159,9 @@ func TestDamagedMetadataIsRewritten(t *testing.T) {
 	require.Equal(t, 1+3+2*2, redundantCount, "the flush count, NodeSpace and two states")
 }
 
-func TestOpenReportsDamageToBothCopies(t *testing.T) {
+func TestOpenReportsDamageToBothCopiesOfNodeSpace(t *testing.T) {
 	fixture := newDamageFixture(t)
-	key := encodeKey(1, []byte(fixtureKeys[0]))
+	key := encodeKey(NodeSpace, []byte(fixtureKeys[0]))
 	_, err := OpenPebble(fixture.damageCopy(t, flipBitAt(10), fixture.findTable(t, key), fixture.findTable(t, toOtherCopy(key))))
 	require.ErrorIs(t, err, ErrCorrupt)
 }

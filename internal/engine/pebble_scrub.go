@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -85,10 +84,10 @@ func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int)
 // readTable calls read unless table no longer exists. It bypasses the block cache, which could hide damage, and calls
 // beforeRead with the size of each read.
 func (p *Pebble) readTable(table pebble.SSTableInfo, beforeRead func(size int) error, read func(*sstable.Reader) error) error {
-	path := p.config.fileSystem.PathJoin(p.config.Directory, fmt.Sprint(table.BackingSSTNum, tableExtension))
+	path := p.config.fileSystem.PathJoin(p.config.Directory, getTableName(table.BackingSSTNum))
 	file, err := checkedFS{FS: p.config.fileSystem, engine: p}.Open(path, vfs.SequentialReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // A compaction has deleted it.
+		return p.checkTableIsObsolete(table)
 	}
 	if err != nil {
 		return err

@@ -91,7 +91,6 @@ func TestOpenReportsDamage(t *testing.T) {
 		pattern string
 		damage  func(*testing.T, string)
 	}{
-		"missing table":           {"*.sst", remove},
 		"missing manifest":        {"MANIFEST-*", remove},
 		"truncated manifest":      {"MANIFEST-*", truncate},
 		"damaged manifest record": {"MANIFEST-*", damageEnd},

@@ -1,10 +1,7 @@
 package multiraft
 
 import (
-	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/wal"
@@ -75,6 +72,8 @@ func (r *replica) advanceLogStart(end wal.Position) {
 	checkpointIndex := s.checkpoint.AppliedIndex
 	switch {
 	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, r.checkpointAge):
+	case r.needsRepair():
+		r.copyLogIfDue(end)
 	case s.commit == checkpointIndex && s.commit < s.lastIndex():
 		r.rewriteUncommittedEntries()
 	case r.mayCheckpoint():
@@ -85,24 +84,9 @@ func (r *replica) advanceLogStart(end wal.Position) {
 // rewriteUncommittedEntries copies the uncommitted entries to the end of the write-ahead log, so
 // that a group without a quorum does not make the log of the whole node grow without bound.
 func (r *replica) rewriteUncommittedEntries() {
-	if r.lastWrite.isPending() {
-		return
+	if !r.lastWrite.isPending() {
+		r.copyLogSuffix(r.store.commit+1, nil)
 	}
-	s := r.store
-	firstIndex, lastIndex, lastTerm := s.commit+1, s.lastIndex(), s.lastTerm()
-	var entries []*raftpb.Entry
-	for index := firstIndex; index <= lastIndex; index = firstIndex + uint64(len(entries)) {
-		entries = append(entries, mustSucceed(s.Entries(index, lastIndex+1, math.MaxUint64))...)
-	}
-	position := r.writeRecord(entries)
-	r.runWhenDurable(func() {
-		if s.termAt(lastIndex) != lastTerm {
-			return // Another leader has replaced the entries.
-		}
-		for index := max(firstIndex, s.baseIndex+1); index <= lastIndex; index++ {
-			s.locate(index).position = position
-		}
-	})
 }
 
 func (r *replica) startCheckpoint() {

@@ -40,6 +40,7 @@ type Host struct {
 	releaser      *logReleaser
 	health        *health.Monitor
 	replicaCount  atomic.Int64
+	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
 	outgoingSnapshots, incomingSnapshots snapshotSlots
@@ -53,7 +54,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	}
 	config = config.withDefaults()
 	topology := newTopology(clusterMap)
-	stores, lastSpace, err := loadStores(&config)
+	stores, lastSpace, err := loadStores(&config, topology)
 	if err == nil && !topology.isReplicated {
 		err = verifyOnlyCopy(config.Marker, stores)
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,11 @@ const stateKey = "\x00replica"
 // first Open, and may be repeated until then. It leaves existing replicas unchanged.
 func Bootstrap(storage engine.Engine, nodeID uint32, clusterMap *wire.ClusterMap) {
 	for group, placement := range clusterMap.GetGroups() {
-		space := storage.Space(engine.NodeSpace + 1 + engine.SpaceID(group))
+		id := engine.NodeSpace + 1 + engine.SpaceID(group)
+		if errors.Is(storage.GetDamage(id), engine.ErrMetadataLost) {
+			continue // Open drops the space.
+		}
+		space := storage.Space(id)
 		if _, exists := space.Get([]byte(stateKey), nil); exists || !slices.Contains(placement.GetNodeIds(), nodeID) {
 			continue
 		}
@@ -69,10 +74,10 @@ func checkFormatVersion(version uint32) error {
 }
 
 // loadStores returns the stored replicas in ascending order of group, and the highest space ID in
-// use. It drops the spaces that a crash left behind, unless it returns an error.
-func loadStores(config *Config) ([]*store, engine.SpaceID, error) {
+// use. It drops the spaces that a crash left behind and those that have lost their state, unless it returns an error.
+func loadStores(config *Config, topology *topology) ([]*store, engine.SpaceID, error) {
 	spaces := slices.DeleteFunc(config.Engine.ListSpaces(), func(space engine.SpaceID) bool { return space == engine.NodeSpace })
-	storesBySpace, err := loadCheckpoints(config, spaces)
+	storesBySpace, err := loadCheckpoints(config, topology, spaces)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -90,10 +95,18 @@ func loadStores(config *Config) ([]*store, engine.SpaceID, error) {
 }
 
 // loadCheckpoints returns a store for the highest complete space of each group.
-func loadCheckpoints(config *Config, spaces []engine.SpaceID) (map[engine.SpaceID]*store, error) {
+func loadCheckpoints(config *Config, topology *topology, spaces []engine.SpaceID) (map[engine.SpaceID]*store, error) {
 	storesBySpace := map[engine.SpaceID]*store{}
 	isLoaded := map[keyspace.GroupID]bool{}
 	for _, space := range slices.Backward(spaces) {
+		if damage := config.Engine.GetDamage(space); errors.Is(damage, engine.ErrMetadataLost) {
+			if !topology.hasPeersInAllGroups() {
+				return nil, damage
+			}
+			// To the replica's group, whichever it is, this is a lost disk.
+			config.Logger.Error("discarding a replica whose state is damaged; its peers rebuild it", "error", damage)
+			continue
+		}
 		state, err := ReadState(config.Engine.Space(space))
 		if err != nil {
 			return nil, fmt.Errorf("read replica state in space %d: %w", space, err)
@@ -150,6 +163,9 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	if record.Term > s.term || record.Term == s.term && s.vote == 0 {
 		s.term, s.vote = record.Term, record.Vote
 	}
+	if s.hasCopiedEntries(record) {
+		return hadGap
+	}
 	if len(record.Entries) == 0 && hadGap || record.FirstIndex > s.lastIndex()+1 {
 		return true
 	}
@@ -163,4 +179,9 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	}
 	s.commit = min(max(s.commit, record.Commit), s.lastIndex())
 	return false
+}
+
+// hasPeersInAllGroups reports whether each group should have replicas on several nodes.
+func (t *topology) hasPeersInAllGroups() bool {
+	return t.isReplicated && !slices.ContainsFunc(t.groups, func(group *wire.Placement) bool { return len(group.GetNodeIds()) < 2 })
 }

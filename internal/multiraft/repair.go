@@ -8,13 +8,14 @@ import (
 
 // A replica whose space has a damaged table closes its state machine, but stays a full member of its
 // group: it appends, votes, and applies configuration changes. It takes no checkpoint, and so keeps its
-// log. It may win an election, since its log may be the longest, and then passes the leadership on. A
+// entries. It may win an election, since its log may be the longest, and then passes the leadership on. A
 // snapshot from an intact leader replaces its checkpoint and nothing else. See journal/table-damage.md.
 
 // damage tracks a replica whose space is damaged.
 type damage struct {
 	cause       error // nil while the space is intact.
 	closedTicks int   // For which a closed state machine has waited to be reopened.
+	logCopy     logCopy
 }
 
 // needsRepair reports whether damage has closed the state machine.
@@ -52,7 +53,9 @@ func (r *replica) reopenIfClosed() {
 	isIdle := !r.isCheckpointing && !r.background.isRunning && !r.isInstallingSnapshot() && !r.lastWrite.isPending() && !r.raft.HasReady()
 	if r.damage.closedTicks >= r.worker.host.electionTicks && isIdle {
 		r.worker.removeReplica(r)
-		r.worker.addReplica(r.store, r.recovery).campaignAtStartup()
+		successor := r.worker.addReplica(r.store, r.recovery)
+		successor.damage.logCopy.nextTraffic = r.damage.logCopy.nextTraffic
+		successor.campaignAtStartup()
 	}
 }
 

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/primakv/primakv/internal/wal"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // measureRetainedLog returns the size of the records that a node has not released.
@@ -23,16 +24,52 @@ func (c *testCluster) checkServes() error {
 	return nil
 }
 
-func TestUnrepairableReplicaRetainsBoundedLog(t *testing.T) {
-	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
+// startUnrepairableGroup returns a cluster whose group 0 is damaged on all nodes, with about 200 entries above its checkpoints.
+func startUnrepairableGroup(t *testing.T, seed uint64) *testCluster {
+	c := startCluster(t, seed, smallTiming, 3, threeNodes, threeNodes)
 	c.write(0, 50)
-	c.corrupt(1, 0)
-	c.corrupt(2, 0)
+	c.filter = isNotSnapshot
+	c.damage(2)
 	c.damage(3)
+	c.write(0, 200)
+	c.damage(1)
+	return c
+}
+
+func TestUnrepairableReplicaRetainsBoundedLog(t *testing.T) {
+	c := startUnrepairableGroup(t, 1)
 	c.write(1, 3000)
-	var violation error
-	if size := c.measureRetainedLog(1); size > 10*int(smallTiming.LogRetentionBytes) {
-		violation = fmt.Errorf("node 1 retains %d bytes of log", size)
+	for _, id := range threeNodes {
+		require.Less(t, c.measureRetainedLog(id), 20*int(smallTiming.LogRetentionBytes))
 	}
-	knownbug.Expect(t, violation)
+
+	c.Advance(10 * time.Second)
+	end := c.getNode(2).log.End()
+	c.Advance(10 * time.Second)
+	require.Equal(t, end, c.getNode(2).log.End(), "an idle node copies no entries")
+}
+
+func TestCrashDuringLogCopyLosesNoEntry(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startUnrepairableGroup(t, seed)
+		for range 4 {
+			r := c.getReplica(2, 0)
+			for !r.damage.logCopy.isRunning {
+				c.write(1, 1)
+			}
+			c.Advance(c.drawDelay(200 * time.Millisecond))
+			durableIndex := r.store.commit
+			for r.store.isUnsynced(durableIndex) {
+				durableIndex--
+			}
+			c.crash(2)
+			c.start(2)
+			c.Advance(0)
+			require.Equal(t, r.store.termAt(durableIndex), c.getReplica(2, 0).store.termAt(durableIndex), "seed %d", seed)
+		}
+		c.getNode(2).engine.EndCorruption(c.getReplica(2, 0).store.space)
+		c.filter = nil
+		c.write(0, 1)
+		c.waitUntilConverged()
+	}
 }
