@@ -97,6 +97,8 @@ const (
 	// commit is 0 if the node has no data of the group, and term is 0 unless the replica may follow its leader.
 	// index and log_term name its last entry if it is a voter.
 	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
+	// A forced candidate asks a replica that is no voter for the committed entries after commit, or for a snapshot.
+	RaftMessageType_RAFT_CATCH_UP_REQUEST RaftMessageType = 16
 )
 
 // Enum value maps for RaftMessageType.
@@ -118,6 +120,7 @@ var (
 		13: "RAFT_SNAPSHOT_ACK",
 		14: "RAFT_PROBE",
 		15: "RAFT_PROBE_RESPONSE",
+		16: "RAFT_CATCH_UP_REQUEST",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -136,6 +139,7 @@ var (
 		"RAFT_SNAPSHOT_ACK":       13,
 		"RAFT_PROBE":              14,
 		"RAFT_PROBE_RESPONSE":     15,
+		"RAFT_CATCH_UP_REQUEST":   16,
 	}
 )
 
@@ -380,8 +384,10 @@ type RaftMessage struct {
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// In a RAFT_HEARTBEAT: the sender has committed its fence's position, so any later fence is higher.
 	IsFenceCommitted bool `protobuf:"varint,27,opt,name=is_fence_committed,json=isFenceCommitted,proto3" json:"is_fence_committed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
+	IsCatchUp     bool `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -627,6 +633,13 @@ func (x *RaftMessage) GetRecipientLag() FollowerLag {
 func (x *RaftMessage) GetIsFenceCommitted() bool {
 	if x != nil {
 		return x.IsFenceCommitted
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsCatchUp() bool {
+	if x != nil {
+		return x.IsCatchUp
 	}
 	return false
 }
@@ -1463,7 +1476,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xea\b\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x8a\t\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1502,7 +1515,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
-	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\"N\n" +
+	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12\x1e\n" +
+	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1600,7 +1614,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
-	"\rLAG_EXCESSIVE\x10\x02*\xf3\x02\n" +
+	"\rLAG_EXCESSIVE\x10\x02*\x8e\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1619,7 +1633,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x0e\n" +
 	"\n" +
 	"RAFT_PROBE\x10\x0e\x12\x17\n" +
-	"\x13RAFT_PROBE_RESPONSE\x10\x0f*]\n" +
+	"\x13RAFT_PROBE_RESPONSE\x10\x0f\x12\x19\n" +
+	"\x15RAFT_CATCH_UP_REQUEST\x10\x10*]\n" +
 	"\fReplicaTrust\x12\x13\n" +
 	"\x0fTRUST_CONFIRMED\x10\x00\x12\x11\n" +
 	"\rTRUST_RESUMED\x10\x01\x12\x14\n" +
