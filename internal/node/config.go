@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/metadata"
@@ -39,6 +40,8 @@ type Config struct {
 	// MarkOnlyCopy, unless it is nil, is told that no peer can rebuild the node's storage. It runs outside
 	// the loops before each write of such a node's identity.
 	MarkOnlyCopy func()
+	// CallOnNewConnection is that of transport.Pool. It is nil if Sender keeps no connections.
+	CallOnNewConnection func(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// CheckCertificate is that of health.Dependencies.
 	CheckCertificate func() error
 

@@ -53,7 +53,7 @@ func (n *Node) isFromNewProcess(report *wire.NodeReport) bool {
 
 // checkReportingProcess handles call again, unless another process of the same node answers at its address.
 func (n *Node) checkReportingProcess(call rpc.Call, report *wire.NodeReport) {
-	n.router.CallNode(report.Address, newProbe(""), processCheckTimeout, func(response *wire.Response) {
+	n.probeAddress(report.Address, func(response *wire.Response) {
 		found := response.GetAdmin().GetProbe()
 		if found.GetPhase() == wire.InitPhase_PHASE_INITIALIZED && found.ClusterId == n.ClusterID() && found.Address == report.Address && found.ProcessId != report.ProcessId {
 			n.duplicates.processIDs[report.NodeId] = found.ProcessId
@@ -63,6 +63,17 @@ func (n *Node) checkReportingProcess(call rpc.Call, report *wire.NodeReport) {
 		}
 		n.duplicates.processIDs[report.NodeId] = report.ProcessId
 		n.host.Load().HandleFrame(&wire.Frame{Requests: []*wire.Request{call.Request}}, call.Responder)
+	})
+}
+
+// probeAddress avoids the open connection to address, which may lead to a process from before the name has moved.
+func (n *Node) probeAddress(address string, done func(*wire.Response)) {
+	if n.config.CallOnNewConnection == nil {
+		n.router.CallNode(address, newProbe(""), processCheckTimeout, done)
+		return
+	}
+	n.config.CallOnNewConnection(address, newProbe(""), processCheckTimeout, func(response *wire.Response) {
+		n.loop.Post(func() { done(response) })
 	})
 }
 

@@ -176,6 +176,26 @@ func TestProcessThatItsAddressDoesNotLeadToStops(t *testing.T) {
 	}
 }
 
+// The cluster's connections still lead to the former process, and only a new one reaches the moved process.
+func TestFormerProcessStopsAlthoughItsConnectionsStayOpen(t *testing.T) {
+	for number := 1; number <= 3; number++ {
+		var c *cluster
+		c = startCluster(t, 3, 2, Config{
+			CallOnNewConnection: func(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+				require.Equal(t, getAddress(number), address)
+				c.client.CallNode("moved:7400", request, timeout, done)
+			},
+		})
+		c.scheduler.Advance(time.Second)
+		former := c.getNode(number)
+		moved := c.startSecondProcess(number, former)
+		c.processes["moved:7400"] = moved
+		c.waitUntil(100*time.Millisecond, func() bool { return former.failure != nil || moved.failure != nil })
+		require.NoError(t, moved.failure)
+		require.ErrorContains(t, former.failure, "another process runs as node")
+	}
+}
+
 // listIdleNodes returns the numbers of the nodes without a replica of the metadata group, whose maps lag.
 func (c *cluster) listIdleNodes() (numbers []int) {
 	for _, node := range c.getStatus().Nodes {
