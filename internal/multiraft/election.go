@@ -61,6 +61,7 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 			r.adoptCommit(vote)
 		}
 		r.step(decodeMessage(vote))
+		r.startCatchUpIfBehind(vote)
 	} else if isCandidate {
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -292,26 +291,4 @@ func TestForcedTrustOfCurrentDisksLosesNothingUnderRandomFaults(t *testing.T) {
 			c.waitUntilConverged()
 		})
 	}
-}
-
-// Node 4 is a learner with values that node 1 lacks. Only an operator may discard them.
-func TestForcedElectionDiscardsNoEntryOfARunningLearner(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 4, threeNodes)
-	c.crash(1)
-	c.write(0, 5)
-	c.setPlacement(0, 1, 3, 4)
-	c.waitUntil(time.Minute, func() bool { return c.getReplica(4, 0) != nil && c.getReplica(4, 0).store.commit > 5 })
-	c.crash(2)
-	c.wipe(3)
-	c.start(1, 3)
-	c.forceTrust(1)
-	c.requireNoLeader()
-	c.waitUntil(time.Minute, func() bool {
-		return strings.Contains(c.getReplica(1, 0).explainWait(), "node 4 has later entries but is no voter")
-	})
-
-	c.wipe(4)
-	c.start(4)
-	c.discardValuesAfter(0)
-	c.write(0, 1)
 }

@@ -73,6 +73,8 @@ func isWellFormed(message *wire.RaftMessage) bool {
 	switch message.Type {
 	case wire.RaftMessageType_RAFT_PROBE, wire.RaftMessageType_RAFT_PROBE_RESPONSE:
 		return true
+	case wire.RaftMessageType_RAFT_CATCH_UP_REQUEST:
+		return message.IsCatchUp
 	case wire.RaftMessageType_RAFT_REJOIN, wire.RaftMessageType_RAFT_REJOIN_RESPONSE:
 		return message.Term != 0 && message.RunId != 0
 	case wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:

@@ -145,6 +145,7 @@ func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	if campaign, ok := r.getCampaign(); ok {
 		r.stepVotes(r.recovery.ConfirmVotes(response, campaign))
 		r.tryForcedElection(response)
+		r.startCatchUpIfBehind(response)
 	}
 	if r.leadership != nil {
 		for _, p := range r.leadership.peers {

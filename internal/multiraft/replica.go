@@ -54,6 +54,8 @@ type replica struct {
 	recovery *recovery.State
 	damage   damage
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
+	// catchUpPeer is nil, or the forced candidate to which this replica has last sent a snapshot.
+	catchUpPeer *peer
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
 	isRemoved             bool   // It is closed, and needs a tombstone.
@@ -100,6 +102,9 @@ func (r *replica) close() {
 	r.isClosed = true
 	r.endLeadership()
 	r.abortIncomingSnapshot()
+	if r.catchUpPeer != nil {
+		r.endOutgoingSnapshot(r.catchUpPeer)
+	}
 	if r.machine != nil {
 		r.machine.Close()
 	}
@@ -110,6 +115,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickIncomingSnapshot()
+	r.tickCatchUp()
 	r.resumeApplying()
 	r.recordTickCommit()
 	r.releasePings()

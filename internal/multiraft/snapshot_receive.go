@@ -67,7 +67,7 @@ func (r *replica) acknowledgeChunk(message *wire.RaftMessage, result wire.Snapsh
 	if result == wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN {
 		ack.NextSequence, ack.TransferCount = r.incoming.nextSequence, uint32(r.worker.host.incomingSnapshots.usedCount.Load())
 	}
-	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term, Ack: ack})
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term, Ack: ack, IsCatchUp: message.IsCatchUp})
 }
 
 // acceptChunk handles a chunk or a probe of the current transfer.

@@ -13,7 +13,7 @@ import (
 // snapshotProbeTicks is how long a transfer waits for an acknowledgement before it asks for one.
 const snapshotProbeTicks = 3
 
-// outgoingSnapshot sends the leader's last checkpoint to one peer.
+// outgoingSnapshot sends the replica's last checkpoint to one peer.
 type outgoingSnapshot struct {
 	id       uint64
 	minIndex uint64             // At most the index of the snapshot. The entries above it are retained.
@@ -100,7 +100,7 @@ func (r *replica) sendNewChunks(p *peer, chunks []*wire.SnapshotChunk) {
 }
 
 func (r *replica) sendChunk(p *peer, chunk *wire.SnapshotChunk) {
-	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: chunk})
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: chunk, IsCatchUp: p == r.catchUpPeer})
 }
 
 // tickOutgoingSnapshot repeats no data, since a timeout cannot tell a slow link or disk from a loss.
@@ -125,7 +125,12 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 }
 
 func (r *replica) receiveSnapshotAck(message *wire.RaftMessage) {
-	p, ack := r.findPeer(message), message.Ack
+	r.handleSnapshotAck(r.findPeer(message), message)
+}
+
+// handleSnapshotAck takes a message of p, which may be nil.
+func (r *replica) handleSnapshotAck(p *peer, message *wire.RaftMessage) {
+	ack := message.Ack
 	if p == nil || p.snapshot == nil || p.snapshot.state == nil || ack.TransferId != p.snapshot.id {
 		return
 	}

@@ -104,7 +104,7 @@ func (s *State) findObjection(voterNodeIDs []uint32) string {
 		case last.IsBefore(Position{response.LogTerm, response.Index}):
 			return fmt.Sprintf("node %d has later entries: run `primakv recover` on that node", nodeID)
 		case last.IsBefore(Position{response.CommitTerm, response.Commit}):
-			return fmt.Sprintf("node %d has later entries but is no voter: start the nodes that are down, or empty that node once its other groups have leaders", nodeID)
+			return fmt.Sprintf("node %d has later entries but is no voter: a recovered voter copies them; if that does not end the wait, start the nodes that are down, or empty that node once its other groups have leaders", nodeID)
 		}
 	}
 	// The nodes that are down must not hold a majority of a later configuration, which would go on as a second group.
