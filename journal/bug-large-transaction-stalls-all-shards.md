@@ -12,7 +12,8 @@ keeps that backlog out of the kernel. The leader merges a resent prewrite with i
 the wait. [bug-overload-outlasts-its-cause.md](bug-overload-outlasts-its-cause.md) has the change to slow-node detection.
 
 The transaction now commits at its first attempt without an election: in 3.4 s at 50 Mbit/s, and spread over all shards in 9.1 s at 10 Mbit/s.
-Without the changes to the shard's leader, the latter still failed 9 attempts in 60 s.
+Without the changes to the shard's leader, the latter still failed 9 attempts in 60 s. On one shard at 10 Mbit/s, the entry outlasted the 10 s for which a lone
+backlog counts as load, and caused 6 elections. That time now starts only 20 s after a bulk load.
 
 **Cost.** A backlog is copied once more, and written in pieces of 48 KiB; the effect on throughput was not measured. If a majority hangs during a large
 entry but answers heartbeats, the requests behind it time out after up to a minute instead of 5 s.

@@ -21,7 +21,8 @@ const (
 // linkLoad follows the backlog of the local node's outgoing messages.
 type linkLoad struct {
 	remainingDrainTicks int
-	// backlogTicks rises at each tick with remainingDrainTicks, up to twice maxLoneBacklogTicks, and falls at the others.
+	// backlogTicks rises at each tick with remainingDrainTicks and no recent bulk load, up to twice maxLoneBacklogTicks,
+	// and falls at the others.
 	backlogTicks         int
 	saturatedTicks       int // Consecutive.
 	remainingMemoryTicks int // Positive if the link was saturated within saturationMemoryTicks.
@@ -42,7 +43,7 @@ func (m *Monitor) trackLinkLoad() {
 	} else if l.saturatedTicks >= saturatedLinkTicks {
 		l.remainingMemoryTicks = saturationMemoryTicks
 	}
-	if l.remainingDrainTicks > 0 {
+	if isBulkLoad := m.readings[recurringStalls].allowance > 0; l.remainingDrainTicks > 0 && !isBulkLoad {
 		l.backlogTicks = min(l.backlogTicks+1, 2*maxLoneBacklogTicks)
 	} else {
 		l.backlogTicks = max(l.backlogTicks-1, 0)

@@ -62,3 +62,11 @@ func TestBacklogDoesNotExcuseASlowDisk(t *testing.T) {
 	scheduler.Advance(3 * time.Second)
 	requireConditions(t, nodes, slow, normal, normal)
 }
+
+func TestOneLargeEntryMayTakeLongerThanALoneBacklog(t *testing.T) {
+	scheduler, nodes := startNodes()
+	nodes[0].meters[0].RecordBulkLoad()
+	nodes[0].setBacklog(2)
+	scheduler.Advance(25 * time.Second)
+	requireConditions(t, nodes, normal, normal, normal)
+}
