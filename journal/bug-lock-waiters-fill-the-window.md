@@ -9,6 +9,13 @@ until a later request was answered, and the full window let no later request sta
 
 **Fix.** A call counts in the window only from its first dispatch until it first leaves the leader's queue.
 
-**Cost.** The window does not limit repeats. Each waiter sends two per second.
+Restoring the deleted tests of blocked clients showed the same in the client's window. A new client starts at 16 transactions, and doubled that only once per second
+while all waited for a lock: 15 of 200 writes still failed. It now also doubles as soon as the leaders have answered later requests than all of its reads in progress. None failed then.
 
-**Test.** `TestRepeatsOfBlockedCallsDoNotFillTheWindow` in `internal/router`.
+**Still open.** After a sudden burst of 1,000 such reads, a new client's next transaction waits 2.0 s in the simulator, or 5.7 s with a delegate. An idle router pings rarely, and a delegate reports no lock waits.
+A shorter stall timeout was not tried, because it [collapsed overloaded clusters](client-window.md#attempts) before.
+
+**Cost.** The shard's window does not limit repeats. Each waiter sends two per second. A client without a delegate runs a timer every 25 ms while its window is full.
+
+**Tests.** `TestRepeatsOfBlockedCallsDoNotFillTheWindow` in `internal/router`; `TestSteadyReadsBehindALockDelayNoWriteOfANewClient` and the expected failure
+`TestBurstOfReadsBehindALockDelaysNoWriteOfANewClient` in `test/sim`.

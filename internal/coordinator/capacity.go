@@ -215,3 +215,10 @@ func (e refusalError) Error() string {
 }
 
 func (refusalError) Unwrap() error { return ErrOverloaded }
+
+func (c *Coordinator) countWaitingReads() (count int) {
+	for index := range keyspace.GroupID(c.shardCount) {
+		count += c.router.GetWindow(index + 1).CountWaitingReads()
+	}
+	return count
+}

@@ -98,10 +98,12 @@ func New(config Config) *Coordinator {
 	if config.LoadShare != nil {
 		config.Router = &forwardingRouter{Router: config.Router, loop: config.Loop, shardCount: config.ShardCount, loadShare: config.LoadShare}
 	}
-	return &Coordinator{
+	c := &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
 	}
+	c.clientWindow.SetReadCounter(c.countWaitingReads)
+	return c
 }
 
 // ShardCount returns the number of shards of the cluster.

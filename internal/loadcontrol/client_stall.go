@@ -21,6 +21,28 @@ func (w *ClientWindow) Wait(timeout time.Duration, start func(*wire.Error)) {
 	w.Gate.Wait(timeout, start)
 	w.scheduleStallCheck()
 	w.scheduleIdleCheck()
+	w.scheduleReadCheck()
+}
+
+// SetReadCounter sets the function that sums Window.CountWaitingReads over the coordinator's shards.
+func (w *ClientWindow) SetReadCounter(countWaitingReads func() int) {
+	w.countWaitingReads = countWaitingReads
+}
+
+func (w *ClientWindow) scheduleReadCheck() {
+	if w.isDirect && w.countWaitingReads != nil && !w.isReadCheckScheduled && w.HasWaiters() {
+		w.isReadCheckScheduled = true
+		w.loop.After(idleTimeout, w.checkReads)
+	}
+}
+
+// checkReads raises a limit whose steps all wait for locks at leaders that have answered later requests.
+func (w *ClientWindow) checkReads() {
+	if w.activeStepCount > 0 && w.countWaitingReads() >= w.activeStepCount {
+		w.doubleLimit()
+	}
+	w.isReadCheckScheduled = false
+	w.scheduleReadCheck()
 }
 
 func (w *ClientWindow) scheduleIdleCheck() {

@@ -56,6 +56,9 @@ type ClientWindow struct {
 	activeStepCount      int
 	isIdleCheckScheduled bool
 	hasStepBegun         bool // Since the idle check was scheduled.
+
+	countWaitingReads    func() int // Nil until SetReadCounter.
+	isReadCheckScheduled bool
 }
 
 // NewClientWindow returns an open window for a cluster in which nodeCount nodes lead shards.
@@ -69,7 +72,10 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 }
 
 // SetDirect tells whether the coordinator sends its requests to the leaders itself.
-func (w *ClientWindow) SetDirect(isDirect bool) { w.isDirect = isDirect }
+func (w *ClientWindow) SetDirect(isDirect bool) {
+	w.isDirect = isDirect
+	w.scheduleReadCheck()
+}
 
 // BeginOracleRequest must be followed by EndOracleRequest.
 func (w *ClientWindow) BeginOracleRequest() { w.pendingRequestCount++ }

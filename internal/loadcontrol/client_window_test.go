@@ -11,7 +11,6 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // clusterModel is one node that serves modelCapacity transactions of one step per second, and reports no delay.
@@ -147,45 +146,17 @@ func TestStalledWindowGrowsUnlessTheOracleIsAwaited(t *testing.T) {
 	require.True(t, hasStarted)
 }
 
-// startBlockedTxn starts a transaction whose first step never ends.
-func startBlockedTxn(w *ClientWindow) {
-	w.Enter()
-	w.BeginStep()
-}
-
 func TestBlockedStepsStopNoNewTxnForLong(t *testing.T) {
 	scheduler, hasStarted := eventloop.NewScheduler(1), false
 	w := NewClientWindow(scheduler, 4)
 	for range 10_000 {
-		startBlockedTxn(w)
+		w.Enter()
+		w.BeginStep()
 	}
 	w.SetLimit(1)
 	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
 	scheduler.Advance(2 * time.Second)
 	require.True(t, hasStarted)
-}
-
-func TestBurstOfBlockedStepsOfANewClientStopsNoTxnForLong(t *testing.T) {
-	const blockedCount = 1000
-	scheduler, hasStarted := eventloop.NewScheduler(1), false
-	w := NewClientWindow(scheduler, 4)
-	for range blockedCount {
-		if w.IsOpen() {
-			startBlockedTxn(w)
-		} else {
-			w.Wait(0, func(*wire.Error) { startBlockedTxn(w) })
-		}
-	}
-	w.Wait(0, func(failure *wire.Error) { hasStarted = failure == nil })
-	for !hasStarted {
-		require.Less(t, scheduler.Now(), time.Minute)
-		scheduler.Advance(time.Second / 10)
-	}
-	var violation error
-	if scheduler.Now() > 2*time.Second {
-		violation = fmt.Errorf("a transaction waited %v behind %d that wait for a lock, expected at most 2s", scheduler.Now(), blockedCount)
-	}
-	knownbug.Expect(t, violation)
 }
 
 func TestClientWithASmallShareIsNotStarvedByBusyOnes(t *testing.T) {

@@ -27,6 +27,8 @@ type Window struct {
 	activeLimit adaptiveLimit // Applies unless isSuspended.
 	isSuspended bool
 	lowestDelay time.Duration // Of the round, so that only a standing queue counts.
+
+	waitingReadCount int
 }
 
 // NewWindow returns an open window.
@@ -64,3 +66,12 @@ func (w *Window) Reset() {
 	w.trend.overloadDuration.Store(0)
 	w.SetSuspended(false)
 }
+
+// BeginReadWait counts a read or scan that has left the leader's queue without a result, as when it waits for a lock.
+func (w *Window) BeginReadWait() { w.waitingReadCount++ }
+
+// EndReadWait undoes BeginReadWait.
+func (w *Window) EndReadWait() { w.waitingReadCount-- }
+
+// CountWaitingReads returns the reads and scans between BeginReadWait and EndReadWait.
+func (w *Window) CountWaitingReads() int { return w.waitingReadCount }

@@ -34,6 +34,7 @@ type call struct {
 	isInWindow  bool // route.window counts the call.
 
 	hasEnteredWindow bool
+	isWaitingRead    bool // route.window counts the call as such.
 }
 
 // addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.
@@ -57,6 +58,7 @@ func (r *Router) removeCall(call *call) func(*wire.Response) {
 	if call.route != nil {
 		call.route.callCount--
 		call.leaveWindow()
+		call.endReadWait()
 	}
 	r.calls.remove(call)
 	return done

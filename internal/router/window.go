@@ -36,13 +36,29 @@ func (c *call) recordDequeue(response *wire.Response) {
 		return
 	}
 	c.route.latestDequeuedSend = max(c.route.latestDequeuedSend, c.sentAt)
+	c.leaveQueue()
+}
+
+// leaveQueue is leaveWindow for a call that may continue to wait.
+func (c *call) leaveQueue() {
+	if c.isInWindow && c.request.GetPrewrite() == nil {
+		c.isWaitingRead = true
+		c.route.window.BeginReadWait()
+	}
 	c.leaveWindow()
+}
+
+func (c *call) endReadWait() {
+	if c.isWaitingRead {
+		c.isWaitingRead = false
+		c.route.window.EndReadWait()
+	}
 }
 
 // leaveWindowIfOvertaken stops counting a call that has left the leader's queue without a response.
 // Calls that wait for a lock would otherwise fill the window.
 func (c *call) leaveWindowIfOvertaken() {
 	if c.route.latestDequeuedSend > c.sentAt {
-		c.leaveWindow()
+		c.leaveQueue()
 	}
 }
