@@ -384,6 +384,8 @@ type RaftMessage struct {
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// In a RAFT_HEARTBEAT: the sender has committed its fence's position, so any later fence is higher.
 	IsFenceCommitted bool `protobuf:"varint,27,opt,name=is_fence_committed,json=isFenceCommitted,proto3" json:"is_fence_committed,omitempty"`
+	// The sender's node is short of memory, and its leader should refuse large writes.
+	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
 	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
 	IsCatchUp     bool `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -633,6 +635,13 @@ func (x *RaftMessage) GetRecipientLag() FollowerLag {
 func (x *RaftMessage) GetIsFenceCommitted() bool {
 	if x != nil {
 		return x.IsFenceCommitted
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsShortOfMemory() bool {
+	if x != nil {
+		return x.IsShortOfMemory
 	}
 	return false
 }
@@ -1476,7 +1485,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x8a\t\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xb7\t\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1515,7 +1524,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
-	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12\x1e\n" +
+	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12+\n" +
+	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12\x1e\n" +
 	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +

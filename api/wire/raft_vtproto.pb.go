@@ -53,6 +53,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
 	r.IsFenceCommitted = m.IsFenceCommitted
+	r.IsShortOfMemory = m.IsShortOfMemory
 	r.IsCatchUp = m.IsCatchUp
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
@@ -381,6 +382,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.IsShortOfMemory {
+		i--
+		if m.IsShortOfMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RepairIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairIndex))
@@ -1498,6 +1511,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.RepairIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairIndex))
 	}
+	if m.IsShortOfMemory {
+		n += 3
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -2547,6 +2563,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShortOfMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShortOfMemory = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -5544,6 +5580,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShortOfMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShortOfMemory = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -19,12 +19,15 @@ const (
 	MinLargeSize = 16 << 10
 	// maxOverdraftSize is the excess over the limit from which no further transaction may overdraw it.
 	maxOverdraftSize = 2 * keyspace.MaxTxnSize
+	// maxExcessSize is above the excess that Reserve can cause: maxOverdraftSize and the locks of the largest transaction.
+	maxExcessSize = maxOverdraftSize + 4*keyspace.MaxTxnSize
 )
 
 // Budget is shared by the replicas of a node. It is safe for concurrent use.
 type Budget struct {
 	limit      int64
 	smallUsage atomic.Int64
+	isOverfull atomic.Bool
 
 	mutex        sync.Mutex
 	largeUsage   int64
@@ -54,6 +57,9 @@ func (b *Budget) AddSmallUsage(delta int) { b.smallUsage.Add(int64(delta)) }
 
 // AdmitsSmall reports whether a prewrite below MinLargeSize may be proposed.
 func (b *Budget) AdmitsSmall() bool { return b.smallUsage.Load() < b.limit }
+
+// IsOverfull reports that Charge has taken the large locks further above the limit than Reserve would.
+func (b *Budget) IsOverfull() bool { return b.isOverfull.Load() }
 
 // Reserve requests size bytes for the transaction that started at startTS. Unless isGranted, the reservation waits,
 // and onGrant is called once it is granted. onGrant may run on any goroutine, and must not block or use the budget.
@@ -93,7 +99,7 @@ func (r *Reservation) Release() {
 	defer b.mutex.Unlock()
 	if r.isGranted {
 		b.releaseCount++
-		b.largeUsage -= r.size
+		b.addLargeUsage(-r.size)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
 			b.removeTxn(r.startTS)
 		}
@@ -104,6 +110,11 @@ func (r *Reservation) Release() {
 }
 
 // The remaining methods require b.mutex.
+
+func (b *Budget) addLargeUsage(delta int64) {
+	b.largeUsage += delta
+	b.isOverfull.Store(b.largeUsage > b.limit+maxExcessSize)
+}
 
 func (b *Budget) removeTxn(startTS keyspace.Timestamp) {
 	delete(b.usageByTxn, startTS)
@@ -133,6 +144,6 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 
 func (b *Budget) grant(r *Reservation) {
 	r.isGranted = true
-	b.largeUsage += r.size
+	b.addLargeUsage(r.size)
 	b.usageByTxn[r.startTS] += r.size
 }

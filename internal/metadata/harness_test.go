@@ -70,6 +70,8 @@ func (h *harness) changeLeader() {
 	h.openLeader()
 }
 
+func (h *harness) HasFollowerShortOfMemory() bool { return false }
+
 func (h *harness) RequestUrgentProposal() { h.RequestProposal() }
 
 func (h *harness) RequestProposal() {

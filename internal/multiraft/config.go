@@ -25,8 +25,10 @@ type Config struct {
 	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64
-	Logger      *slog.Logger
-	Timing      Timing
+	// IsShortOfMemory is the node's part of Replica.HasFollowerShortOfMemory. It is called on all loops, and may be nil.
+	IsShortOfMemory func() bool
+	Logger          *slog.Logger
+	Timing          Timing
 	// Dependencies run on the first loop.
 	Dependencies health.Dependencies
 }
@@ -58,6 +60,9 @@ type Timing struct {
 func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.IsShortOfMemory == nil {
+		c.IsShortOfMemory = func() bool { return false }
+	}
 	t := &c.Timing
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 100*time.Millisecond)
 	t.ElectionTimeout = cmp.Or(t.ElectionTimeout, 7*t.HeartbeatInterval)

@@ -57,6 +57,7 @@ type peer struct {
 	readyTicks      int
 	isTrusted       bool
 	hasApplyBacklog bool
+	isShortOfMemory bool
 	// The first entry, and the leadership's readyCount, of the latest append that had entries.
 	firstSentIndex, lastSentReady uint64
 
@@ -196,7 +197,7 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
 		p.ticksSinceResponse, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
-		p.repairIndex = response.RepairIndex
+		p.repairIndex, p.isShortOfMemory = response.RepairIndex, response.IsShortOfMemory
 		p.recovery.RecordResponse()
 		if response.Type == wire.RaftMessageType_RAFT_APPEND_RESPONSE {
 			p.lagTracker.recordProgress()

@@ -70,6 +70,8 @@ type Replica interface {
 	ConfirmLeadership(done func())
 	// GetTerm returns what a client needs to confirm the leader itself, by asking the other voters.
 	GetTerm() *wire.ReplicaTerm
+	// HasFollowerShortOfMemory reports whether Config.IsShortOfMemory was recently true on the node of a follower.
+	HasFollowerShortOfMemory() bool
 }
 
 // OpenStateMachine opens the state machine of group on the last checkpoint in space, or in its

@@ -135,7 +135,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	}
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
-		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit,
+		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		Logger: n.config.Logger, Timing: n.config.Timing,
 		Dependencies: health.Dependencies{
 			IsOracleReachable: func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.

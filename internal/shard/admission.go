@@ -109,6 +109,10 @@ func (l *leader) admitPrewrite(r *request, prewrite *wire.PrewriteRequest) bool 
 }
 
 func (l *leader) admitLargePrewrite(r *request, startTS keyspace.Timestamp, size int) bool {
+	if l.config.Replica.HasFollowerShortOfMemory() {
+		l.refuseAsOverloaded(*r, "locks for the memory limit of a follower")
+		return false
+	}
 	a := l.admissions.pending[startTS]
 	// Only the reply ends an admission, and a request with ID 0 gets none.
 	if r.Request.Id == 0 || a == nil && len(l.admissions.pending) >= maxWaiterCount || a != nil && a.size < size {

@@ -147,3 +147,15 @@ func TestLargePrewriteKeepsWaitingWhileLocksAreReleased(t *testing.T) {
 	}
 	require.Equal(t, append(slices.Repeat([]string{"20: error QUEUED"}, maxProgressCheckCount), "20: error BLOCKED"), h.output)
 }
+
+func TestLeaderRefusesLargePrewritesForAFollowerWithLessMemory(t *testing.T) {
+	h := newHarness(t)
+	h.follower.config.Budgets = NewBudgets(testMemoryLimit)
+	startTS := keyspace.Timestamp(10)
+	for ; h.sendPut(startTS, keyspace.MaxValueSize)[0] != fmt.Sprint(startTS, ": error OVERLOADED"); startTS++ {
+		require.Less(t, startTS, keyspace.Timestamp(100))
+	}
+	require.Contains(t, h.sendPut(200, 100)[0], "prepared")
+	h.sendAbort(10)
+	require.Contains(t, h.sendPut(startTS, keyspace.MaxValueSize)[0], "prepared")
+}

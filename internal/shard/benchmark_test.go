@@ -20,9 +20,10 @@ import (
 // benchmarkPeer stands in for the Raft replica, the oracle and the clients.
 type benchmarkPeer struct{ rpc.Caller }
 
-func (benchmarkPeer) RequestProposal()         {}
-func (benchmarkPeer) RequestUrgentProposal()   {}
-func (benchmarkPeer) ConfirmLeadership(func()) {}
+func (benchmarkPeer) RequestProposal()               {}
+func (benchmarkPeer) HasFollowerShortOfMemory() bool { return false }
+func (benchmarkPeer) RequestUrgentProposal()         {}
+func (benchmarkPeer) ConfirmLeadership(func())       {}
 
 func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return nil }
 

@@ -22,3 +22,6 @@ func NewBudgets(limit int64) *Budgets {
 	b.freeWatchBytes.Store(2 * limit)
 	return b
 }
+
+// IsShortOfMemory reports that the leaders on other nodes should refuse large prewrites for the replicas on this one.
+func (b *Budgets) IsShortOfMemory() bool { return b.locks.IsOverfull() }
