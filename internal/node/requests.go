@@ -17,6 +17,10 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 		call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
 		return
 	}
+	if len(current.Nodes) <= int(call.Request.GetGetClusterMap().KnownNodeCount) {
+		call.Reply(new(wire.Response))
+		return
+	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
 	clusterMap.Epoch, clusterMap.OracleFloor = current.Epoch, current.OracleFloor
 	for _, assigned := range current.Groups {

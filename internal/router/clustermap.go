@@ -40,6 +40,7 @@ type mapCache struct {
 	hasAskedResponder        bool // The last round went to Router.latestResponder.
 	roundStartedAt           time.Duration
 	nextRequestAt            time.Duration
+	nextNodeCheckAt          time.Duration // 0 until the first response that finds a map installed.
 	lastCause                string
 }
 

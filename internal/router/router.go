@@ -151,6 +151,7 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 			}
 		}
 	}
+	r.checkForNewNodes(address)
 }
 
 // HandleDisconnect handles the loss of the connection to address, with all messages in transit.

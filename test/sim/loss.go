@@ -66,7 +66,7 @@ func (s *simulation) loseMachine(target *machine) func() {
 		s.logf("%s is lost", m.address)
 		m.isLost = true
 		s.addMachine().start()
-		s.replaceStrandedOperator(nil)
+		s.replaceStrandedOperator()
 		if s.scheduler.Rand().IntN(2) == 0 {
 			s.settings.duration += 2 * time.Second // Leaves time for the next loss.
 			s.addReplacementMachines()
@@ -76,19 +76,19 @@ func (s *simulation) loseMachine(target *machine) func() {
 	return nil
 }
 
-// replaceStrandedOperator starts another operator unless it knows a machine that is neither lost nor dead, which may be nil.
-func (s *simulation) replaceStrandedOperator(dead *machine) {
-	if !s.operator.knowsRunningMachine(dead) {
+// replaceStrandedOperator starts another operator unless it knows a machine that is not lost.
+func (s *simulation) replaceStrandedOperator() {
+	if !s.operator.knowsRunningMachine() {
 		s.coverage["operator knew only lost machines"]++
 		s.operator = s.startClient()
 	}
 }
 
-// knowsRunningMachine reports whether a seed of c, or a node of its map, is neither lost nor dead.
-func (c *client) knowsRunningMachine(dead *machine) bool {
+// knowsRunningMachine reports whether a seed of c, or a node of its map, is not lost.
+func (c *client) knowsRunningMachine() bool {
 	return slices.ContainsFunc(c.sim.machines, func(m *machine) bool {
 		clusterMap := c.router.ClusterMap()
-		return !m.isLost && m != dead && (slices.Contains(c.seeds, m.address) || clusterMap != nil && placement.FindAddress(clusterMap, m.address) != nil)
+		return !m.isLost && (slices.Contains(c.seeds, m.address) || clusterMap != nil && placement.FindAddress(clusterMap, m.address) != nil)
 	})
 }
 

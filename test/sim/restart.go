@@ -74,7 +74,6 @@ func (s *simulation) checkRestart() error {
 	}
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	dead, restarted := members[0], members[1]
-	s.replaceStrandedOperator(dead)
 	s.logf("%s dies", dead.address)
 	dead.crash()
 	defer dead.start()

@@ -132,7 +132,7 @@ func (c *client) monitorJobs() {
 	})
 }
 
-func (c *client) canReachCluster() bool { return !c.isDead && c.knowsRunningMachine(nil) }
+func (c *client) canReachCluster() bool { return !c.isDead && c.knowsRunningMachine() }
 
 // waitForWakeups relies on the clients that have lived through the faults, if there are any.
 func (s *simulation) waitForWakeups() error {
