@@ -18,7 +18,8 @@ const (
 	// firstReportDelay follows a start or a won election. The delay then doubles up to the report
 	// interval, so that the replicas that catch up next are reported soon as well.
 	firstReportDelay = 10 * time.Millisecond
-	reportTimeout    = time.Second
+	// reportTimeout is extended by the latency of the metadata leader.
+	reportTimeout = time.Second
 )
 
 // reporter schedules the node's reports to the metadata leader.
@@ -107,7 +108,7 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 	}
 	n.reporter.isSending = true
 	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: report}})
-	n.router.Call(request, reportTimeout, func(response *wire.Response) {
+	n.router.Call(request, reportTimeout+n.router.GetLatency(keyspace.MetadataGroup), func(response *wire.Response) {
 		n.reporter.isSending = false
 		if result := response.GetAdmin().GetReport(); result != nil {
 			n.handleReportResponse(result)

@@ -28,6 +28,7 @@ type route struct {
 	awaitedSince       time.Duration // Meaningful if isAwaited.
 	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
 	latestDequeuedSend time.Duration // The same among those that a leader serves in order.
+	latestLatency      time.Duration // Of the latest answer.
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
 	lastCause          string        // The latest failure since a leader answered.
 
@@ -56,6 +57,14 @@ func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 // IsReachable reports whether a leader of group has answered, and the group has not become unreachable since.
 func (r *Router) IsReachable(group keyspace.GroupID) bool {
 	return int(group) < len(r.routes) && r.routes[group].latestAnsweredSend > 0 && !r.IsUnreachable(group)
+}
+
+// GetLatency returns the time that a leader of group took for its latest answer, which may be to a ping, or 0.
+func (r *Router) GetLatency(group keyspace.GroupID) time.Duration {
+	if int(group) >= len(r.routes) {
+		return 0
+	}
+	return r.routes[group].latestLatency
 }
 
 // findRoute returns the route of group, or nil if the cluster map has no such group.
@@ -91,7 +100,7 @@ func (rt *route) recordAnswer(address string, sentAt, now time.Duration) {
 		return
 	}
 	rt.latestAnsweredSend = max(rt.latestAnsweredSend, sentAt)
-	rt.peakLatency = max(rt.peakLatency, now-sentAt)
+	rt.latestLatency, rt.peakLatency = now-sentAt, max(rt.peakLatency, now-sentAt)
 	rt.recordLeaderResponse(now)
 }
 
