@@ -138,7 +138,9 @@ func (l *leader) excludeTargets(nodeIDs []uint32) {
 
 func (l *leader) rebalance() {
 	observation := placement.Observation{GetHealth: l.getHealth}
-	for _, group := range clusterstatus.ListGroups(l.getStatus()) {
+	groups := clusterstatus.ListGroups(l.getStatus())
+	l.trackStalls(groups, l.config.Settings.ReportInterval)
+	for _, group := range groups {
 		groupLeader := clusterstatus.GetLeader(group)
 		observation.Leaders = append(observation.Leaders, groupLeader)
 		l.excludeTargets(groupLeader.GetStalledNodeIds())

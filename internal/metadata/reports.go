@@ -16,6 +16,8 @@ type nodeRecord struct {
 	heardAt time.Duration
 	// earlierDowntime is the time without a report in earlier terms. It is 0 once the node has reported.
 	earlierDowntime time.Duration
+	// stallTime is how long the node has reported, in this term, while none of its voters made progress.
+	stallTime time.Duration
 	// excludedUntil ends the time in which the node is the target of no new move.
 	excludedUntil time.Duration
 }
@@ -83,7 +85,7 @@ func (l *leader) inheritDowntimes() {
 
 func (l *leader) getHealth(nodeID uint32) placement.Health {
 	switch {
-	case l.getDowntime(nodeID) >= l.config.Settings.ReplaceAfter:
+	case max(l.getDowntime(nodeID), l.nodes[nodeID-1].stallTime) >= l.config.Settings.ReplaceAfter:
 		return placement.Dead
 	case !l.isLive(nodeID):
 		return placement.Suspect

@@ -13,7 +13,7 @@ import (
 const (
 	// maxLag is twice the longest supported round trip.
 	maxLag = 2 * time.Second
-	// stallTimeout is the time without progress after which the copy to a learner is stalled.
+	// stallTimeout is the time without progress after which the replication to a peer is stalled.
 	stallTimeout = 10 * time.Second
 )
 
@@ -61,10 +61,15 @@ func (r *replica) describePeerLag(status *wire.ReplicaStatus) {
 		if t.lag == wire.FollowerLag_LAG_EXCESSIVE || t.lag == wire.FollowerLag_LAG_UNKNOWN && r.getProgress(p.id).Match < t.roundIndex {
 			status.LaggingNodeIds = append(status.LaggingNodeIds, nodeID)
 		}
-		if r.isLearner(p.id) && t.ticksSinceProgress > r.worker.config.Timing.countTicks(stallTimeout) {
+		switch {
+		case t.ticksSinceProgress <= r.worker.config.Timing.countTicks(stallTimeout):
+		case r.isLearner(p.id):
 			status.StalledNodeIds = append(status.StalledNodeIds, nodeID)
+		default:
+			status.StalledVoterNodeIds = append(status.StalledVoterNodeIds, nodeID)
 		}
 	}
 	slices.Sort(status.LaggingNodeIds)
 	slices.Sort(status.StalledNodeIds)
+	slices.Sort(status.StalledVoterNodeIds)
 }
