@@ -14,6 +14,8 @@ const (
 	ProgressTimeoutTicks = 30
 	// oracleTimeoutTicks exceeds the time between two nodes' notice of an outage of the oracle, or of its end.
 	oracleTimeoutTicks = 20
+	// oracleSearchRoundTrips extend that timeout: a redirect, a ping and a request.
+	oracleSearchRoundTrips = 3
 )
 
 // Dependencies report on what a leader needs beyond its replicas. They run on Config.Loop, and may be nil.
@@ -50,11 +52,15 @@ func (m *Monitor) trackOracle() {
 	switch {
 	case !m.lacksOracle:
 		m.ticksWithoutOracle = 0
-	case m.ticksWithoutOracle >= oracleTimeoutTicks || slices.ContainsFunc(m.peers, reachesOracle):
+	case m.hasOracleTimedOut() || slices.ContainsFunc(m.peers, reachesOracle):
 		m.ticksWithoutOracle++
 	default:
 		m.ticksWithoutOracle = 0
 	}
+}
+
+func (m *Monitor) hasOracleTimedOut() bool {
+	return m.ticksWithoutOracle >= oracleTimeoutTicks+oracleSearchRoundTrips*m.countTransitTicks()
 }
 
 // findBlockage describes why the local node cannot serve, or returns nil if it can.
@@ -69,7 +75,7 @@ func (m *Monitor) findBlockage() *wire.NodeHealth {
 			return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_STORAGE, Detail: stall}
 		}
 	}
-	if m.ticksWithoutOracle >= oracleTimeoutTicks {
+	if m.hasOracleTimedOut() {
 		duration := (time.Duration(m.ticksWithoutOracle) * m.config.Interval).Round(time.Second)
 		return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_ORACLE, Detail: fmt.Sprintf("the metadata leader has answered its peers, but not this node, for %v", duration)}
 	}

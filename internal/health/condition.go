@@ -17,19 +17,21 @@ const (
 
 // conditionTracker turns the comparison at each tick into a condition that does not flap.
 type conditionTracker struct {
-	excessTicks   int           // The consecutive ticks with an excessive delay.
+	excessTicks   int // The consecutive ticks with an excessive delay.
+	isSlow        bool
 	cooldownTicks int           // The length of the current or last cooldown, or 0.
 	elapsedTicks  int           // Since the node was last slow.
 	peakExcess    time.Duration // The longest delay that has made the node slow since it was last normal.
 }
 
-// recordTick takes the node's delay if it is excessive, and otherwise 0.
-func (t *conditionTracker) recordTick(excessiveDelay time.Duration) {
+// recordTick takes the node's delay if it is excessive, and otherwise 0. transitTicks extends confirmationTicks
+// by the time that the peers' reports take to arrive.
+func (t *conditionTracker) recordTick(excessiveDelay time.Duration, transitTicks int) {
 	t.elapsedTicks++
 	if t.excessTicks++; excessiveDelay == 0 {
-		t.excessTicks = 0
+		t.excessTicks, t.isSlow = 0, false
 	}
-	if t.excessTicks >= confirmationTicks {
+	if t.isSlow = t.isSlow || t.excessTicks >= confirmationTicks+transitTicks; t.isSlow {
 		t.restartCooldown()
 		t.peakExcess = max(t.peakExcess, excessiveDelay)
 	}
@@ -56,7 +58,7 @@ func (t *conditionTracker) getAllowance(isLeading bool) time.Duration {
 
 func (t *conditionTracker) getCondition() wire.HealthCondition {
 	switch {
-	case t.excessTicks >= confirmationTicks:
+	case t.isSlow:
 		return wire.HealthCondition_HEALTH_SLOW
 	case t.elapsedTicks < t.cooldownTicks:
 		return wire.HealthCondition_HEALTH_COOLDOWN

@@ -36,3 +36,9 @@ func (w distanceWindow) summarize() summary {
 	overall := computeLowerMedian(slices.Clone(w))
 	return summary{sustained: min(recent, overall), peak: max(recent, overall)}
 }
+
+// countTransitTicks returns the latest round trip to the median peer, in ticks. The limit of half a window
+// leaves the time to confirm a delay before it has left the window.
+func (m *Monitor) countTransitTicks() int {
+	return min(int(m.distances[len(m.distances)-1]/m.config.Interval), windowLength/2)
+}

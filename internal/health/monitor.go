@@ -60,6 +60,7 @@ type Monitor struct {
 	readings             [signalCount]reading
 	isWriting, isLeading bool
 	lacksOracle          bool
+	hasRoundTrip         bool // Since the start.
 
 	assessment atomic.Pointer[assessment]
 }
@@ -140,7 +141,7 @@ func (m *Monitor) Tick() {
 	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
 	for _, p := range m.peers {
-		p.tracker.recordTick(m.findPeerExcess(p, now))
+		p.tracker.recordTick(m.findPeerExcess(p, now), m.countTransitTicks())
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
 		if p.isReachable() {
 			next.roundTrips[p.nodeID] = p.latestRoundTrip
@@ -179,7 +180,9 @@ func (m *Monitor) updateReadings(now time.Duration) {
 	if current := m.readings[currentStalls]; current.sustained > saturationDelay && current.cause == wire.DelayCause_DELAY_CPU {
 		m.saturatedUntil = now + saturationTicks*m.config.Interval
 	}
-	if now < m.saturatedUntil {
+	// Until its first round trip, a node knows only a part of its delay, which is no reference for its peers.
+	m.hasRoundTrip = m.hasRoundTrip || short.network.peak > 0
+	if now < m.saturatedUntil || !m.hasRoundTrip {
 		for s := range m.readings {
 			m.readings[s].peak = max(m.readings[s].peak, saturatedPeak)
 		}
@@ -208,7 +211,7 @@ func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays node
 
 func (m *Monitor) assessLocalNode() *wire.NodeHealth {
 	current, intermittent, previous := m.findExcess(currentStalls), cmp.Or(m.findExcess(recurringStalls), m.findExcess(distance)), m.GetHealth()
-	m.tracker.recordTick(getDelay(current))
+	m.tracker.recordTick(getDelay(current), m.countTransitTicks())
 	blockage := m.findBlockage()
 	if intermittent != nil || blockage != nil {
 		m.tracker.restartCooldown()

@@ -162,10 +162,10 @@ func TestCooldownDoublesAfterRelapse(t *testing.T) {
 	var tracker conditionTracker
 	measureCooldown := func() (tickCount int) {
 		for tracker.getCondition() != slow {
-			tracker.recordTick(time.Second)
+			tracker.recordTick(time.Second, 0)
 		}
 		for ; tracker.getCondition() != normal; tickCount++ {
-			tracker.recordTick(0)
+			tracker.recordTick(0, 0)
 		}
 		return tickCount
 	}
@@ -173,7 +173,7 @@ func TestCooldownDoublesAfterRelapse(t *testing.T) {
 		require.Equal(t, expected, measureCooldown())
 	}
 	for range maxCooldownTicks {
-		tracker.recordTick(0)
+		tracker.recordTick(0, 0)
 	}
 	require.Equal(t, minCooldownTicks, measureCooldown())
 }

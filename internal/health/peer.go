@@ -18,6 +18,7 @@ type peer struct {
 	roundTrips      history
 	latestRoundTrip time.Duration
 	unansweredTicks int
+	hasResponded    bool
 	// connectedAt is the end of the last outage. Probes from before it measure the outage, not the link.
 	connectedAt time.Duration
 	tracker     conditionTracker // By the round trips alone.
@@ -29,7 +30,7 @@ func (p *peer) recordResponse(sentAt, now time.Duration, isDelayedByLoad bool) {
 	if p.unansweredTicks > windowLength {
 		p.connectedAt = now
 	}
-	p.unansweredTicks = 0
+	p.unansweredTicks, p.hasResponded = 0, true
 	if sentAt >= p.connectedAt && !isDelayedByLoad {
 		p.roundTrips.recordDelay(sentAt, now)
 		p.latestRoundTrip = now - sentAt
@@ -39,7 +40,8 @@ func (p *peer) recordResponse(sentAt, now time.Duration, isDelayedByLoad bool) {
 // getDelay returns the sustained round trip, or the time for which the peer has been unreachable.
 func (p *peer) getDelay(now time.Duration) time.Duration {
 	delay := p.roundTrips[shortTerm].summarize(now).sustained
-	if p.report != nil && !p.isReachable() {
+	// The first response of a distant peer takes longer than maxUnansweredTicks.
+	if p.report != nil && !p.isReachable() && (p.hasResponded || p.unansweredTicks > windowLength) {
 		delay = max(delay, time.Duration(p.unansweredTicks-1)*p.roundTrips[shortTerm].interval)
 	}
 	return delay
