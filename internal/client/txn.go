@@ -84,6 +84,8 @@ func (t *Txn) fetch(ctx context.Context, read fetcher) error {
 	err := t.client.fetch(ctx, read)
 	if coordinator.IsRetryable(err) {
 		t.txn.Discard(err)
+	} else if err != nil && ctx.Err() != nil {
+		t.txn.CancelFetch()
 	}
 	return err
 }

@@ -76,7 +76,7 @@ func (t *Txn) confirmEarlyRead(done func(error)) {
 	}
 	expected := early.reader.listItems()
 	repeated := t.newRepeatedRead(expected)
-	repeated.round = readRound{txn: t, reader: repeated, isConfirmation: true, done: func(err error) {
+	repeated.round = t.newReadRound(repeated, func(err error) {
 		for index := 0; index < len(expected) && err == nil; index++ {
 			if item := expected[index]; !item.matches(repeated.items[index]) {
 				err = &conflictError{key: item.key, detail: "it was written while the transaction started"}
@@ -86,7 +86,8 @@ func (t *Txn) confirmEarlyRead(done func(error)) {
 			t.earlyRead.Store(nil)
 		}
 		done(err)
-	}}
+	})
+	repeated.round.isConfirmation = true
 	repeated.round.start()
 }
 

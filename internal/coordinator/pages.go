@@ -28,12 +28,12 @@ func (m *shardMerger) fetchPages(cursors []*shardCursor, limit int, done func(er
 	for index, cursor := range cursors {
 		r.pages[index] = page{cursor: cursor, limit: min(cmp.Or(limit, cursor.pageSize), cursor.pageSize), isNeeded: cursor.hasPlaceholder}
 	}
-	r.round = readRound{txn: m.txn, reader: r, done: func(err error) {
+	r.round = m.txn.newReadRound(r, func(err error) {
 		for index := 0; index < len(r.pages) && err == nil; index++ {
 			m.addPage(&r.pages[index])
 		}
 		done(err)
-	}}
+	})
 	m.txn.coordinator.loop.Post(r.round.start)
 }
 

@@ -20,6 +20,13 @@ func (t *Txn) cancelReads() {
 	}
 }
 
+// CancelFetch ends the pending Fetch of a Read or Scan, whose caller has stopped waiting for done. The transaction
+// stays usable.
+func (t *Txn) CancelFetch() {
+	t.cancelCount.Add(1)
+	t.coordinator.loop.Post(t.cancelReads)
+}
+
 // Read is a lookup of some keys in the transaction's snapshot. Call Fetch, and after done(nil)
 // TakeValues. A caller may also drop a Read without waiting for done.
 type Read struct {
@@ -107,7 +114,7 @@ func (r *Read) Fetch(done func(error)) {
 		done(nil)
 		return
 	}
-	r.round = readRound{txn: r.txn, reader: r, done: done}
+	r.round = r.txn.newReadRound(r, done)
 	r.txn.coordinator.loop.Post(r.round.start)
 }
 

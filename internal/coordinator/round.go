@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"math"
 
 	"github.com/primakv/primakv/api/wire"
@@ -26,6 +27,7 @@ type readRound struct {
 	reader       reader
 	done         func(error) // Nil once called.
 	pendingCount int
+	cancelCount  uint32 // Txn.cancelCount at the creation.
 	// isConfirmation means that the round repeats the transaction's early read.
 	isConfirmation bool
 
@@ -34,7 +36,23 @@ type readRound struct {
 	firstTS, lastTS, leaseEnd keyspace.Timestamp
 }
 
+func (t *Txn) newReadRound(source reader, done func(error)) readRound {
+	return readRound{txn: t, reader: source, done: done, cancelCount: t.cancelCount.Load()}
+}
+
+// finishIfCancelled reports whether CancelFetch has ended the round.
+func (r *readRound) finishIfCancelled() bool {
+	isCancelled := r.cancelCount != r.txn.cancelCount.Load()
+	if isCancelled {
+		r.finish(context.Canceled)
+	}
+	return isCancelled
+}
+
 func (r *readRound) start() {
+	if r.finishIfCancelled() {
+		return
+	}
 	t := r.txn
 	switch b := r.reader.findBottleneck(t.beginStep()); {
 	case b.gate != nil:
@@ -50,6 +68,9 @@ func (r *readRound) start() {
 
 // readSnapshot reads at the StartTS.
 func (r *readRound) readSnapshot() {
+	if r.finishIfCancelled() {
+		return
+	}
 	var sinceTS keyspace.Timestamp
 	if early := r.txn.earlyRead.Load(); early != nil && r.reader.canReadEarly() {
 		sinceTS = early.lastTS

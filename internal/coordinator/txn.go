@@ -58,6 +58,8 @@ type Txn struct {
 	startTS atomic.Uint64
 	// earlyRead is the unconfirmed early read, or nil. The loop sets and clears it, also at any time.
 	earlyRead atomic.Pointer[readRound]
+	// cancelCount counts the calls of CancelFetch. A readRound that was created at a lower count is cancelled.
+	cancelCount atomic.Uint32
 
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.

@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+func TestCancelFetchEndsThePendingRequest(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.startRead(txn, key1)
+	h.expectSent("read@1")
+	txn.CancelFetch()
+	_, fetched := h.startRead(txn, key2)
+	h.expectNoPending("read@1")
+	h.answer(newValues(new(wire.Value)), "read@2")
+	fetched.expect()
+}
+
+func TestCancelledFetchSendsNothingAfterItsWaitForAWindow(t *testing.T) {
+	h := newHarness(t)
+	h.fillWindow(1)
+	txn := h.begin(Options{})
+	_, fetched := h.startRead(txn, key1)
+	h.expectSent()
+	txn.CancelFetch()
+	h.windows[1].Leave()
+	h.expectSent()
+	fetched.expect(context.Canceled)
+}
