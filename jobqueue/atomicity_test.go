@@ -36,10 +36,24 @@ func TestOperationsAreAtomic(t *testing.T) {
 		"concurrent claims through an uncomparable wrapper": func(f fixture) {
 			testConcurrentClaimsInOneTxn(f, func(txn *primakv.Txn) jobqueue.Txn { return failingReadTxn{txn, func() error { return nil }} })
 		},
+		"concurrent claims through another implementation": func(f fixture) {
+			var wrappers sync.Map
+			testConcurrentClaimsInOneTxn(f, func(txn *primakv.Txn) jobqueue.Txn {
+				wrapper, _ := wrappers.LoadOrStore(txn, &opaqueTxn{txn})
+				return wrapper.(jobqueue.Txn)
+			})
+		},
 		"concurrent commit":          testCommitDuringEnqueue,
 		"unavailable read":           testIgnoredUnavailableRead,
 		"aborted count of two users": testTwoQueuesInAbortedTxn,
 	})
+}
+
+// opaqueTxn passes no context on, and so stands for an implementation that is no wrapper.
+type opaqueTxn struct{ jobqueue.Txn }
+
+func (t *opaqueTxn) BatchGet(_ context.Context, keys [][]byte) ([][]byte, error) {
+	return t.Txn.BatchGet(context.Background(), keys)
 }
 
 // failingReadTxn fails each BatchGet for which getError returns an error.
@@ -64,10 +78,9 @@ func testConcurrentClaimsInOneTxn(f fixture, wrap func(*primakv.Txn) jobqueue.Tx
 		ids := make([]jobqueue.ID, claimCount)
 		require.NoError(f, f.update(func(txn *primakv.Txn) error {
 			var group errgroup.Group
-			wrapped := wrap(txn)
 			for index := range ids {
 				group.Go(func() error {
-					job, _, err := f.queue.Claim(f.Context(), wrapped, tenant, 0, epoch)
+					job, _, err := f.queue.Claim(f.Context(), wrap(txn), tenant, 0, epoch)
 					ids[index] = job.ID
 					return err
 				})
@@ -136,7 +149,7 @@ func (f fixture) readKey(key string) (value []byte) {
 	return value
 }
 
-// countingTxn counts the calls of BatchGet and the bytes that they return.
+// countingTxn counts the calls of BatchGet that have keys, and the bytes that they return.
 type countingTxn struct {
 	jobqueue.Txn
 	mutex                sync.Mutex
@@ -147,7 +160,7 @@ func (t *countingTxn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, er
 	values, err := t.Txn.BatchGet(ctx, keys)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.readCount++
+	t.readCount += min(len(keys), 1)
 	for _, value := range values {
 		t.byteCount += len(value)
 	}

@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 // discardingTxn accepts the writes of an Enqueue.
 type discardingTxn struct{ Txn }
+
+func (discardingTxn) BatchGet(context.Context, [][]byte) ([][]byte, error) { return nil, nil }
 
 func (discardingTxn) PutIf(_, _, _ []byte) error { return nil }
 func (discardingTxn) Put(_, _ []byte) error      { return nil }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/client"
 )
 
 // The first version stored no partition count, but left a counter in every partition that it used. Each
@@ -27,11 +26,11 @@ type partitionDiscovery struct {
 }
 
 // discoverPartitions starts the scan unless it runs or has succeeded. The scan has transactions of its
-// own, since a read of counters would make txn conflict. Only a *primakv.Txn has a client for them.
+// own, since a read of counters would make txn conflict. Only the Go client can run them.
 func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
-	if own, ok := txn.(*primakv.Txn); ok {
+	if target := getClientTxn(txn); target != nil {
 		select {
-		case <-q.startDiscovery((*primakv.Client)((*client.Txn)(own).GetClient())).Done():
+		case <-q.startDiscovery((*primakv.Client)(target.GetClient())).Done():
 		case <-ctx.Done():
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
 )
 
 // Counts holds a number of jobs per State.
@@ -24,7 +25,7 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
 	}
-	defer lockTxn(txn)()
+	defer (*client.Txn)(txn).LockOperation()()
 	q.discoverPartitions(ctx, txn)
 	if _, err := q.readPartitionCount(ctx, txn, tenant); err != nil {
 		return Counts{}, err

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
@@ -36,13 +34,13 @@ type partitionCache struct {
 
 // clusterTenant names a stored count. A Queue can outlive a restore, or be used with several clusters.
 type clusterTenant struct {
-	cluster coordinator.ClusterTag // Zero if the Txn is no *primakv.Txn.
+	cluster coordinator.ClusterTag // Zero if the Txn is not of the Go client.
 	tenant  string
 }
 
 func locateCount(txn Txn, tenant string) clusterTenant {
-	if own, ok := txn.(*primakv.Txn); ok {
-		return clusterTenant{(*client.Txn)(own).GetClient().ClusterTag(), tenant}
+	if target := getClientTxn(txn); target != nil {
+		return clusterTenant{target.GetClient().ClusterTag(), tenant}
 	}
 	return clusterTenant{tenant: tenant}
 }

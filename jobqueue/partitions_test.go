@@ -16,19 +16,33 @@ import (
 func TestPartitionsAreFound(t *testing.T) {
 	runSubtests(t, map[string]func(fixture){
 		"first version": testPartitionsOfFirstVersion,
-		"late waiter":   testWaiterRefreshesWhenCacheExpires,
+		"first version through a wrapper": func(f fixture) {
+			id := f.enqueueAsFirstVersion()[0]
+			var job jobqueue.Job
+			require.Eventually(f, func() bool {
+				return f.update(func(txn *primakv.Txn) (err error) {
+					job, _, err = f.queue.Claim(f.Context(), &countingTxn{Txn: txn}, tenant, 0, epoch)
+					return err
+				}) == nil && job.ID == id
+			}, wakeupTimeout, time.Millisecond)
+		},
+		"late waiter": testWaiterRefreshesWhenCacheExpires,
 	})
 }
 
-// The first version stored no partition count.
-func testPartitionsOfFirstVersion(f fixture) {
+// enqueueAsFirstVersion stores jobs in 12 partitions, but no partition count.
+func (f fixture) enqueueAsFirstVersion() []jobqueue.ID {
 	producer := f.openQueue(jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{tenant: 12}})
 	expected := []jobqueue.ID{{15: 2}, {15: 11}}
 	for _, id := range expected {
 		producer.enqueue(jobqueue.Job{ID: id})
 	}
 	require.NoError(f, f.update(func(txn *primakv.Txn) error { return txn.Delete([]byte(f.prefix + "{p}" + tenant)) }))
+	return expected
+}
 
+func testPartitionsOfFirstVersion(f fixture) {
+	expected := f.enqueueAsFirstVersion()
 	var claimed []jobqueue.ID
 	for range expected {
 		claimed = append(claimed, f.startWorkers(1)().ID)

@@ -11,8 +11,9 @@ import (
 )
 
 // Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts. In particular,
-// the methods must copy the keys and values that they retain. Another implementation must not commit while an
-// operation runs.
+// the methods must copy the keys and values that they retain. Each operation starts with a BatchGet of no keys. A
+// wrapper of a *primakv.Txn must forward that with its context. Any other implementation must not commit while
+// an operation runs.
 type Txn interface {
 	ID() primakv.TxnID
 	BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error)
@@ -25,15 +26,39 @@ type Txn interface {
 	Rollback(ctx context.Context) error
 }
 
-// runningOperations maps a Txn of another type than *primakv.Txn to a chan struct{} that is closed when its operation ends.
+// wrappedTxn is a caller's wrapper, with the transaction that it forwards to.
+type wrappedTxn struct {
+	Txn
+	target *client.Txn
+}
+
+// getClientTxn returns the transaction behind a result of beginOperation, or nil for another implementation.
+func getClientTxn(txn Txn) *client.Txn {
+	switch txn := txn.(type) {
+	case *primakv.Txn:
+		return (*client.Txn)(txn)
+	case wrappedTxn:
+		return txn.target
+	}
+	return nil
+}
+
+// beginOperation waits until no other operation of any Queue uses txn. Two would take the same index entry,
+// since the scans of one transaction do not skip each other's entries.
+func beginOperation(ctx context.Context, txn Txn) (resolved Txn, unlock func()) {
+	if target := getClientTxn(txn); target != nil {
+		return txn, target.LockOperation()
+	}
+	if target := client.FindTxn(ctx, txn.BatchGet); target != nil {
+		return wrappedTxn{txn, target}, target.LockOperation()
+	}
+	return txn, lockOtherTxn(txn)
+}
+
+// runningOperations maps a Txn without a client.Txn to a chan struct{} that is closed when its operation ends.
 var runningOperations sync.Map
 
-// lockTxn waits until no other operation of any Queue uses txn. Two would take the same index entry,
-// since the scans of one transaction do not skip each other's entries.
-func lockTxn(txn Txn) (unlock func()) {
-	if own, ok := txn.(*primakv.Txn); ok {
-		return (*client.Txn)(own).LockOperation()
-	}
+func lockOtherTxn(txn Txn) (unlock func()) {
 	if !reflect.ValueOf(txn).Comparable() {
 		txn = nil // Such values have no identity, and share one lock.
 	}

@@ -6,7 +6,11 @@
 
 **Cause.** Only single calls of a `Txn` were serialized, and its scans share one reservation owner.
 
-**Fix.** Each operation holds a lock of its transaction. A `*primakv.Txn` has that lock as a field. Other implementations of `jobqueue.Txn` get theirs from a
-table, since a new method in the interface would break them. The commit of such an implementation cannot be made to wait.
+**Fix.** Each operation holds a lock of its transaction. A `*primakv.Txn` has that lock as a field. A wrapper is traced to it by a `BatchGet` of no keys, whose
+context the transaction answers, since a new method in the interface would break implementations. One that is no wrapper gets its lock from a table,
+and its commit cannot be made to wait.
+
+**Failed attempt.** The first fix used the table for wrappers too. An independent tester (a model) of the fixes leased a job twice through two wrappers of one
+transaction, and showed that a wrapper also skipped the search for the first version's partitions.
 
 **Test.** `TestOperationsAreAtomic`, subtests "concurrent claims".

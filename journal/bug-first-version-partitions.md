@@ -7,7 +7,7 @@
 **Cause.** Claims learn a higher count from the key `{p}TENANT`, which the first version never wrote.
 
 **Fix.** Each `Queue` scans the counter keys of partitions above 0 once, in the background, and stores the missing counts. The cost is one keys-only scan of
-every shard per `Queue`, for which its first claim waits up to 1 s. A `Queue` that is only used with another implementation of `jobqueue.Txn` has no client for the scan.
+every shard per `Queue`, for which its first claim waits up to 1 s. A `Queue` that is only used with a `jobqueue.Txn` that does not wrap the Go client has no client for the scan.
 
 **Rejected.** A scan in the claim's transaction would conflict with every `Add` to those counters, and fail while any shard is down. Probing one tenant's
 partitions needs 10,000 reads, since the used ones can be sparse.

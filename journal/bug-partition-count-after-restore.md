@@ -6,6 +6,6 @@
 
 **Cause.** The cache of committed counts named no cluster, so the count was not stored again.
 
-**Fix.** It is kept per cluster. Another implementation of `jobqueue.Txn` does not reveal its cluster, so its entries expire after 9 s.
+**Fix.** It is kept per cluster. A `jobqueue.Txn` that does not wrap the Go client does not reveal its cluster, so its entries expire after 9 s.
 
 **Test.** `TestQueueStoresItsPartitionCountInEachCluster`.
