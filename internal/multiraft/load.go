@@ -128,8 +128,9 @@ func loadCheckpoints(config *Config, topology *topology, spaces []engine.SpaceID
 // replayLog indexes the retained records and returns the highest space ID that they mention.
 func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpace engine.SpaceID, err error) {
 	hasGap, storesByLogSpace := map[engine.SpaceID]bool{}, map[engine.SpaceID]*store{}
+	prefixes := map[*store]*logPrefix{}
 	for _, s := range storesBySpace {
-		storesByLogSpace[engine.SpaceID(s.getLogSpace())] = s
+		storesByLogSpace[engine.SpaceID(s.getLogSpace())], prefixes[s] = s, &logPrefix{}
 	}
 	config.Log.Replay(func(position wal.Position, encoded []byte) {
 		if err != nil {
@@ -144,8 +145,12 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 		lastSpace = max(lastSpace, space)
 		if s := storesByLogSpace[space]; s != nil {
 			hasGap[space] = s.replay(record, position, hasGap[space])
+			prefixes[s].replay(record, position, s.checkpoint.AppliedIndex)
 		}
 	})
+	for s, prefix := range prefixes {
+		prefix.prependTo(s)
+	}
 	for _, space := range slices.Sorted(maps.Keys(hasGap)) {
 		if s := storesByLogSpace[space]; hasGap[space] {
 			config.Logger.Warn("log does not continue the checkpoint; the replica will catch up from its peers",

@@ -40,9 +40,17 @@ func runDiskLoss(r *run) error {
 	}
 	r.startWorkload(r.newWorkloadConfig("background", fullMix, max(r.Rate/2, 1)))
 	d := &diskLoss{run: r, status: status}
-	// It comes first, because later cases delete the markers of all nodes.
+	// These come first, because later cases delete the markers of all nodes.
 	if err := d.runCase("restart_peer_down", d.restartWithPeerDown); err != nil {
 		return err
+	}
+	for _, damage := range diskDamages {
+		if !damage.isPartial {
+			continue
+		}
+		if err := d.runCase(damage.name+"_peer_down_with_marker", func() error { return d.damagePartlyWithMarker(damage) }); err != nil {
+			return err
+		}
 	}
 	for _, damage := range diskDamages {
 		if err := d.runCase(damage.name, func() error { return d.damageAlone(damage) }); err != nil {
@@ -105,6 +113,21 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 	err = errors.Join(err, d.restartDamaged(damage))
 	heal()
 	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
+		return err
+	}
+	return d.waitForLatentRepair(damage)
+}
+
+// damagePartlyWithMarker is damageWithPeerDown without a reboot. A replica resumes if the damage has spared its log, so the
+// shard may serve while the peer is down. The check of the workload's history requires that it then lacks no write.
+func (d *diskLoss) damagePartlyWithMarker(damage diskDamage) error {
+	if err := d.prepareDamage(damage); err != nil {
+		return err
+	}
+	heal := d.isolateNodes(d.other)
+	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartDamaged(damage))
+	heal()
+	if err := errors.Join(err, sleep(d.ctx, waitObservation), d.restartNode(d.peer)); err != nil {
 		return err
 	}
 	return d.waitForLatentRepair(damage)
