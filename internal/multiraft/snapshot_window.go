@@ -16,6 +16,8 @@ const (
 	windowGain = 0.25
 	// drainPeriod is the number of round trips after which a window empties, to measure its base round trip again.
 	drainPeriod = 16
+	// minBurstChunks is the largest window that is refilled at once after it was empty. A larger one starts with half.
+	minBurstChunks = 16
 )
 
 // sendWindow is the congestion control of one snapshot transfer. Like LEDBAT, it grows until its own chunks
@@ -45,6 +47,10 @@ func (w *sendWindow) countFreeSlots() int {
 	size := w.getSize()
 	if len(w.inFlight) > 0 && w.baseAge >= drainPeriod*size {
 		return 0
+	}
+	if len(w.inFlight) == 0 || w.inFlight[0].wasWindowEmpty {
+		// No acknowledgement paces these chunks, so a whole window would delay a heartbeat by more than a round trip.
+		size = max(size/2, min(size, minBurstChunks))
 	}
 	return size - len(w.inFlight)
 }
