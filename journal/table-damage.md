@@ -61,6 +61,5 @@ flushes, so each batch writes these keys twice, under prefixes that fall into di
 - A damaged leader sends no snapshot, so it needs one peer that can catch up from its log. If that peer had restarted, it at first waited for a commit
   that could not happen. Making the leader step down did not help, because its log is the longest and it won again. Since 8443103, it needs no commit.
 - If all three replicas of a shard are damaged, even in different blocks, it stops. Nothing merges their intact parts.
-- A replica that cannot be repaired retains the node's log from its last checkpoint, and may block compactions of level 0.
-- A missing table still counts as damage to the whole store, because Pebble then cannot list its tables.
+- A replica that cannot be repaired may block compactions of level 0. For its log, see `bug-damaged-replica-pins-log.md`.
 - The scrub reads through the page cache, so it does not see damage beneath a cached page.
