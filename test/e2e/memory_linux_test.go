@@ -30,17 +30,36 @@ func startMinimumMemoryCluster(t *testing.T, shardCount int) *localcluster.Clust
 // checkPeakMemory returns an error if the resident memory of a node has ever exceeded limit bytes.
 func checkPeakMemory(t *testing.T, cluster *localcluster.Cluster, limit int) error {
 	for index := range cluster.Endpoints() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.PID(index)))
-		require.NoError(t, err)
-		_, field, _ := strings.Cut(string(status), "VmHWM:")
-		var peakKiB int
-		_, err = fmt.Sscan(field, &peakKiB)
-		require.NoError(t, err)
-		if peakKiB<<10 > limit {
-			return fmt.Errorf("node %d has used %d MiB, expected at most %d MiB", index+1, peakKiB>>10, limit>>20)
+		if err := checkProcessMemory(t, cluster.PID(index), limit); err != nil {
+			return fmt.Errorf("node %d: %w", index+1, err)
 		}
 	}
 	return nil
+}
+
+func checkProcessMemory(t *testing.T, pid, limit int) error {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	require.NoError(t, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	_, err = fmt.Sscan(field, &peakKiB)
+	require.NoError(t, err)
+	if peakKiB<<10 > limit {
+		return fmt.Errorf("the process has used %d MiB, expected at most %d MiB", peakKiB>>10, limit>>20)
+	}
+	return nil
+}
+
+// abandonUntilRefusal prepares transactions of one large value, and requires ErrOverloaded before MinMemoryLimit bytes.
+func abandonUntilRefusal(t *testing.T, client *primakv.Client) {
+	var err error
+	for index := 0; err == nil && index < server.MinMemoryLimit/keyspace.MaxValueSize; index++ {
+		txn, beginErr := client.Begin(t.Context(), primakv.WithLockTTL(10*time.Minute))
+		require.NoError(t, beginErr)
+		require.NoError(t, txn.Put(fmt.Append(nil, index), make([]byte, keyspace.MaxValueSize)))
+		err = primakvtest.Abandon(newContext(t), txn, primakvtest.AfterFullPrewrite)
+	}
+	require.ErrorIs(t, err, primakv.ErrOverloaded)
 }
 
 // putLargeValues commits txnCount transactions of keyCount incompressible values of the maximum size.
@@ -66,14 +85,7 @@ func TestAbandonedTransactionsAreRefusedWithinTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	cluster := startMinimumMemoryCluster(t, 16)
 	client := openClient(t, cluster.Endpoints())
-	var err error
-	for index := 0; err == nil && index < server.MinMemoryLimit/keyspace.MaxValueSize; index++ {
-		txn, beginErr := client.Begin(t.Context(), primakv.WithLockTTL(10*time.Minute))
-		require.NoError(t, beginErr)
-		require.NoError(t, txn.Put(fmt.Append(nil, index), make([]byte, keyspace.MaxValueSize)))
-		err = primakvtest.Abandon(newContext(t), txn, primakvtest.AfterFullPrewrite)
-	}
-	require.ErrorIs(t, err, primakv.ErrOverloaded)
+	abandonUntilRefusal(t, client)
 	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Put([]byte("small"), nil) }))
 	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
@@ -127,4 +139,16 @@ func TestRestartWithALowerLimitStaysNearIt(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, restarted.Stop()) })
 	putLargeValues(t, openClient(t, restarted.Endpoints()), 1, 1, 9)
 	knownbug.ExpectRace(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
+}
+
+// The follower's report of its shortage takes a round trip, and each of its checkpoints copies the locks three times.
+func TestFollowerWithALowerLimitStaysNearIt(t *testing.T) {
+	slowtest.Require(t)
+	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 1, ServerArguments: []string{"--memory-limit=2GiB"}})
+	require.NoError(t, cluster.StopNode(2))
+	follower := cli.start("server", "--data-dir", cluster.NodeDirectory(2), "--listen", cluster.Endpoints()[2],
+		"--join", strings.Join(cluster.Endpoints(), ","), fmt.Sprintf("--memory-limit=%dMiB", server.MinMemoryLimit>>20))
+	waitForStatus(t, cli, "is healthy")
+	abandonUntilRefusal(t, openClient(t, cluster.Endpoints()))
+	knownbug.ExpectRace(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
 }
