@@ -110,7 +110,9 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		return
 	case isCandidateBehind && !r.isVoter(r.id):
 		r.adoptCommit(request)
-	case isCandidateBehind && r.leaderID == 0:
+	case r.leaderID != 0:
+		r.timer.deferredPreVote = request.CloneVT()
+	case isCandidateBehind:
 		r.campaignSoon()
 	}
 	r.stepVoteRequest(request)

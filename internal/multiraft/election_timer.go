@@ -27,9 +27,11 @@ type electionTimer struct {
 	rankedTicks         int  // Unless it is 0, it replaces timeoutTicks for the first campaign after a leader timed out.
 	isStarting          bool // startupElectionTicks applies.
 	isCampaignScheduled bool
+	// deferredPreVote is the latest request that Raft has ignored since the restart, because it knew a leader, or nil.
+	deferredPreVote *wire.RaftMessage
 }
 
-func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks = 0, 0 }
+func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks, t.deferredPreVote = 0, 0, nil }
 
 func (r *replica) resetElectionTimer() {
 	minimum := r.worker.host.electionTicks
@@ -51,6 +53,11 @@ func (r *replica) tickElectionTimer() {
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
 		r.campaign()
 		r.checkRemoval()
+	}
+	// The followers time out at different ticks, and the first to campaign does not repeat its request.
+	if request := timer.deferredPreVote; request != nil && r.leaderID == 0 {
+		timer.deferredPreVote = nil
+		r.receive(request)
 	}
 }
 
