@@ -14,6 +14,7 @@ import (
 
 func (r *replica) campaign() {
 	r.resetElectionTimer()
+	r.timer.mayWithdraw, r.timer.hasWithdrawn = false, false
 	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()
 		_ = r.raft.Campaign() // It has no failure case.
@@ -62,7 +63,7 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		}
 		r.step(decodeMessage(vote))
 		r.startCatchUpIfBehind(vote)
-	} else if isCandidate {
+	} else if isCandidate && (!campaign.IsPreVote || !r.timer.hasWithdrawn) {
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
 		r.stepVotes(winningVotes)
@@ -114,6 +115,8 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		r.timer.deferredPreVote = request.CloneVT()
 	case isCandidateBehind:
 		r.campaignSoon()
+	case r.timer.mayWithdraw && request.From < r.id:
+		r.timer.hasWithdrawn = true
 	}
 	r.stepVoteRequest(request)
 }

@@ -29,6 +29,9 @@ type electionTimer struct {
 	isCampaignScheduled bool
 	// deferredPreVote is the latest request that Raft has ignored since the restart, because it knew a leader, or nil.
 	deferredPreVote *wire.RaftMessage
+	// A campaign after rankedTicks has no random delay, and may coincide with another. The candidate with the higher ID
+	// then withdraws, which avoids a split vote. Later campaigns never do, because the other may be unable to win.
+	mayWithdraw, hasWithdrawn bool
 }
 
 func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks, t.deferredPreVote = 0, 0, nil }
@@ -51,7 +54,9 @@ func (r *replica) tickElectionTimer() {
 	timer.elapsedTicks++
 	r.expireLeader()
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
+		isRanked := timer.rankedTicks != 0
 		r.campaign()
+		timer.mayWithdraw = isRanked
 		r.checkRemoval()
 	}
 	// The followers time out at different ticks, and the first to campaign does not repeat its request.
