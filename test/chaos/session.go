@@ -203,6 +203,9 @@ func (a *attempt) readKeys(keys ...string) ([][]byte, error) {
 	for index, value := range values {
 		a.addOperation(history.Operation{Kind: history.Read, Key: keys[index], Value: string(value), Found: value != nil})
 	}
+	if a.record.EarlyOperationCount == 0 {
+		a.record.EarlyOperationCount = len(a.record.Operations)
+	}
 	return values, nil
 }
 

@@ -20,14 +20,15 @@ type OperationKind int
 
 // The kinds of operations.
 const (
-	Read     OperationKind = iota // Key had Value, or was absent unless Found.
-	Scan                          // [Key, End) held exactly Entries, in ascending order.
-	Put                           // Key is set to Value.
-	Append                        // A Put of a Value from AppendElement. Key is written in no other way.
-	Delete                        // Key is removed.
-	Add                           // Delta is added to Key.
-	Expect                        // The condition of the following write: like a Read at the commit, if there is one.
-	Mismatch                      // The opposite of a Read. It ends a Txn of NewMismatchTxn.
+	Read       OperationKind = iota // Key had Value, or was absent unless Found.
+	Scan                            // [Key, End) held exactly Entries, in ascending order.
+	Put                             // Key is set to Value.
+	Append                          // A Put of a Value from AppendElement. Key is written in no other way.
+	Delete                          // Key is removed.
+	Add                             // Delta is added to Key.
+	Expect                          // The condition of the following write: like a Read at the commit, if there is one.
+	Mismatch                        // The opposite of a Read. It ends a Txn of NewMismatchTxn.
+	NotInteger                      // A key of Entries had a value that is not 8 bytes long. It ends a Txn of NewNotIntegerTxn.
 )
 
 // Operation is one step of a transaction, with its result.
@@ -75,6 +76,8 @@ type Txn struct {
 	HasNoSnapshot bool
 	// IsUnconfirmed means that unless the transaction commits, its snapshot may be older than StartTS.
 	IsUnconfirmed bool
+	// EarlyOperationCount, unless it is 0, is the number of Operations up to the end of the early read. Later reads are at StartTS.
+	EarlyOperationCount int
 	// Completed is after the last operation. A Report tells when a writer's outcome became known.
 	Completed time.Duration
 }
@@ -89,7 +92,18 @@ func (t *Txn) hasWrites() bool {
 }
 
 func (t *Txn) isMismatch() bool {
-	return len(t.Operations) > 0 && t.Operations[len(t.Operations)-1].Kind == Mismatch
+	return len(t.Operations) > 0 && slices.Contains([]OperationKind{Mismatch, NotInteger}, t.Operations[len(t.Operations)-1].Kind)
+}
+
+// listStoreReads returns the reads and scans from Operations[firstIndex] on that include no earlier write of the transaction.
+func (t *Txn) listStoreReads(firstIndex int) (reads []Operation) {
+	for index := firstIndex; index < len(t.Operations); index++ {
+		reader := Txn{Operations: t.Operations[index : index+1]}
+		if slices.Contains(snapshotKinds, t.Operations[index].Kind) && !slices.ContainsFunc(t.Operations[:index], reader.readsWrite) {
+			reads = append(reads, t.Operations[index])
+		}
+	}
+	return reads
 }
 
 // mayOverwriteUnseen reports whether the transaction may replace a version of key above its StartTS.
@@ -135,5 +149,5 @@ func (h *History) Check() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(checkLists(h.Txns, outcomes), checkCounters(h.Txns, outcomes))
+	return errors.Join(checkLists(addLaterReads(h.Txns, outcomes), outcomes), checkCounters(h.Txns, outcomes))
 }

@@ -18,8 +18,9 @@ func (h *History) CheckLinearizable(timeout time.Duration) error {
 		return err
 	}
 	var operations []porcupine.Operation
-	for index := range h.Txns {
-		if txn := &h.Txns[index]; outcomes[txn.StartTS].state != Aborted || !txn.hasWrites() {
+	txns := addLaterReads(h.Txns, outcomes)
+	for index := range txns {
+		if txn := &txns[index]; outcomes[txn.StartTS].state != Aborted || !txn.hasWrites() {
 			operation := porcupine.Operation{Input: txn, Call: int64(txn.Invoked), Return: int64(outcomes.getCompletion(txn))}
 			if outcomes.mayPrecedeStartTS(txn) {
 				operation.Call = 0

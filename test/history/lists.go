@@ -42,6 +42,7 @@ func checkLists(txns []Txn, outcomes outcomeTable) error {
 	if err := a.collectConditions(); err != nil {
 		return err
 	}
+	a.propagateCommitTimes(commitTimes)
 	successors, err := a.orderVersions()
 	if err != nil {
 		return err

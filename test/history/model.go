@@ -16,6 +16,9 @@ func newModel() model { return model{new(btree.Map[string, string])} }
 // snapshotKinds are the operations that need not hold at the commit under snapshot isolation.
 var snapshotKinds = []OperationKind{Read, Scan}
 
+// commitKinds are the operations that need not hold at the snapshot.
+var commitKinds = []OperationKind{Expect, Add}
+
 // execute returns the state after txn, and an error if one of its operations, other than those of
 // ignoredKinds, differs from the model.
 func (m model) execute(txn *Txn, ignoredKinds []OperationKind) (model, error) {
@@ -35,6 +38,10 @@ func (m model) executeOperation(operation Operation) error {
 	case Mismatch:
 		if value == operation.Value && found == operation.Found {
 			return fmt.Errorf("failed the condition that %q is %q (found %t), which holds", operation.Key, value, found)
+		}
+	case NotInteger:
+		if !slices.ContainsFunc(operation.Entries, func(entry Entry) bool { return !m.canAdd(entry.Key) }) {
+			return fmt.Errorf("found no integer, but each key of %q is an integer or absent", operation.Entries)
 		}
 	case Read, Expect:
 		if value != operation.Value || found != operation.Found {
@@ -56,9 +63,17 @@ func (m model) executeOperation(operation Operation) error {
 	case Delete:
 		m.entries.Delete(operation.Key)
 	case Add:
+		if !m.canAdd(operation.Key) {
+			return fmt.Errorf("added to %q, whose value %q is not an integer", operation.Key, value)
+		}
 		m.entries.Set(operation.Key, string(binary.LittleEndian.AppendUint64(nil, uint64(decodeCounter(value)+operation.Delta))))
 	}
 	return nil
+}
+
+func (m model) canAdd(key string) bool {
+	value, found := m.entries.Get(key)
+	return !found || len(value) == 8
 }
 
 func (m model) isEqual(other model) bool {

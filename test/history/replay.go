@@ -26,8 +26,9 @@ func (h *History) CheckReplay() error {
 		return err
 	}
 	var events []replayEvent
-	for index := range h.Txns {
-		txn := &h.Txns[index]
+	txns := addLaterReads(h.Txns, outcomes)
+	for index := range txns {
+		txn := &txns[index]
 		if !txn.HasNoSnapshot && !outcomes.mayPrecedeStartTS(txn) {
 			events = append(events, replayEvent{txn.StartTS, false, txn})
 		}
@@ -66,7 +67,7 @@ func checkRealTimeOrder(events []replayEvent, outcomes outcomeTable) error {
 func (e replayEvent) getIgnoredKinds() []OperationKind {
 	switch {
 	case !e.isCommit:
-		return []OperationKind{Expect}
+		return commitKinds
 	case e.txn.IsSnapshot:
 		return snapshotKinds
 	}

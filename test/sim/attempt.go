@@ -38,7 +38,7 @@ func (c *client) beginTxn() {
 	if random.IntN(8) == 0 {
 		options.Primary = []byte(drawKey(random, "unwritten"))
 	}
-	a := c.newAttempt(generateBody(random), options.SnapshotIsolation)
+	a := c.newAttempt(c.sim.generateBody(random), options.SnapshotIsolation)
 	if random.IntN(4) == 0 {
 		a.txn = c.coordinator.Begin(options, a.start)
 		return
@@ -73,6 +73,9 @@ func (a *attempt) recordStartTS() bool {
 }
 
 func (a *attempt) runSteps(steps []step) {
+	if a.record.EarlyOperationCount == 0 && a.txn.HasUnconfirmedRead() {
+		a.record.EarlyOperationCount = len(a.record.Operations)
+	}
 	if len(steps) == 0 {
 		a.end()
 		return

@@ -38,9 +38,12 @@ func (s *simulation) rememberValues(operations ...history.Operation) {
 	}
 }
 
-// recordMismatch adds what err asserts to the history, if it reports a failed condition of failed.
+// recordMismatch adds what err asserts to the history, if it reports a failed condition or add of failed.
 func (s *simulation) recordMismatch(failed history.Txn, err error) {
 	if mismatch, ok := errors.AsType[*coordinator.ConditionFailedError](err); ok {
 		s.history.RecordTxn(history.NewMismatchTxn(failed, string(mismatch.Key), s.scheduler.Now()))
+	} else if errors.Is(err, coordinator.ErrNotInteger) {
+		s.coverage["client was told ErrNotInteger"]++
+		s.history.RecordTxn(history.NewNotIntegerTxn(failed, s.scheduler.Now()))
 	}
 }

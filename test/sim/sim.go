@@ -84,6 +84,7 @@ type simulation struct {
 	clients  []*client
 	operator *client // Sends the administrative requests and the final checks. It has no faults.
 
+	generateBody      func(*rand.Rand) []step
 	history           history.History
 	writers           []coordinator.TxnID            // The attempts that began to commit.
 	deadlines         map[uint64]*retentionDeadlines // By StartTS.
@@ -103,6 +104,7 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	scheduler := eventloop.NewScheduler(seed)
 	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
 	s.deadlines, s.lastSeenValues = map[uint64]*retentionDeadlines{}, map[string]string{}
+	s.generateBody = generateBody
 	s.network = &network{
 		sim:       s,
 		scheduler: scheduler,
