@@ -212,7 +212,9 @@ type ReadRequest struct {
 	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// If set, the response has a validity, which begins here unless a returned key has changed since.
 	// Required if ts is 0.
-	SinceTs       uint64 `protobuf:"varint,3,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	SinceTs uint64 `protobuf:"varint,3,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	// If set, the sender is this transaction and may hold locks, so the read waits only for the locks that a validation waits for.
+	HolderStartTs uint64 `protobuf:"varint,4,opt,name=holder_start_ts,json=holderStartTs,proto3" json:"holder_start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *ReadRequest) GetKeys() [][]byte {
 func (x *ReadRequest) GetSinceTs() uint64 {
 	if x != nil {
 		return x.SinceTs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetHolderStartTs() uint64 {
+	if x != nil {
+		return x.HolderStartTs
 	}
 	return 0
 }
@@ -1835,11 +1844,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x12\"\n" +
 	"\rmin_commit_ts\x18\x04 \x01(\x04R\vminCommitTs\x12!\n" +
-	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\"L\n" +
+	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\"t\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
-	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\"o\n" +
+	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\x12&\n" +
+	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\"o\n" +
 	"\fReadResponse\x12+\n" +
 	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\x122\n" +
 	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\"[\n" +

@@ -52,6 +52,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r := new(ReadRequest)
 	r.Ts = m.Ts
 	r.SinceTs = m.SinceTs
+	r.HolderStartTs = m.HolderStartTs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -784,6 +785,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HolderStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HolderStartTs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SinceTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceTs))
@@ -2274,6 +2280,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.SinceTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTs))
 	}
+	if m.HolderStartTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HolderStartTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3126,6 +3135,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderStartTs", wireType)
+			}
+			m.HolderStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderStartTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6886,6 +6914,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderStartTs", wireType)
+			}
+			m.HolderStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderStartTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,7 +98,7 @@ func (m *commit) confirmValueFailure(shard keyspace.GroupID, failure *wire.Error
 
 // checkNotInteger fails the commit with a conflict if an add to key is possible at commitTS.
 func (s *checkStep) checkNotInteger(shard keyspace.GroupID, key []byte) {
-	read := &wire.ReadRequest{Ts: s.commitTS, Keys: [][]byte{key}}
+	read := &wire.ReadRequest{Ts: s.commitTS, HolderStartTs: s.commit.prepared.ID.StartTS, Keys: [][]byte{key}}
 	s.call(&wire.Request{Group: shard, Body: &wire.Request_Read{Read: read}}, func(response *wire.Response) *wire.Error {
 		if values := response.GetRead().GetValues(); response.Error != nil || len(values) == 1 && values[0].Found && len(values[0].Value) != keyspace.CounterSize {
 			return response.Error

@@ -290,7 +290,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	request := &wire.Request{Group: group}
 	switch a.data.Cmd {
 	case "read":
-		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, SinceTs: a.getNumber("since"), Keys: keys}}
+		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, SinceTs: a.getNumber("since"), HolderStartTs: a.getNumber("holder"), Keys: keys}}
 	case "scan":
 		request.Body = &wire.Request_Scan{Scan: &wire.ScanRequest{
 			Ts: startTS, Range: ranges[0], Limit: uint32(a.getNumber("limit")), Reverse: a.data.HasArg("reverse"), SkipLocked: a.data.HasArg("skip-locked"),

@@ -27,7 +27,9 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		l.waitForIntents(r)
 		return
 	}
-	if blocker := l.readKeys(read.Keys, ts, r.isPreloaded); blocker != nil {
+	if blocker := l.readKeys(read.Keys, ts, r.isPreloaded); blocker != nil && read.HolderStartTs != 0 {
+		l.waitOrConflict(r, read.HolderStartTs, blocker)
+	} else if blocker != nil {
 		l.waitForLock(r, blocker)
 	} else if values := l.responses.read.Values; len(values) == 0 && len(read.Keys) > 0 {
 		l.resumeAfterPause(r, mvcc.Pause{Preload: l.store.PlanPreload(read.Keys, ts)}, l.dispatch)
