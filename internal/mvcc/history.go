@@ -112,6 +112,7 @@ type storedRollback struct {
 	key    []byte
 	origin undoAddress
 	index  int // In the order in which the keys are needed.
+	size   int // Of the largest value that it has read, which bounds that of its result once it is complete.
 }
 
 // rollbackHeap implements heap.Interface. The rollback with the newest next record is first.
@@ -139,8 +140,13 @@ type historyReader struct {
 
 	rollbacks []*storedRollback // In the order in which they are needed, up to about maxSize bytes of values.
 	pending   rollbackHeap
-	size      int // Of the values of the complete ones among rollbacks.
+	size      int // The sum over rollbacks.
+	// droppedSize is the sum over the rollbacks that were dropped since limitRollbacks last reduced their number.
+	droppedSize int
 }
+
+// maxRollbackReduction is the largest factor by which one estimate reduces the number of rollbacks.
+const maxRollbackReduction = 16
 
 func (s *Store) newHistoryReader(ts Timestamp) historyReader {
 	reader := historyReader{space: s.space, ts: ts}
@@ -153,7 +159,8 @@ func (s *Store) newHistoryReader(ts Timestamp) historyReader {
 // startRollbacks requires that only the complete ones of rollbacks have a value.
 func (h *historyReader) startRollbacks(rollbacks []*storedRollback) {
 	for index, r := range rollbacks {
-		r.index, h.size = index, h.size+len(r.state.value)
+		r.index, r.size = index, len(r.state.value)
+		h.size += r.size
 	}
 	h.rollbacks = rollbacks
 	h.pending = slices.DeleteFunc(slices.Clone(rollbacks), func(r *storedRollback) bool { return r.isComplete(h.ts) })
@@ -173,19 +180,41 @@ func (h *historyReader) advanceRollbacks(maxSize int) (isComplete bool) {
 		case r.index >= len(h.rollbacks):
 		case !h.applyNextRecord(r):
 			h.rollbacks, h.pending = nil, nil
-		case !r.isComplete(h.ts):
-			r.state.value = nil
-			heap.Push(&h.pending, r)
 		default:
-			r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
-			h.size += len(r.state.value)
-			for h.size-len(h.rollbacks[len(h.rollbacks)-1].state.value) >= maxSize {
-				h.size -= len(h.rollbacks[len(h.rollbacks)-1].state.value)
-				h.rollbacks = h.rollbacks[:len(h.rollbacks)-1]
+			valueSize := len(r.state.value)
+			if r.isComplete(h.ts) {
+				r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
+			} else {
+				r.state.value = nil
+				heap.Push(&h.pending, r)
+			}
+			if valueSize > r.size {
+				h.size, r.size = h.size+valueSize-r.size, valueSize
+				h.limitRollbacks(maxSize, valueSize)
 			}
 		}
 	}
 	return true
+}
+
+// limitRollbacks drops the last rollbacks after a read of valueSize bytes. The first ones may be read last, so once it has
+// dropped maxSize bytes, it assumes that their values are as large, and drops those that would not fit before they are read.
+func (h *historyReader) limitRollbacks(maxSize, valueSize int) {
+	for h.size-h.rollbacks[len(h.rollbacks)-1].size >= maxSize {
+		h.dropLastRollback()
+	}
+	if h.droppedSize >= maxSize {
+		for keptCount := max(maxSize/valueSize+1, len(h.rollbacks)/maxRollbackReduction); len(h.rollbacks) > keptCount; {
+			h.dropLastRollback()
+		}
+		h.droppedSize = 0
+	}
+}
+
+func (h *historyReader) dropLastRollback() {
+	last := h.rollbacks[len(h.rollbacks)-1]
+	last.state.value = nil // The backing arrays of rollbacks and pending still point to last.
+	h.rollbacks, h.size, h.droppedSize = h.rollbacks[:len(h.rollbacks)-1], h.size-last.size, h.droppedSize+last.size
 }
 
 // applyNextRecord returns false if the record has expired.
