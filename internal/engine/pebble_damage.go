@@ -9,8 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// checkRead returns only if err is nil.
-func (s *pebbleSpace) checkRead(err error) {
+// checkRead returns only if err is nil. isStartupRead marks the reads of metadata with which a node starts, whose
+// callers expect no DamageError.
+func (s *pebbleSpace) checkRead(err error, isStartupRead bool) {
 	if err == nil {
 		return
 	}
@@ -19,10 +20,10 @@ func (s *pebbleSpace) checkRead(err error) {
 	}
 	damage := &DamageError{Space: s.id, Cause: err}
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
-		if _, isRedundant := findRedundantRegion(info.Bounds.Start); isRedundant && isReadError(err) {
-			s.engine.check(err) // The readers of a node's metadata expect no DamageError.
-		}
 		damage.Cause = describeTableError(info.Path, info.Details) // handleCorruption has recorded it.
+		if isStartupRead && isReadError(err) {
+			s.engine.check(damage.Cause)
+		}
 	} else {
 		s.engine.reportDamage(damage)
 	}

@@ -109,3 +109,26 @@ func TestReadErrorsAtOpenAreNotCorruption(t *testing.T) {
 	requireIntactSpaces(t, engine, 0, 1, 2)
 	require.NoError(t, engine.Close())
 }
+
+// The sender of a snapshot reads the replica's state, which is mirrored, while the node runs.
+func TestReadErrorInMirroredTableInterruptsOnlyItsReader(t *testing.T) {
+	config, disk := newDamageFixture(t).copyWithBadSector(t, "", -1)
+	engine := openEngine(t, config)
+	disk.isFailing.Store(true)
+	setKey(engine.Space(1), fixtureKeys[0])
+	engine.Flush() // The new tables cannot enter the block cache.
+	found := false
+	readState := func() {
+		view := engine.NewView(1)
+		defer view.Close()
+		iterator := view.NewIterator([]byte(fixtureKeys[0]), []byte{1})
+		defer iterator.Close()
+		found = iterator.First()
+	}
+	require.ErrorIs(t, CatchDamage(readState), syscall.EIO)
+
+	disk.isFailing.Store(false)
+	// A read may share the result of a concurrent opening of the table, which has failed.
+	require.Eventually(t, func() bool { return CatchDamage(readState) == nil && found }, time.Minute, time.Millisecond)
+	require.NoError(t, engine.Close())
+}

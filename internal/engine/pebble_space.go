@@ -62,7 +62,7 @@ func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 	if found {
 		buffer = append(buffer, iterator.Value()...)
 	}
-	s.checkRead(iterator.Close())
+	s.checkRead(iterator.Close(), isMirrored(s.id, key))
 	return buffer, found
 }
 
@@ -143,14 +143,16 @@ func (i *pebbleIterator) SeekExact(key []byte) bool {
 
 func (i *pebbleIterator) Value() []byte {
 	value, err := i.iterator.ValueAndErr()
-	i.space.checkRead(err)
+	i.checkRead(err)
 	return value
 }
+
+func (i *pebbleIterator) checkRead(err error) { i.space.checkRead(err, i.space.id == NodeSpace) }
 
 // checkMove keeps a failed read from looking like the end of the range.
 func (i *pebbleIterator) checkMove(found bool) bool {
 	if !found {
-		i.space.checkRead(i.iterator.Error())
+		i.checkRead(i.iterator.Error())
 	}
 	return found
 }
