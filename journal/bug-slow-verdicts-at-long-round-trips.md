@@ -8,4 +8,6 @@
   A peer's first response may take 2 s.
 - Cost: a node whose round trips take 100 ms or more is judged slow that much later.
 - Not changed: a sudden rise by 750 ms is a silence on all links, which followers cannot tell from a lost leader.
+- Open: in 1 of 60 seeds, a node still judges itself slow right after such a rise, probably because probes that were in transit measure it long before the peers can report it.
+  Counting the round trips of unreachable peers for the confirmation only delayed that verdict. Expected failure: `TestNoNodeIsSlowAfterASuddenRiseOfAllRoundTrips`.
 - Test: `TestNoNodeIsSlowAtAUniformLongRoundTrip`.

@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startIdleCluster returns a healthy cluster without a workload.
@@ -96,6 +97,20 @@ func TestNoNodeIsSlowAtAUniformLongRoundTrip(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The verdict depends on the phases of the probes at the rise, and so on the seed.
+func TestNoNodeIsSlowAfterASuddenRiseOfAllRoundTrips(t *testing.T) {
+	s := startIdleCluster(t, 17, 3, 3)
+	s.setRoundTrip(750 * time.Millisecond)
+	s.scheduler.Advance(5 * time.Second)
+	var violation error
+	for _, m := range s.machines {
+		if description := health.DescribeHealth(m.node.GetStatus().Report.GetHealth()); description != "" {
+			violation = fmt.Errorf("%s %s", m.address, description)
+		}
+	}
+	knownbug.ExpectRace(t, violation)
 }
 
 func TestVoterThatCannotBeDialedIsReplaced(t *testing.T) {
