@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -19,11 +20,20 @@ func (loopbackResolver) LookupHost(context.Context, string) ([]string, error) {
 	return []string{"127.0.0.1"}, nil
 }
 
-// requestResults receives nil for each response, and the cause of each disconnect.
+// requestResults receives the error of each response, and the cause of each disconnect.
 type requestResults chan error
 
-func (r requestResults) ReceiveResponses(string, []*wire.Response) { r <- nil }
-func (r requestResults) ReceiveDisconnect(_ string, cause error)   { r <- cause }
+func (r requestResults) ReceiveResponses(_ string, responses []*wire.Response) {
+	for _, response := range responses { // An acknowledgement has none.
+		if response.Error != nil {
+			r <- errors.New(response.Error.String())
+		} else {
+			r <- nil
+		}
+	}
+}
+
+func (r requestResults) ReceiveDisconnect(_ string, cause error) { r <- cause }
 
 // The name of node 2 resolves to the socket of node 1, as after a reuse of IP addresses.
 func TestConnectionToAnotherNodeThanTheDialedOneIsClosed(t *testing.T) {
