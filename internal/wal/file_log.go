@@ -107,8 +107,8 @@ func (l *FileLog) Close() error {
 
 func (l *FileLog) closeFiles() error {
 	var err error
-	for _, segment := range slices.Concat(l.segments, l.freeSegments) {
-		err = errors.Join(err, segment.file.Close())
+	if len(l.segments) > 0 {
+		err = l.segments[len(l.segments)-1].releaseFile()
 	}
 	if l.manifestFile != nil {
 		err = errors.Join(err, l.manifestFile.Close())
@@ -129,7 +129,8 @@ func (l *FileLog) Replay(visit func(position Position, record []byte)) {
 		if index+1 < len(segments) {
 			segmentEnd = segments[index+1].start
 		}
-		l.check(segment.visitRecords(l.codec, segmentEnd, visit))
+		l.check(segment.acquireFile(l.config.fileSystem))
+		l.check(errors.Join(segment.visitRecords(l.codec, segmentEnd, visit), segment.releaseFile()))
 		segment.readers.Done()
 	}
 }
@@ -186,8 +187,9 @@ func (l *FileLog) EndBatch() {
 func (l *FileLog) Read(position Position) []byte {
 	segment := l.acquireSegment(position)
 	defer segment.readers.Done()
+	l.check(segment.acquireFile(l.config.fileSystem))
 	record, err := segment.readRecord(l.codec, position)
-	l.check(err)
+	l.check(errors.Join(err, segment.releaseFile()))
 	return record
 }
 

@@ -114,11 +114,14 @@ func (l *FileLog) openSegments(starts []Position) error {
 		if err != nil {
 			return err
 		}
-		l.segments = append(l.segments, segment)
-		if index+1 < len(starts) {
-			if err := segment.visitRecords(l.codec, starts[index+1], ignoreRecord); err != nil {
-				return err
-			}
+		if l.segments = append(l.segments, segment); index > 0 {
+			err = l.segments[index-1].releaseFile()
+		}
+		if err == nil && index+1 < len(starts) {
+			err = segment.visitRecords(l.codec, starts[index+1], ignoreRecord)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -47,12 +47,12 @@ func (l *FileLog) createFreeSegment() {
 	free, err := l.openFile(l.getPath(newFreeSegmentName), 0)
 	l.check(err)
 	l.check(free.fillWithZeros(int64(l.config.segmentSize)))
+	l.check(free.releaseFile())
 	l.keepOrRemove(free)
 }
 
 func (l *FileLog) keepOrRemove(free *segment) {
 	if !l.tryKeepFreeSegment(free) {
-		l.check(free.file.Close())
 		l.check(l.config.fileSystem.Remove(free.path))
 	}
 }

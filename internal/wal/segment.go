@@ -28,9 +28,36 @@ var padding [paddingSize]byte
 type segment struct {
 	start    Position
 	path     string
-	file     vfs.File
 	fileSize int64          // Only the writer uses it, or the recycler while it creates a free segment.
 	readers  sync.WaitGroup // Calls of Read, which delay recycling.
+
+	// The file is open only while it has users, so that a long log needs few descriptors. The writer
+	// uses the last segment.
+	fileMutex sync.Mutex
+	file      vfs.File
+	userCount int
+}
+
+// acquireFile makes s.file valid until releaseFile. It creates the file if it does not exist.
+func (s *segment) acquireFile(fileSystem vfs.FS) (err error) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	if s.userCount == 0 {
+		if s.file, err = fileSystem.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+	}
+	s.userCount++
+	return nil
+}
+
+func (s *segment) releaseFile() error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	if s.userCount--; s.userCount > 0 {
+		return nil
+	}
+	return s.file.Close()
 }
 
 func formatSegmentName(start Position) string {
@@ -50,17 +77,18 @@ func (l *FileLog) openSegment(start Position) (*segment, error) {
 	return l.openFile(l.getSegmentPath(start), start)
 }
 
-// openFile creates the file at path if it does not exist.
+// openFile returns a segment whose file it has acquired.
 func (l *FileLog) openFile(path string, start Position) (*segment, error) {
-	file, err := l.config.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	opened := &segment{start: start, path: path}
+	if err := opened.acquireFile(l.config.fileSystem); err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
+	info, err := opened.file.Stat()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, opened.releaseFile())
 	}
-	return &segment{start: start, path: path, file: file, fileSize: info.Size()}, nil
+	opened.fileSize = info.Size()
+	return opened, nil
 }
 
 func (s *segment) write(data []byte, position Position) error {

@@ -65,6 +65,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 		l.config.Observer.EndBatch()
 	}
 	if isSegmentFull {
+		l.check(group.segment.releaseFile())
 		l.startSegment(end)
 	}
 }
@@ -85,7 +86,6 @@ func (l *FileLog) markDurable(end Position) {
 func (l *FileLog) startSegment(start Position) {
 	fileSystem := l.config.fileSystem
 	if free := l.takeFreeSegment(); free != nil {
-		l.check(free.file.Close())
 		l.check(fileSystem.Rename(free.path, l.getSegmentPath(start)))
 	}
 	next, err := l.openSegment(start)
