@@ -184,6 +184,21 @@ func TestCancelBeforeCommitAborts(t *testing.T) {
 	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
 }
 
+func TestValidationThatSucceedsAfterCancelSendsNoCommit(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.read(txn, key3, &wire.Value{})
+	committed, task := h.commit(h.put(txn, key1, key2))
+	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	h.skipSent()
+	finishValidation := h.takePendingCallback("validate@3")
+	task.Cancel(context.Canceled)
+	finishValidation(emptyResponse)
+	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	committed.expect(context.Canceled)
+	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
+}
+
 func TestCommitRefusedAsAbortedIsRetryable(t *testing.T) {
 	h := newHarness(t)
 	txn, committed, _ := h.reachCommit()

@@ -122,14 +122,20 @@ func (h *harness) skipSent() {
 func (h *harness) answer(response *wire.Response, names ...string) {
 	h.t.Helper()
 	for _, name := range names {
-		h.loop.Advance(0)
-		index := slices.IndexFunc(h.exchanges, func(e *exchange) bool { return e.name == name && e.done != nil })
-		require.GreaterOrEqual(h.t, index, 0, "no pending %s", name)
-		done := h.exchanges[index].done
-		h.exchanges[index].done = nil
-		done(response)
+		h.takePendingCallback(name)(response)
 	}
 	h.loop.Advance(0)
+}
+
+// takePendingCallback returns the callback of the oldest pending request of name, which Cancel then no longer finds.
+func (h *harness) takePendingCallback(name string) func(*wire.Response) {
+	h.t.Helper()
+	h.loop.Advance(0)
+	index := slices.IndexFunc(h.exchanges, func(e *exchange) bool { return e.name == name && e.done != nil })
+	require.GreaterOrEqual(h.t, index, 0, "no pending %s", name)
+	done := h.exchanges[index].done
+	h.exchanges[index].done = nil
+	return done
 }
 
 // expectNoPending requires that every call of each name is answered or cancelled.

@@ -66,6 +66,17 @@ func TestCancelledCommitReportsNoUnconfirmedCondition(t *testing.T) {
 	h.expectSent("abort@1", "finalize(ABORTED)@2")
 }
 
+func TestValidationThatSucceedsAfterCancelReportsNoCondition(t *testing.T) {
+	h := newHarness(t)
+	_, committed, task := h.reachValueFailure()
+	h.answer(emptyResponse, "validate@1")
+	finishValidation := h.takePendingCallback("validate@3")
+	task.Cancel(context.Canceled)
+	finishValidation(emptyResponse)
+	committed.expect(context.Canceled)
+	h.expectSent("abort@1", "finalize(ABORTED)@2")
+}
+
 func TestFailedConditionWithoutReadsNeedsNoValidation(t *testing.T) {
 	h := newHarness(t)
 	txn := h.begin(Options{})
