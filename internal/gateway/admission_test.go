@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,27 +97,27 @@ func TestConcurrentLargeCommitsOnOneConnectionFinish(t *testing.T) {
 	defer cancel()
 	value := strings.Repeat("v", keyspace.MaxValueSize)
 	var group errgroup.Group
-	var committedCount atomic.Int32
 	for caller := range 40 {
 		group.Go(func() error {
 			// Overwriting one key gives the request its size, and the shards little to store.
 			request := &api.CommitRequest{NoReads: true, LockTtlMs: 10_000, Mutations: slices.Repeat([]*api.Mutation{newPut(fmt.Sprint(caller), value)}, 4)}
-			begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{})
-			if err != nil {
-				return err
+			for {
+				err := repeatWhileUnavailable(ctx, func() error {
+					begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{})
+					request.Txn = begun.GetTxn()
+					return err
+				})
+				if err != nil {
+					return err
+				}
+				err = repeatWhileUnavailable(ctx, func() error { _, err := h.nodes[0].Commit(ctx, request); return err })
+				if connect.CodeOf(err) != connect.CodeAborted { // On a slow machine, the snapshot expires first.
+					return err
+				}
 			}
-			request.Txn = begun.Txn
-			err = repeatWhileUnavailable(ctx, func() error { _, err := h.nodes[0].Commit(ctx, request); return err })
-			if err == nil {
-				committedCount.Add(1)
-			} else if connect.CodeOf(err) == connect.CodeAborted { // On a slow machine, the snapshot expires first.
-				return nil
-			}
-			return err
 		})
 	}
 	require.NoError(t, group.Wait())
-	require.Positive(t, committedCount.Load())
 }
 
 // openUpload sends the headers of a JSON Begin with contentLength, followed by body.

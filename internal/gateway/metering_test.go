@@ -22,7 +22,33 @@ import (
 
 const testMemoryLimit = 128 << 20
 
+// countingBody counts the bytes that are read for any purpose but to discard them.
+type countingBody struct {
+	unread       *strings.Reader
+	bufferedSize int
+}
+
+func (b *countingBody) Read(buffer []byte) (int, error) {
+	count, err := b.unread.Read(buffer)
+	b.bufferedSize += count
+	return count, err
+}
+
+// WriteTo serves io.Copy.
+func (b *countingBody) WriteTo(writer io.Writer) (int64, error) {
+	size, err := b.unread.WriteTo(writer)
+	if writer != io.Discard {
+		b.bufferedSize += int(size)
+	}
+	return size, err
+}
+
 func TestRequestIsRefusedBeforeItIsBuffered(t *testing.T) {
+	t.Run("HTTP/1", func(t *testing.T) { checkRefusalsBeforeBuffering(t, 1) })
+	t.Run("HTTP/2", func(t *testing.T) { checkRefusalsBeforeBuffering(t, 2) })
+}
+
+func checkRefusalsBeforeBuffering(t *testing.T, protoMajor int) {
 	const bodySize = 4 << 20
 	for name, test := range map[string]struct {
 		selectFullBudget func(*budgets) *bufferbudget.Budget
@@ -46,15 +72,20 @@ func TestRequestIsRefusedBeforeItIsBuffered(t *testing.T) {
 				other = test.selectFullBudget(g.budgets).NewReservation(nil)
 			}
 			require.True(t, other.TryGrow(testMemoryLimit))
-			body, recorder := strings.NewReader(strings.Repeat(" ", bodySize)), httptest.NewRecorder()
+			body, recorder := &countingBody{unread: strings.NewReader(strings.Repeat(" ", bodySize))}, httptest.NewRecorder()
 			request := httptest.NewRequest(http.MethodPost, Path+"Begin", io.NopCloser(body))
 			request.Header.Set("Content-Type", "application/json")
 			request.ContentLength, request.TLS = test.contentLength, test.tlsState
-			request.ProtoMajor = 2 // Over HTTP/1, a refusal also reads the body, to discard it.
+			request.ProtoMajor = protoMajor
 			g.ServeHTTP(recorder, request)
 
 			require.Contains(t, recorder.Body.String(), fmt.Sprintf(`"code":%q`, test.expectedCode), name)
-			require.LessOrEqual(t, bodySize-body.Len(), test.maxReadSize, name)
+			require.LessOrEqual(t, body.bufferedSize, test.maxReadSize, name)
+			if protoMajor == 1 {
+				require.Zero(t, body.unread.Len(), "%s: the rest of the body must be discarded", name)
+			} else {
+				require.LessOrEqual(t, bodySize-body.unread.Len(), test.maxReadSize, name)
+			}
 			other.Release()
 			b := g.budgets
 			for _, budget := range []*bufferbudget.Budget{b.calls, b.bodies.small, b.bodies.large, b.work.small, b.work.large} {
