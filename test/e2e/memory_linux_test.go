@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,6 +113,37 @@ func TestScansOfLargeValuesStayNearTheMemoryLimit(t *testing.T) {
 	}
 	require.NoError(t, readers.Wait())
 	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*3/2))
+	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+}
+
+func TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
+	slowtest.Require(t)
+	const keyCount, clientCount, readersPerClient = 10, 60, 30
+	cluster := startMinimumMemoryCluster(t, 4)
+	putLargeValues(t, openClient(t, cluster.Endpoints()), 1, keyCount, 1)
+	clients := make([]*primakv.Client, clientCount)
+	for index := range clients {
+		clients[index] = openClient(t, cluster.Endpoints())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	var readers sync.WaitGroup
+	var readCount atomic.Int64
+	for index := range clientCount * readersPerClient {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				err := clients[index%clientCount].View(ctx, func(txn *primakv.Txn) error {
+					_, err := txn.Get(ctx, fmt.Appendf(nil, "%d/0", index/clientCount%keyCount))
+					return err
+				})
+				if err == nil { // A read may time out under this load.
+					readCount.Add(1)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	require.Positive(t, readCount.Load())
 	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
 
