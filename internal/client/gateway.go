@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -13,6 +14,14 @@ import (
 func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {
 	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().PingShard(shard, done) }))
 }
+
+// ReleaseTurns does not wait for the shards. See coordinator.Coordinator.ReleaseTurns.
+func (c *Client) ReleaseTurns(retry coordinator.RetryState) {
+	c.chooseCoordinator().ReleaseTurns(retry)
+}
+
+// GetTurnAge implements coordinator.Txn.GetTurnAge.
+func (t *Txn) GetTurnAge() time.Duration { return t.txn.GetTurnAge() }
 
 // LimitReads must precede the transaction's reads. See coordinator.Txn.LimitReads.
 func (t *Txn) LimitReads(memory coordinator.ReadMemory) { t.txn.LimitReads(memory) }

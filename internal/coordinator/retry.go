@@ -29,8 +29,10 @@ type RetryState struct {
 	// Queues are those that the attempt joins, one after another. They are in ascending order of key,
 	// so the waits of attempts that hold turns form no cycle.
 	Queues []RetryQueue
-	// TurnDuration is how long the latest attempt with turns held them, or an upper bound.
+	// TurnDuration is how long the latest attempt with turns held them.
 	TurnDuration time.Duration
+	// MayKeepTurns means that the attempt may end without releasing its turns, which therefore get a shorter timeout.
+	MayKeepTurns bool
 }
 
 // RetryQueue identifies the retry queue of one key.
@@ -116,8 +118,20 @@ func (t *Txn) chooseRetryQueues(conflictKey []byte) []RetryQueue {
 		}
 		return true
 	})
+	for _, queue := range previous.Queues {
+		if t.hasScanned(queue.Key) {
+			queues = append(queues, RetryQueue{Key: queue.Key})
+		}
+	}
 	slices.SortStableFunc(queues, func(a, b RetryQueue) int { return bytes.Compare(a.Key, b.Key) })
 	return slices.CompactFunc(queues, func(a, b RetryQueue) bool { return bytes.Equal(a.Key, b.Key) })
+}
+
+// hasScanned reports whether a write of key can make t fail because of a plain scan.
+func (t *Txn) hasScanned(key []byte) bool {
+	return !t.options.SnapshotIsolation && slices.ContainsFunc(t.ranges, func(scanned *scannedRange) bool {
+		return scanned.getConsumed().contains(string(key))
+	})
 }
 
 // isContended reports whether a read of a key has shown other writers, which can make t fail.

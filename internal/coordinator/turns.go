@@ -13,6 +13,9 @@ import (
 // maxUnprovenKeyCount bounds the keys without a sign of contention for which a conflict requests open turns.
 const maxUnprovenKeyCount = 16
 
+// attemptsPerTimeoutStep is the number of attempts that raise the limit of a MayKeepTurns timeout by rpc.MinTurnTimeout.
+const attemptsPerTimeoutStep = 4
+
 // turn is the permission to run that the retry queues grant to an attempt. It belongs to the loop.
 type turn struct {
 	isGranted bool     // By all queues.
@@ -26,6 +29,8 @@ type turn struct {
 
 	firstGrantAt time.Duration
 	duration     time.Duration // From firstGrantAt to the release.
+	// ageAtLastGrant is constant once Begin is done.
+	ageAtLastGrant time.Duration
 }
 
 // getTurn returns the turn of an attempt that has left its queues.
@@ -41,8 +46,23 @@ func (s RetryState) getTurn() turn {
 
 // getTurnTimeout doubles with each attempt, so that a slow or distant one eventually has enough time. A holder
 // that dies delays its queues for that long, so only a long previous turn lifts the limit of a lock's TTL.
+//
+// With MayKeepTurns, that delay needs no fault, so the limit is lower. It still grows with the attempts, because
+// such a TurnDuration may be the difference of two nodes' clocks.
 func (s RetryState) getTurnTimeout() time.Duration {
-	return min(rpc.MinTurnTimeout<<min(max(s.Attempt-1, 0), 16), max(MaxAdaptiveTTL, 2*s.TurnDuration))
+	limit := MaxAdaptiveTTL
+	if s.MayKeepTurns {
+		limit = rpc.MinTurnTimeout * time.Duration(1+s.Attempt/attemptsPerTimeoutStep)
+	}
+	return min(rpc.MinTurnTimeout<<min(max(s.Attempt-1, 0), 16), max(limit, 2*s.TurnDuration))
+}
+
+// GetTurnAge returns how long the attempt had held its first turn when it got its last. It may follow a successful Begin.
+func (t *Txn) GetTurnAge() time.Duration { return t.turn.ageAtLastGrant }
+
+// ReleaseTurns ends the turns that a Begin with retry obtained, on any coordinator.
+func (c *Coordinator) ReleaseTurns(retry RetryState) {
+	c.loop.Post(func() { c.sendTurnReleases(retry, retry.getTurn().heldKeys) })
 }
 
 // startInTurn takes the StartTS only after the turns are granted, so that the snapshot includes the
@@ -100,6 +120,7 @@ func (t *Txn) acquireTurns(queues []RetryQueue, done func(error)) {
 			if t.turn.heldKeys = append(t.turn.heldKeys, queue.Key); len(t.turn.heldKeys) == 1 {
 				t.turn.firstGrantAt = c.loop.Now()
 			}
+			t.turn.ageAtLastGrant = c.loop.Now() - t.turn.firstGrantAt
 		}
 		switch {
 		case t.isReleased:
@@ -136,9 +157,15 @@ func (t *Txn) releaseTurn() {
 		keys = append(keys, t.turn.waitingKey)
 	}
 	t.turn.heldKeys, t.turn.waitingKey = nil, nil
+	if len(keys) > 0 {
+		t.coordinator.sendTurnReleases(t.options.Retry, keys)
+	}
+}
+
+func (c *Coordinator) sendTurnReleases(retry RetryState, keys [][]byte) {
 	for _, key := range keys {
-		body := &wire.ReleaseTurnRequest{Key: key, Ticket: t.options.Retry.Ticket, Attempt: uint32(t.options.Retry.Attempt)}
-		t.coordinator.router.Send(&wire.Request{Group: t.coordinator.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
+		body := &wire.ReleaseTurnRequest{Key: key, Ticket: retry.Ticket, Attempt: uint32(retry.Attempt)}
+		c.router.Send(&wire.Request{Group: c.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
 	}
 }
 

@@ -26,12 +26,13 @@ type budgets struct {
 	unread *semaphore.Weighted
 	waits  *semaphore.Weighted // The calls of Wait, which hold nothing of the other budgets.
 
-	callsSize, waitsSize int64
+	callsSize, workSize, waitsSize int64
 }
 
 func newBudgets(memoryLimit int64) *budgets {
 	base := min(memoryLimit, maxRequestMemoryBase)
-	b := &budgets{bodies: newTieredBudget(base / 16), work: newTieredBudget(base / 8), callsSize: base / 16, waitsSize: memoryLimit / 8}
+	b := &budgets{bodies: newTieredBudget(base / 16), callsSize: base / 16, workSize: base / 8, waitsSize: memoryLimit / 8}
+	b.work = newTieredBudget(b.workSize)
 	b.calls, b.unread, b.waits = bufferbudget.NewOrdered(b.callsSize), semaphore.NewWeighted(base/32), semaphore.NewWeighted(b.waitsSize)
 	return b
 }

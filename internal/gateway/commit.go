@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -28,16 +29,27 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 	// A cancelled commit would abort the transaction, and so the retry of a caller that timed out.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	txn, err := s.resumeForCommit(ctx, request)
+	handle, cluster, err := s.resolveHandle(ctx, request.Txn)
 	if err != nil {
 		return nil, err
 	}
+	txn, err := resumeForCommit(ctx, cluster, handle, request)
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.commitGate.admitCommit(cluster, getAdmission(ctx).requestCost, listWrittenKeys(handle, request))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	nextTxn, err := s.startNextTxn(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if err := txn.Commit(ctx); err != nil {
-		return nil, explainCommitError(err, txn.GetNextRetryState())
+		retry := txn.GetNextRetryState()
+		retry.TurnDuration = handle.measureTurnDuration()
+		return nil, explainCommitError(err, retry)
 	}
 	return &api.Outcome{State: api.State_COMMITTED, CommitTs: txn.Prepared().CommitTS, NextTxn: <-nextTxn}, nil
 }
@@ -63,11 +75,19 @@ func (s service) startNextTxn(ctx context.Context, request *api.CommitRequest) (
 	return result, nil
 }
 
-func (s service) resumeForCommit(ctx context.Context, request *api.CommitRequest) (*client.Txn, error) {
-	handle, cluster, err := s.resolveHandle(ctx, request.Txn)
-	if err != nil {
-		return nil, err
+// listWrittenKeys includes the primary. The mutations of request must be valid.
+func listWrittenKeys(handle txnHandle, request *api.CommitRequest) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, mutation := range request.Mutations {
+			if key, _ := selectBytes("key", mutation.Key, mutation.KeyBytes); !yield(key) {
+				return
+			}
+		}
+		yield(handle.id.Primary)
 	}
+}
+
+func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHandle, request *api.CommitRequest) (*client.Txn, error) {
 	reads, err := decodeReadTokens(cluster.ClusterTag(), handle.id.StartTS, request.ReadTokens)
 	if err = cmp.Or(err, checkIsolationFields(request)); err == nil && !request.NoReads {
 		err = handle.checkSnapshot()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -16,6 +17,9 @@ const (
 	attemptSeparator = "~"
 	segmentSeparator = "."
 )
+
+// maxTurnDuration bounds a measurement that depends on two nodes' clocks. A turn may last twice as long, like a snapshot.
+const maxTurnDuration = 5 * time.Second
 
 // txnHandle is the content of a txn field: the state that the Go client keeps in memory for an attempt.
 type txnHandle struct {
@@ -27,6 +31,22 @@ type txnHandle struct {
 type attemptState struct {
 	retry       coordinator.RetryState
 	isWriteOnly bool // The ID is a next_txn. See coordinator.Options.HasOldStartTS.
+	// turnStartedAt is when the attempt got its first turn, or zero. It affects only the timeouts of later turns.
+	turnStartedAt time.Time
+}
+
+// turnTime is the last segment of an encoded attemptState, unless it is zero.
+type turnTime struct {
+	StartedAtMs int64 // Unix time.
+	DurationMs  uint16
+}
+
+// measureTurnDuration returns RetryState.TurnDuration for the attempt that follows s.
+func (s attemptState) measureTurnDuration() time.Duration {
+	if s.turnStartedAt.IsZero() {
+		return s.retry.TurnDuration
+	}
+	return min(time.Since(s.turnStartedAt).Abs(), maxTurnDuration)
 }
 
 // attemptHeader is the part of a segment of an encoded attemptState that has a fixed size.
@@ -65,16 +85,24 @@ func (h txnHandle) checkSnapshot() error {
 	return nil
 }
 
-// encode returns one segment per retry queue, and at least one.
+// encode returns one segment per retry queue, and at least one, followed by the turnTime.
 func (s attemptState) encode() string {
 	header := attemptHeader{Ticket: s.retry.Ticket, Attempt: uint8(min(s.retry.Attempt, math.MaxUint8)), IsWriteOnly: s.isWriteOnly}
-	if len(s.retry.Queues) == 0 {
-		return encodeAttemptSegment(header, nil)
-	}
 	var segments []string
+	if len(s.retry.Queues) == 0 {
+		segments = append(segments, encodeAttemptSegment(header, nil))
+	}
 	for _, queue := range s.retry.Queues {
 		header.IsShared = queue.IsShared
 		segments = append(segments, encodeAttemptSegment(header, queue.Key))
+	}
+	timing := turnTime{DurationMs: uint16(s.retry.TurnDuration.Milliseconds())}
+	if !s.turnStartedAt.IsZero() {
+		timing.StartedAtMs = s.turnStartedAt.UnixMilli()
+	}
+	if timing != (turnTime{}) {
+		payload, _ := binary.Append(nil, binary.LittleEndian, timing) // It fails only for a type without a fixed size.
+		segments = append(segments, base64.RawURLEncoding.EncodeToString(turnTimeFormat.encode(payload)))
 	}
 	return strings.Join(segments, segmentSeparator)
 }
@@ -84,10 +112,27 @@ func encodeAttemptSegment(header attemptHeader, queueKey []byte) string {
 	return base64.RawURLEncoding.EncodeToString(attemptFormat.encode(append(payload, queueKey...)))
 }
 
+// decodeTurnTime changes s only if token is a turnTime, and reports whether it is.
+func (s *attemptState) decodeTurnTime(token []byte) bool {
+	var timing turnTime
+	payload, ok := turnTimeFormat.decode(token)
+	if _, err := binary.Decode(payload, binary.LittleEndian, &timing); !ok || err != nil {
+		return false
+	}
+	s.retry.TurnDuration = min(time.Duration(timing.DurationMs)*time.Millisecond, maxTurnDuration)
+	if timing.StartedAtMs != 0 {
+		s.turnStartedAt = time.UnixMilli(timing.StartedAtMs)
+	}
+	return true
+}
+
 func decodeAttemptState(fieldName, text string) (state attemptState, err error) {
 	var previousKey []byte
 	for segment := range strings.SplitSeq(text, segmentSeparator) {
 		token, textErr := base64.RawURLEncoding.Strict().DecodeString(segment)
+		if textErr == nil && state.retry.Attempt > 0 && state.decodeTurnTime(token) {
+			continue
+		}
 		payload, ok := attemptFormat.decode(token)
 		var header attemptHeader
 		size, headerErr := binary.Decode(payload, binary.LittleEndian, &header)

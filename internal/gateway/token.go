@@ -18,6 +18,7 @@ const (
 	cursorFormat    tokenFormat = 3 // The payload is the last key of a page.
 	attemptFormat   tokenFormat = 4 // The payload is an attemptHeader and a queue key.
 	readTokenFormat tokenFormat = 5 // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
+	turnTimeFormat  tokenFormat = 6 // The payload is a turnTime.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {

@@ -9,9 +9,6 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
-// maxTurnDuration replaces a duration that no node can measure. A turn may last twice as long, like a snapshot.
-const maxTurnDuration = 5 * time.Second
-
 // service implements api.GatewayHandler. Its errors pass through convertError.
 type service struct{ *Gateway }
 
@@ -48,10 +45,13 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if primary == nil {
 		primary = s.primaries.drawPrimary(ctx, cluster)
 	}
-	state.retry.TurnDuration = maxTurnDuration
+	state.retry.MayKeepTurns = true // A transaction that only reads needs no further call.
 	txn, err := cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
 	if err != nil {
 		return txnHandle{}, err
+	}
+	if len(state.retry.Queues) > 0 {
+		state.turnStartedAt = time.Now().Add(-txn.GetTurnAge())
 	}
 	txn.Release()
 	return txnHandle{txn.ID(), state}, nil
@@ -84,6 +84,7 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 	if err != nil {
 		return nil, err
 	}
+	cluster.ReleaseTurns(handle.retry)
 	outcome, err := cluster.Abort(ctx, handle.id, nil)
 	if outcome.State == coordinator.Aborted {
 		err = nil // The shards finish a pending cleanup.

@@ -293,6 +293,17 @@ func TestUpdateThatScansARangeCommitsBesideInserts(t *testing.T) {
 	knownbug.Expect(t, startContentionCluster(t).checkProgress(scanner, inserters, 10*time.Second))
 }
 
+func TestUpdateThatScansHotKeysCommits(t *testing.T) {
+	s, keys := startContentionCluster(t), makeCounterKeys(4)
+	addOne := func(txn *coordinator.Txn, key []byte) error { return txn.Add(key, 1) }
+	writerClient := s.startClientWithShare(neverDelegate)
+	for index := range keys[1:] {
+		(&contender{client: writerClient, keys: keys[1+index:][:1], write: addOne, functionTime: 10 * time.Millisecond}).startWorkers(1)
+	}
+	scanner := &contender{keys: [][]byte{[]byte("total")}, scanPrefix: []byte("hot/"), functionTime: 50 * time.Millisecond}
+	require.NoError(t, s.checkProgress(scanner, &contender{keys: keys[:1], write: addOne, functionTime: 10 * time.Millisecond}, 3*time.Second))
+}
+
 func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
 	measureRate := func(write func(*coordinator.Txn, []byte) error) int {
 		s := startContentionCluster(t)
