@@ -193,6 +193,7 @@ func TestValidationThatSucceedsAfterCancelSendsNoCommit(t *testing.T) {
 	h.skipSent()
 	finishValidation := h.takePendingCallback("validate@3")
 	task.Cancel(context.Canceled)
+	h.loop.Advance(0) // Cancel takes effect on the loop.
 	finishValidation(emptyResponse)
 	h.expectSent("abort@1", "finalize(ABORTED)@2")
 	committed.expect(context.Canceled)

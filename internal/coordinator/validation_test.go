@@ -72,6 +72,7 @@ func TestValidationThatSucceedsAfterCancelReportsNoCondition(t *testing.T) {
 	h.answer(emptyResponse, "validate@1")
 	finishValidation := h.takePendingCallback("validate@3")
 	task.Cancel(context.Canceled)
+	h.loop.Advance(0) // Cancel takes effect on the loop.
 	finishValidation(emptyResponse)
 	committed.expect(context.Canceled)
 	h.expectSent("abort@1", "finalize(ABORTED)@2")
