@@ -16,26 +16,52 @@ func (c *checker) checkConditions(r *txnRecord) {
 	}
 }
 
-// checkMismatches requires the key of each failed condition to have had another value during the call,
+// checkAdds requires that each add of a committed transaction was possible just below its commit timestamp.
+func (c *checker) checkAdds(r *txnRecord) {
+	for _, key := range r.listAddedKeys() {
+		if actual := c.getValue(key, r.getCommitTS()-1); !canAddTo(actual) {
+			c.addViolation(badCondition, r, "added to key %q, which was %q", key, actual)
+		}
+	}
+}
+
+func canAddTo(value []byte) bool { return value == nil || len(value) == 8 }
+
+// listAddedKeys returns the keys that r adds to, and neither puts nor deletes.
+func (r *txnRecord) listAddedKeys() (keys []string) {
+	for _, o := range r.Operations {
+		isOverwrite := func(other operation) bool { return other.Key == o.Key && other.isWrite() && other.Kind != addKind }
+		if o.Kind == addKind && !slices.ContainsFunc(r.Operations, isOverwrite) {
+			keys = append(keys, o.Key)
+		}
+	}
+	return keys
+}
+
+// checkMismatches requires each failed condition or add to have been impossible during the call,
 // at a timestamp at which the reads of a serializable transaction also hold.
 func (c *checker) checkMismatches(r *txnRecord) {
 	for _, m := range r.Mismatches {
-		index := slices.IndexFunc(r.Operations, func(o operation) bool { return o.IsConditional && o.Key == m.Key })
-		if index < 0 {
-			c.addViolation(badCondition, r, "key %q has no condition that could fail", m.Key)
-			continue
+		failedKeys, isAccepted := r.listAddedKeys(), canAddTo
+		if m.Key != "" {
+			index := slices.IndexFunc(r.Operations, func(o operation) bool { return o.IsConditional && o.Key == m.Key })
+			if index < 0 {
+				c.addViolation(badCondition, r, "key %q has no condition that could fail", m.Key)
+				continue
+			}
+			failedKeys, isAccepted = []string{m.Key}, func(value []byte) bool { return isSameValue(value, r.Operations[index].Expected) }
 		}
-		expected := r.Operations[index].Expected
 		firstTS, lastTS := c.timeline.getLowerBound(m.Invoked), c.timeline.getUpperBound(m.Returned)
 		isExplained := func(ts uint64) bool {
-			return !isSameValue(c.getValue(m.Key, ts), expected) && (r.Isolation == primakv.Snapshot || c.explainsReads(r, ts))
+			return slices.ContainsFunc(failedKeys, func(key string) bool { return !isAccepted(c.getValue(key, ts)) }) &&
+				(r.Isolation == primakv.Snapshot || c.explainsReads(r, ts))
 		}
-		keys := []string{m.Key}
+		keys := slices.Clone(failedKeys)
 		for _, o := range r.listStoreReads() {
 			keys = append(keys, c.listCoveredKeys(o)...)
 		}
 		if !slices.ContainsFunc(c.listStateTimestamps(keys, firstTS, lastTS), isExplained) {
-			c.addViolation(badCondition, r, "the condition on key %q failed, but held whenever the reads did from timestamp %d to %d", m.Key, firstTS, lastTS)
+			c.addViolation(badCondition, r, "a condition or add on %q failed, but was possible whenever the reads held from timestamp %d to %d", failedKeys, firstTS, lastTS)
 		}
 	}
 }

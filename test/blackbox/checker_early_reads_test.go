@@ -26,7 +26,7 @@ func (r *txnRecord) listStoreReads() (reads []operation) {
 	return reads
 }
 
-// findObservationTimes returns when each commit was first reported, or one of its values first read.
+// findObservationTimes returns when each commit was first reported, or one of its values first read or compared.
 func (m *model) findObservationTimes(history []*txnRecord) map[*txnRecord]time.Duration {
 	times := map[*txnRecord]time.Duration{}
 	recordTime := func(writer *txnRecord, returned time.Duration) {
@@ -38,6 +38,9 @@ func (m *model) findObservationTimes(history []*txnRecord) map[*txnRecord]time.D
 		for _, report := range r.Reports {
 			if report.State == primakv.Committed {
 				recordTime(r, report.Returned)
+				for _, writer := range m.listConditionWriters(r) {
+					recordTime(writer, report.Returned)
+				}
 			}
 		}
 		if r.HasLateID {
@@ -50,6 +53,24 @@ func (m *model) findObservationTimes(history []*txnRecord) map[*txnRecord]time.D
 		}
 	}
 	return times
+}
+
+// listConditionWriters returns the transactions whose values satisfied the conditions of r, if r has a commit timestamp.
+func (m *model) listConditionWriters(r *txnRecord) (writers []*txnRecord) {
+	for _, o := range r.Operations {
+		if count := m.countVersions(o.Key, max(r.getCommitTS(), 1)-1); o.IsConditional && count > 0 {
+			writers = append(writers, m.versions[o.Key][count-1].writer)
+		}
+	}
+	return writers
+}
+
+// checkLaterReads requires StartTS for each read that cannot be early, also in a failed attempt.
+func (c *checker) checkLaterReads(r *txnRecord) {
+	if r.mayHaveOlderSnapshot() {
+		operations := slices.DeleteFunc(slices.Clone(r.Operations), func(o operation) bool { return !o.isWrite() && !o.IsAtStartTS })
+		c.checkReads(&txnRecord{Workload: r.Workload, ID: r.ID, Operations: operations}, r.ID.StartTS)
+	}
 }
 
 func (m *model) explainsReads(r *txnRecord, readTS uint64) bool {
@@ -113,6 +134,11 @@ func TestCheckerLimitsOlderSnapshots(t *testing.T) {
 		{"concurrent commit", true, func(_, _, _ *txnRecord) {}},
 		{"acknowledged commit", false, func(writer, _, _ *txnRecord) { writer.Reports[0].Returned = 2 }},
 		{"commit that was read", false, func(_, _, other *txnRecord) { other.Operations = []operation{newValue} }},
+		{"commit that satisfied a condition", false, func(_, _, other *txnRecord) {
+			other.Operations = []operation{{Kind: putKind, Key: "z", Value: []byte("new"), IsConditional: true, Expected: []byte("new")}}
+			other.Reports = []report{{State: primakv.Committed, CommitTS: 26, Returned: 3}}
+		}},
+		{"later read", false, func(_, reader, _ *txnRecord) { reader.Operations[1].IsAtStartTS = true }},
 		{"partial commit", false, func(_, reader, _ *txnRecord) { reader.Operations[1] = newValue }},
 		{"result of Update", false, func(_, reader, _ *txnRecord) { reader.IsResult = true }},
 		{"committed reader", false, func(_, reader, _ *txnRecord) {
@@ -122,7 +148,7 @@ func TestCheckerLimitsOlderSnapshots(t *testing.T) {
 		{"ID before the reads", false, func(_, reader, _ *txnRecord) { reader.HasLateID = false }},
 	} {
 		writer := &txnRecord{
-			ID: primakv.TxnID{StartTS: 10}, Returned: 1, Operations: []operation{makePut("x", "new"), makePut("y", "new")},
+			ID: primakv.TxnID{StartTS: 10}, Returned: 1, Operations: []operation{makePut("x", "new"), makePut("y", "new"), makePut("z", "new")},
 			Reports: []report{{State: primakv.Committed, CommitTS: 20, Returned: 9}},
 		}
 		other := &txnRecord{ID: primakv.TxnID{StartTS: 25}, Invoked: 2, Returned: 3}

@@ -42,11 +42,13 @@ func checkHistory(history []*txnRecord) []violation {
 		}
 		c.checkOutcome(r)
 		c.checkReads(r, c.findReadTS(r))
+		c.checkLaterReads(r)
 		c.checkRealTimeOrder(r)
 		c.checkMismatches(r)
 		if r.getCommitTS() != 0 {
 			c.checkConflicts(r)
 			c.checkConditions(r)
+			c.checkAdds(r)
 		}
 	}
 	c.checkUniqueIDs(history)

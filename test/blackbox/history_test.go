@@ -27,6 +27,8 @@ type scenario struct {
 	listFaults     func(*faultInjector) []fault
 	generateUpdate func(*rand.Rand) program
 	updaterCount   uint64
+	// generateProgram, unless it is nil, replaces the programs of the other workers.
+	generateProgram func(*rand.Rand) program
 	// prepare, unless it is nil, runs before the history and must leave no key. Its result runs under load, before the other faults.
 	prepare func(*faultInjector) (firstFault func())
 
@@ -44,6 +46,9 @@ func TestHistory(t *testing.T) {
 func getNodeCount() int { return 5 - 2*int(*seed%2) }
 
 func runScenario(t *testing.T, s scenario) {
+	if s.generateProgram == nil {
+		s.generateProgram = generateProgram
+	}
 	initialNodeCount := getNodeCount()
 	if s.startsWithTwoNodes {
 		initialNodeCount = 2
@@ -103,7 +108,7 @@ func recordLoad(c *cluster, clients []*primakv.Client, s scenario, firstFault fu
 			if index%2 == 0 {
 				w.clients = clients[:1]
 			}
-			group.Go(func() { w.runUntilDone(done) })
+			group.Go(func() { w.runUntilDone(done, s.generateProgram) })
 		} else {
 			w.clients = clients[:1]
 			if s.hasClientPerUpdater {
@@ -194,7 +199,7 @@ func logCoverage(t *testing.T, history []*txnRecord) {
 		t.Logf("%-34s %7d attempts, %7d committed", workload, attemptCounts[workload], commitCounts[workload])
 	}
 	t.Logf("total: %d attempts, %d committed", len(history), totalCommitCount)
-	t.Logf("%d failed conditions, %d commits with an ID from before they began", mismatchCount, oldIDCount)
+	t.Logf("%d failed conditions and adds, %d commits with an ID from before they began", mismatchCount, oldIDCount)
 	logEarlyReads(t, history)
 	t.Logf("calls refused: %d with ErrOverloaded, %d with ErrUnavailable", overloadedCount.Swap(0), unavailableCount.Swap(0))
 }

@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// network has a TCP proxy at each node's advertised address, and can partition the nodes. Clients
-// and commands always reach every node. It needs Linux, where /proc names the process that dialed.
+// network has a TCP proxy at each node's advertised address, and can partition the nodes. A process
+// on neither side, such as a command, reaches every node. It needs Linux, where /proc names the process that dialed.
 type network struct {
 	t         *testing.T
 	partition atomic.Pointer[partition]
@@ -44,6 +44,10 @@ func (n *network) isolateNodes(nodes, members []*node) (heal func()) {
 		side := slices.Contains(nodes, member)
 		p.sideByPID[member.command.Process.Pid], p.sideByNode[member] = side, side
 	}
+	return n.startPartition(p)
+}
+
+func (n *network) startPartition(p *partition) (heal func()) {
 	n.partition.Store(p)
 	return func() {
 		n.partition.Store(nil)

@@ -33,6 +33,8 @@ type operation struct {
 
 	IsConditional bool   `json:",omitempty"` // Only the first write of a key in a program may be.
 	Expected      []byte `json:",omitzero"`  // nil requires an absent key.
+
+	IsAtStartTS bool `json:",omitempty"` // It is a read that cannot be early, in an attempt with HasLateID.
 }
 
 func makeGet(key string) operation { return operation{Kind: getKind, Key: key} }
@@ -55,7 +57,7 @@ type report struct {
 	Invoked, Returned time.Duration
 }
 
-// mismatch is a call's report that the condition on Key failed.
+// mismatch is a call's report that the condition on Key failed or, if Key is empty, that an add found no integer.
 type mismatch struct {
 	Key               string
 	Invoked, Returned time.Duration
@@ -109,7 +111,7 @@ func (r *txnRecord) setCannotCommit(reason string) {
 func (r *txnRecord) addMismatch(key []byte, invoked time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.CannotCommit, r.Mismatches = "a condition failed", append(r.Mismatches, mismatch{string(key), invoked, getElapsedTime()})
+	r.CannotCommit, r.Mismatches = "a condition or add failed", append(r.Mismatches, mismatch{string(key), invoked, getElapsedTime()})
 }
 
 func (r *txnRecord) hasWrites() bool {

@@ -15,6 +15,8 @@ func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) 
 	switch failure, isMismatch := errors.AsType[*primakv.ConditionFailedError](err); {
 	case isMismatch:
 		r.addMismatch(failure.Key, invoked)
+	case errors.Is(err, primakv.ErrNotInteger):
+		r.addMismatch(nil, invoked)
 	case err == nil && r.hasWrites():
 		r.addReport(call, invoked, primakv.Outcome{State: primakv.Committed})
 	case isRefusal(err), err != nil && !errors.Is(err, primakv.ErrOutcomeUnknown):

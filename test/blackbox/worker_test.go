@@ -21,14 +21,14 @@ type worker struct {
 	nextTxn string // From the latest gateway Commit, or empty.
 }
 
-func (w *worker) runUntilDone(done context.Context) {
+func (w *worker) runUntilDone(done context.Context, generate func(*rand.Rand) program) {
 	runners := []func(context.Context, program){
 		w.runUpdate, w.runUpdate, w.runUpdate, w.runCommit, w.runCommit, w.runInterruptedCommit,
 		w.runAbandonedCommit, w.runOutcomeRace, w.runGatewayTxn, w.runGatewayTxn, w.runGatewayTxn,
 	}
 	for done.Err() == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-		runners[w.random.IntN(len(runners))](ctx, generateProgram(w.random))
+		runners[w.random.IntN(len(runners))](ctx, generate(w.random))
 		cancel()
 	}
 }

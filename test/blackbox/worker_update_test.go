@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/primakv/primakv"
 )
@@ -65,6 +66,7 @@ func (w *worker) executeBeforeID(ctx context.Context, txn *primakv.Txn, p progra
 		}
 		p.operations = p.operations[2:]
 	}
+	p.operations = markLaterReads(p.operations, len(r.Operations) > 0)
 	if err := executeProgram(ctx, txn, p, r); err != nil {
 		return err
 	}
@@ -78,4 +80,14 @@ func (w *worker) executeBeforeID(ctx context.Context, txn *primakv.Txn, p progra
 		return errors.Join(errRejected, txn.Rollback(ctx))
 	}
 	return nil
+}
+
+// markLaterReads returns a copy of operations with IsAtStartTS on plain scans and on each read after the first read of the store.
+func markLaterReads(operations []operation, hasRead bool) []operation {
+	marked := slices.Clone(operations)
+	for index, o := range marked {
+		marked[index].IsAtStartTS = !o.isWrite() && (hasRead || o.Kind == scanKind && !o.Options.SkipLocked)
+		hasRead = hasRead || len((&txnRecord{Operations: operations[:index+1]}).listStoreReads()) > 0
+	}
+	return marked
 }
