@@ -11,3 +11,5 @@
 - Both history checkers had accepted a failure that was true in any state during the call. They now require that the reads hold in that
   state. With the old coordinator, 7 of the simulator's 100 seeds then failed.
 - Tests: `TestValueErrorNeedsCurrentReads`, and `internal/coordinator/validation_test.go`.
+- Both checkers apply the rule to `ErrNotInteger` too, and reject a committed add to text. Without the validation of a refused add, 22 of the 30 seeds of
+  `TestAddsToChangingTypes` failed, and `TestNotIntegerHistory` had 7 violations. Without only the read of the key, those seeds pass, and a unit test fails.

@@ -127,3 +127,18 @@ The last row shows that a commit waits 3.6 ms for entries in flight. Removing th
 additional packets [cancelled the gain](batching-on-demand.md#what-did-not-work).
 
 A claim's next round trip could go only if its ready entry held the job record, with the objections in [conditional-writes.md](conditional-writes.md).
+
+## Stricter checks of failed attempts
+
+The checkers had exempted the whole of a failed attempt with an unconfirmed read from the edges of real time. The protocol exempts only the early read.
+
+- The start timestamp and the later reads are now checked like any snapshot.
+- The early read may miss no commit that a read of any kind of key, or the condition of a committed transaction, had shown before the attempt began.
+- It cannot get the edges from unrelated transactions back: the cycle of C, R, W and Z under [Options](#options) is allowed for an R that fails.
+
+The black-box histories had missed two injected bugs. Each now has a test that forces its race, and that failed at its first run with the bug:
+
+| injected bug | test |
+| --- | --- |
+| answers without a common timestamp are accepted | `TestEarlyReadSeesNoPartialCommit` |
+| the lease is not compared with T | `TestDeposedLeaderAnswersNoStaleEarlyRead` |

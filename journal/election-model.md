@@ -261,7 +261,7 @@ The model lets any leader raise a fence before its entry commits, as only a dama
 With it, that search ended unfinished under a limit of 7 GiB, with no violation. One campaign, one restart, 2 losses and 2 resumes pass in 154,455,507 states.
 Five voters with markers were searched only with one campaign and no plain restart; the next larger case did not finish in 15 minutes.
 
-The mutant of bug 6, an empty vote without a probe, found no violation in 33 million states under joint consensus, and was dropped. The product probes every voter alike.
+The mutant of bug 6, an empty vote without a probe, found no violation in 33 million states under joint consensus, and was dropped until [larger limits](#restored-mutants-and-bounds) showed one. The product probes every voter alike.
 
 ## Progress, and fewer states with markers
 
@@ -289,3 +289,18 @@ These are the two searches that had not finished:
 | 12345 | 1, 0, 1, 1, 1 and 2, 0, 0, 1, 1, with every kind of loss | **Still unfinished.** Each was stopped after 45 CPU minutes and 10 GB, with no violation. |
 
 The bound keeps what the smaller search of five voters lacked: without a plain restart, no replica has a former host. `-large-model` now searches 333 million states in about 45 CPU minutes, and all pass both checks.
+
+## Restored mutants and bounds
+
+Two mutants had been dropped because no search found their violation. Both have one with four voters, where the same limits pass with all rules:
+
+| mutant | campaigns, commands, restarts, losses, resumes | states until a second leader in one term | no violation with |
+| --- | --- | ---: | --- |
+| an empty vote needs no probe | 2, 0, 1, 3, 0 | 299,637 | 2 losses, with 4 or 5 voters |
+| a resumed replica rejoins without a round | 1, 0, 1, 1, 1 | 1,696,979 | 3 voters, even with a command or a second loss |
+
+The changes of voters again have a command in CI, in `TestModelWithSlowCases`, and the change from 4 to 3 again has its mutant.
+Three voters with a command and markers stay behind `-large-model`: they took 105 s at a load average of up to 400.
+
+`TestExtendedModelBounds` has the large bounds of the model with single-step changes, and the two unfinished searches of five voters with markers.
+**None of its cases has been searched to the end with joint consensus.** Four ran for 10 to 18 minutes on that busy machine, with no violation.

@@ -179,6 +179,8 @@ func (m *modelSearch) isConfirmed(voter *modelReplica, number uint8, campaign mo
 		return true
 	case m.mutant == fourVotersNeedNoProbe:
 		return voterCount == 4
+	case m.mutant == emptyVoteNeedsNoProbe:
+		return grant.kind == emptyGrant
 	case m.mutant == probeChecksTheTrust:
 		return voter.vote == number && grant.kind == trustedGrant && !voter.isRecovering
 	}

@@ -111,7 +111,7 @@ func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
 					next.replicas[other].raiseFence(fence)
 				}
 			}
-			if next.confirmsLeader(term, recipients) {
+			if next.confirmsLeader(term, recipients) || next.replicas[id].isResumed && m.mutant == resumeNeedsNoRound {
 				quorums = append(quorums, recipients)
 				next.replicas[id].targetIndexes[term] = t.lastIndex
 				if r.pendingFence.term == term && m.mutant != appendPrecedesTheFence {

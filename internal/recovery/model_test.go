@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/test/slowtest"
 )
 
 var isModelLarge = flag.Bool("large-model", false, "also search the large cases of TestModel, which take 45 CPU minutes")
@@ -31,6 +33,7 @@ const (
 	emptyVoteNeedsNoLogCheck modelMutant = "an empty vote needs no log check"
 	emptyVoteAloneWins       modelMutant = "an empty vote alone wins"
 	emptyVoteLeavesTheTerm   modelMutant = "an empty vote leaves the term unchanged"
+	emptyVoteNeedsNoProbe    modelMutant = "an empty vote needs no probe"
 
 	// These two are safe, but stop a group that recovers with all rules.
 	emptyReplicaIsOnlyALearner  modelMutant = "an empty replica does not vote and returns as a learner"
@@ -42,6 +45,7 @@ const (
 	probeChecksTheTrust    modelMutant = "a probe checks the vote and the trust"
 
 	recoveringReplicaHasAMarker      modelMutant = "a recovering replica has a marker"
+	resumeNeedsNoRound               modelMutant = "a resumed replica rejoins without a round"
 	rejoinRaisesNoFence              modelMutant = "a rejoin raises no fence"
 	electionRaisesNoFence            modelMutant = "a recovery quorum raises no fence"
 	recoveringCandidateRaisesNoFence modelMutant = "a recovering candidate raises no fence"
@@ -64,6 +68,7 @@ var defaultModelCases = []modelCase{
 	{"123", modelBudget{2, 1, 0, 2, 0}, []modelMutant{preVoteForAReachedTermIsGranted, preVoteOfAnEarlierRunCounts, voteNeedsNoRunFromThePreVote}},
 	{"1234", modelBudget{1, 1, 1, 2, 0}, []modelMutant{voteOfAnEarlierRunCounts}},
 	{"1234", modelBudget{2, 0, 0, 2, 0}, []modelMutant{fourVotersNeedNoProbe}},
+	{"1234", modelBudget{2, 0, 1, 3, 0}, []modelMutant{emptyVoteNeedsNoProbe}},
 	{"12345", modelBudget{1, 1, 0, 2, 0}, []modelMutant{voteNeedsNoProbe, probeChecksOnlyTheVote, probeChecksTheTrust}},
 	{"12 12&1 1", modelBudget{1, 1, 1, 1, 0}, []modelMutant{emptyVoteAloneWins}},
 	{"12 12&123 123", modelBudget{1, 0, 0, 2, 0}, nil},
@@ -75,6 +80,14 @@ var defaultModelCases = []modelCase{
 		recoveringReplicaHasAMarker, rejoinRaisesNoFence, voteOmitsTheFence, electionRaisesNoFence, recoveringCandidateRaisesNoFence,
 		appendPrecedesTheFence, emptyReplicaIsOnlyALearner,
 	}},
+}
+
+var slowModelCases = []modelCase{
+	{"12 12&123 123", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{1, 1, 0, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{1, 1, 0, 1, 0}, nil},
+	{"1234 1234&123 123", modelBudget{1, 1, 0, 1, 0}, []modelMutant{fourVotersNeedNoProbe}},
+	{"1234", modelBudget{1, 0, 1, 1, 1}, []modelMutant{resumeNeedsNoRound}},
 }
 
 var largeModelCases = []modelCase{
@@ -98,7 +111,6 @@ var largeModelCases = []modelCase{
 	{"123 123&1234 1234 1234&124 124", modelBudget{1, 0, 1, 2, 0}, nil},
 	{"12", modelBudget{2, 1, 1, 2, 2}, nil},
 	{"123", modelBudget{1, 1, 1, 1, 1}, nil},
-	{"1234", modelBudget{1, 0, 1, 1, 1}, nil},
 	{"1234", modelBudget{2, 0, 0, 1, 1}, nil},
 	{"12345", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123", modelBudget{2, 0, 1, 1, 1}, nil},
@@ -108,11 +120,48 @@ var largeModelCases = []modelCase{
 	{"123&1234 1234", modelBudget{1, 0, 0, 1, 1}, nil},
 }
 
+// extendedModelCases are too large for a routine run. See journal/election-model.md.
+var extendedModelCases = []modelCase{
+	{"12345", modelBudget{2, 1, 1, 3, 0}, nil},
+	{"12 12&123 123", modelBudget{2, 1, 1, 2, 0}, nil},
+	{"123 123&12 12", modelBudget{2, 1, 1, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{2, 1, 0, 2, 0}, nil},
+	{"123 123&1234 1234", modelBudget{2, 0, 1, 2, 0}, nil},
+	{"1234 1234&123 123", modelBudget{2, 1, 0, 2, 0}, nil},
+	{"1234 1234&123 123", modelBudget{2, 0, 1, 2, 0}, nil},
+	{"1234 1234&12345 12345", modelBudget{2, 0, 0, 2, 0}, nil},
+	{"1234 1234&12345 12345", modelBudget{1, 1, 1, 3, 0}, nil},
+	{"12345 12345&1234 1234", modelBudget{2, 0, 0, 2, 0}, nil},
+	{"12345 12345&1234 1234", modelBudget{1, 1, 1, 3, 0}, nil},
+	{"123 123&12 12 12&124 124", modelBudget{1, 1, 1, 2, 0}, nil},
+	{"123 123&1234 1234 1234&124 124", modelBudget{1, 1, 1, 2, 0}, nil},
+	{"12345", modelBudget{1, 0, 1, 1, 1}, nil},
+	{"12345", modelBudget{2, 0, 0, 1, 1}, nil},
+}
+
 func TestModel(t *testing.T) {
 	cases := defaultModelCases
 	if *isModelLarge {
 		cases = slices.Concat(cases, largeModelCases)
 	}
+	checkModelCases(t, cases)
+}
+
+func TestModelWithSlowCases(t *testing.T) {
+	if !*isModelLarge {
+		slowtest.Require(t)
+	}
+	checkModelCases(t, slowModelCases)
+}
+
+func TestExtendedModelBounds(t *testing.T) {
+	if !*isModelLarge {
+		t.Skip("requires -large-model")
+	}
+	checkModelCases(t, extendedModelCases)
+}
+
+func checkModelCases(t *testing.T, cases []modelCase) {
 	for _, test := range cases {
 		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
 			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
