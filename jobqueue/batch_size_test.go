@@ -1,6 +1,7 @@
 package jobqueue_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,13 +9,15 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestBatchSize(t *testing.T) {
 	runSubtests(t, map[string]func(fixture){
-		"long tenant":    testBatchWithLongTenant,
-		"large payloads": testBatchReadsWhatItReturns,
-		"small payloads": testBatchOfSmallJobsReadsOnce,
+		"long tenant":      testBatchWithLongTenant,
+		"large payloads":   testBatchReadsWhatItReturns,
+		"growing payloads": testBatchAfterPayloadsHaveGrown,
+		"small payloads":   testBatchOfSmallJobsReadsOnce,
 	})
 }
 
@@ -56,6 +59,20 @@ func testBatchReadsWhatItReturns(f fixture) {
 		claimed, counting := f.claimCounted(jobqueue.MaxBatchSize)
 		require.Less(f, counting.byteCount, (len(claimed)+2)*payloadSize)
 	}
+}
+
+func testBatchAfterPayloadsHaveGrown(f fixture) {
+	const payloadSize = 1000 << 10
+	f.enqueueBatch(2, jobqueue.Job{})
+	f.claimCounted(jobqueue.MaxBatchSize)
+	for range 20 {
+		f.enqueue(jobqueue.Job{Payload: make([]byte, payloadSize)})
+	}
+	var violation error
+	if claimed, counting := f.claimCounted(jobqueue.MaxBatchSize); counting.byteCount > (len(claimed)+2)*payloadSize {
+		violation = fmt.Errorf("a claim of %d jobs has read %d bytes", len(claimed), counting.byteCount)
+	}
+	knownbug.ExpectRace(f, violation) // A rerun of the claim knows the new size.
 }
 
 func testBatchOfSmallJobsReadsOnce(f fixture) {

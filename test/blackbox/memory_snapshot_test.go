@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -18,23 +19,59 @@ func TestOldDiskWithItsMarkerIsNotTrusted(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	current, reverted, lagging := c.members[0], c.members[1], c.members[2]
 	c.mustRun("put", "key", "old")
-	staleMarker := reverted.getRuntimeDirectory() + ".old"
-	requireNoError(t, os.CopyFS(staleMarker, os.DirFS(reverted.getRuntimeDirectory())))
-	requireNoError(t, os.Chmod(staleMarker, 0o700))
-	staleCopy := reverted.copyRunningDisk()
+	restoreHost := reverted.copyHost()
 
 	lagging.stop(syscall.SIGTERM)
 	c.mustRun("put", "key", "new", "--timeout", "100s", "--endpoints", current.address)
 	current.stop(syscall.SIGKILL)
-	reverted.replaceDisk(staleCopy)
-	reverted.simulateReboot()
-	requireNoError(t, os.Rename(staleMarker, reverted.getRuntimeDirectory()))
+	restoreHost()
 	reverted.start(c.getEndpoints())
 	lagging.start(c.getEndpoints())
+	knownbug.ExpectRace(t, c.checkNewValue())
+}
 
-	var violation error
-	if result := c.run("get", "key", "--timeout", "10s"); result.exitCode != 4 && result.stdout != "new" {
-		violation = fmt.Errorf("get returned %+v after an acknowledged put of %q", result, "new")
+// The emptied node's former host and the dead node form a majority that knows nothing of the recovery.
+func TestFormerHostAndDeadNodeServeNoStateFromBeforeRecover(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	recovered, moved, dead := c.members[0], c.members[1], c.members[2]
+	c.mustRun("put", "key", "old")
+	dead.stop(syscall.SIGKILL)
+	restoreHost := moved.copyHost()
+	moved.replaceDisk(t.TempDir())
+	moved.simulateReboot()
+	moved.start(c.getEndpoints())
+	waitUntil(t, "the shard is recovered", func() error {
+		c.run("recover", "--node", recovered.address, "--yes")
+		if result := c.run("put", "key", "new"); result.exitCode != 0 {
+			return errors.New(result.stderr)
+		}
+		return nil
+	})
+	recovered.stop(syscall.SIGKILL)
+	restoreHost()
+	moved.start(c.getEndpoints())
+	dead.start(c.getEndpoints())
+	knownbug.ExpectRace(t, c.checkNewValue())
+}
+
+// copyHost copies the running node's marker and disk. restore kills the node and puts both back.
+func (n *node) copyHost() (restore func()) {
+	staleMarker := n.getRuntimeDirectory() + ".old"
+	requireNoError(n.t, os.CopyFS(staleMarker, os.DirFS(n.getRuntimeDirectory())))
+	staleCopy := n.copyRunningDisk()
+	return func() {
+		n.replaceDisk(staleCopy)
+		n.simulateReboot()
+		requireNoError(n.t, os.Rename(staleMarker, n.getRuntimeDirectory()))
 	}
-	knownbug.ExpectRace(t, violation)
+}
+
+// checkNewValue accepts an outage.
+func (c *cluster) checkNewValue() error {
+	if result := c.run("get", "key", "--timeout", "10s"); result.exitCode != 4 && result.stdout != "new" {
+		return fmt.Errorf("get returned %+v after an acknowledged put of %q", result, "new")
+	}
+	return nil
 }
