@@ -22,6 +22,10 @@ const (
 	maxBackoffFactor = 16
 )
 
+// minResumedMultiQueueAttempt is the RetryState.Attempt from which a failed resumed transaction keeps its queues. An attempt
+// with several queues stops their keys while it waits for the later ones, and a resumed one finds only one contended key per failure.
+const minResumedMultiQueueAttempt = 4
+
 // RetryState is what an attempt inherits from the earlier ones. The zero value is that of the first.
 type RetryState struct {
 	Attempt int                // The number of earlier attempts.
@@ -106,7 +110,7 @@ func (t *Txn) startWhenDue(done func(error)) {
 func (t *Txn) chooseRetryQueues(conflictKey []byte) []RetryQueue {
 	queues := []RetryQueue{t.chooseRetryQueue(conflictKey)}
 	previous := t.options.Retry
-	if len(previous.Queues) == 0 {
+	if len(previous.Queues) == 0 || t.isResumed && previous.Attempt < minResumedMultiQueueAttempt {
 		return queues
 	}
 	if scanned := t.findDeletedHead(); scanned != nil && previous.hasQueue(scanned.getQueueKey()) {
