@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // maxNamedShards bounds the shards that one problem lists by number.
@@ -46,13 +47,21 @@ func describeMissingReport(node *wire.NodeStatus) string {
 	return fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount)
 }
 
+// describeRequestError keeps another cluster's ID out of the status. The cause arrives as the text of a wire.Error.
+func describeRequestError(err error) string {
+	if strings.Contains(err.Error(), rpc.ErrClusterMismatch.Error()) {
+		return "its address leads to a node of another cluster"
+	}
+	return err.Error()
+}
+
 // AddRequestErrors adds to the problem of each node that is not live why the request for its report failed.
 func AddRequestErrors(status *wire.ClusterStatus, errorsByAddress map[string]error) {
 	for _, node := range status.Nodes {
 		if err := errorsByAddress[node.Address]; err != nil && !node.Live {
 			description := describeMissingReport(node)
 			index := slices.IndexFunc(status.Problems, func(problem *wire.Problem) bool { return problem.Description == description })
-			status.Problems[index].Description += ": " + err.Error()
+			status.Problems[index].Description += ": " + describeRequestError(err)
 		}
 	}
 }

@@ -3,18 +3,32 @@ package gateway_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func parseTxnID(t *testing.T, txn string) coordinator.TxnID {
 	id, err := coordinator.ParseTxnID(txn[strings.Index(txn, "~")+1:])
 	require.NoError(t, err)
 	return id
+}
+
+// advanceOracle moves the oracle past ts, which is billions ahead if its own cluster has changed its metadata leader.
+func (h *harness) advanceOracle(ts keyspace.Timestamp) {
+	cluster := caller.Dial(h.endpoints, nil)
+	defer cluster.Close()
+	body := &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, Above: ts}}
+	response, err := cluster.CallLeader(h.t.Context(), &wire.Request{Group: keyspace.MetadataGroup, Body: body}, time.Minute)
+	require.NoError(h.t, err)
+	require.Nil(h.t, response.Error)
 }
 
 func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
@@ -27,10 +41,8 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 
 	t.Run("target", func(t *testing.T) {
 		target, ctx := startHarness(t), t.Context()
+		target.advanceOracle(parseTxnID(t, outcome.NextTxn).StartTS)
 		current := parseTxnID(t, target.begin())
-		for current.StartTS < parseTxnID(t, outcome.NextTxn).StartTS {
-			current = parseTxnID(t, target.begin())
-		}
 		requireRefusal := func(_ any, err error) {
 			t.Helper()
 			requireCode(t, connect.CodeInvalidArgument, err)
