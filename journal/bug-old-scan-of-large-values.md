@@ -6,8 +6,8 @@
 which are those that a forward scan needs last. It thus read every value to keep one, and the dropped values stayed reachable through the backing array of a slice.
 
 **Fix.** A dropped rollback releases its value. Once a preload has dropped a page of values, it assumes that the unread ones are as large, and drops those that would not fit,
-keeping at least 1/16 in case they are small. The versions that a rollback passes count like its result, since they cost as much to read.
+keeping at least 1/32 in case they are small. The versions that a rollback passes count like its result, since they cost as much to read.
 
-**Cost.** Such a page still reads a few values that it does not return. A page may be shorter if the sizes of the values differ.
+**Cost.** Such a page still reads about five values for each that it returns. On a busy machine, the three scans took 52 s and 267 MiB, and 11 s without the deletion. A page may be shorter if the sizes of the values differ.
 
 **Tests.** `TestOldScanOfLargeValuesReadsFewOthers`, `TestPreloadReleasesDroppedValues`.

@@ -146,7 +146,7 @@ type historyReader struct {
 }
 
 // maxRollbackReduction is the largest factor by which one estimate reduces the number of rollbacks.
-const maxRollbackReduction = 16
+const maxRollbackReduction = 32
 
 func (s *Store) newHistoryReader(ts Timestamp) historyReader {
 	reader := historyReader{space: s.space, ts: ts}
@@ -182,9 +182,7 @@ func (h *historyReader) advanceRollbacks(maxSize int) (isComplete bool) {
 			h.rollbacks, h.pending = nil, nil
 		default:
 			valueSize := len(r.state.value)
-			if r.isComplete(h.ts) {
-				r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
-			} else {
+			if !r.isComplete(h.ts) {
 				r.state.value = nil
 				heap.Push(&h.pending, r)
 			}
@@ -204,7 +202,7 @@ func (h *historyReader) limitRollbacks(maxSize, valueSize int) {
 		h.dropLastRollback()
 	}
 	if h.droppedSize >= maxSize {
-		for keptCount := max(maxSize/valueSize+1, len(h.rollbacks)/maxRollbackReduction); len(h.rollbacks) > keptCount; {
+		for keptCount := max((maxSize+valueSize-1)/valueSize, len(h.rollbacks)/maxRollbackReduction); len(h.rollbacks) > keptCount; {
 			h.dropLastRollback()
 		}
 		h.droppedSize = 0
@@ -227,6 +225,8 @@ func (h *historyReader) applyNextRecord(r *storedRollback) bool {
 	if record := decodeUndoRecord(data[offset:]); r.applyRecord(&record, h.ts, 0) {
 		r.state = readBlindBase(h.space, r.key, r.state.undo)
 		h.readCount++
+	} else if r.isComplete(h.ts) {
+		r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.
 	}
 	return true
 }
