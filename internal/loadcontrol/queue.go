@@ -55,8 +55,8 @@ func IsUrgent(request *wire.Request) bool {
 	return false
 }
 
-// isFull reports whether responder buffers so many responses that it should get no more.
-func isFull(responder rpc.Responder) bool {
+// IsFull reports whether responder buffers so many responses that it should get no more.
+func IsFull(responder rpc.Responder) bool {
 	buffered, ok := responder.(interface{ IsFull() bool })
 	return ok && buffered.IsFull()
 }
@@ -104,7 +104,7 @@ func NewQueue(loop eventloop.Loop, server Server) *Queue {
 func (q *Queue) Add(requests []*wire.Request, responder rpc.Responder) {
 	q.beginBatch()
 	key := flowKey{responder, requests[0].Group}
-	if q.servedCount < maxRequestsPerBatch && (len(q.flows) == 0 || q.flowsByKey[key] == nil) && !isFull(responder) {
+	if q.servedCount < maxRequestsPerBatch && (len(q.flows) == 0 || q.flowsByKey[key] == nil) && !IsFull(responder) {
 		count := q.server.Serve(requests, responder)
 		q.servedCount, requests = q.servedCount+count, requests[count:]
 	}
@@ -188,7 +188,7 @@ func (q *Queue) endBatch() {
 func (q *Queue) serveNextFlow() bool {
 	f := q.flows[0]
 	q.flows[0], q.flows = nil, q.flows[1:]
-	if isFull(f.responder) {
+	if IsFull(f.responder) {
 		q.flows = append(q.flows, f)
 		return false
 	}
@@ -223,6 +223,8 @@ type delayReporter struct {
 	rpc.Responder
 	delay time.Duration
 }
+
+func (r delayReporter) IsFull() bool { return IsFull(r.Responder) }
 
 func (r delayReporter) Respond(response *wire.Response) {
 	response.QueueDelayUs = uint32(min(r.delay, time.Hour).Microseconds())

@@ -42,6 +42,10 @@ func (w *worker) Serve(requests []*wire.Request, responder rpc.Responder) int {
 		if isServing && !r.machine.CanServe(request) {
 			return index
 		}
+		// One large response may fill the connection, which would then discard the results of the remaining reads.
+		if index > 0 && loadcontrol.IsNewWork(request) && loadcontrol.IsFull(responder) {
+			return index
+		}
 		w.countWriteCost(request)
 		w.routeCall(rpc.Call{Request: request, Responder: responder})
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
@@ -11,6 +12,7 @@ import (
 type delegateWorker struct {
 	worker
 	delegate *coordinator.Delegate // Nil until the first call.
+	backlog  resultBacklog
 }
 
 // addDelegateWorker requires the workers of the loops. The delegate has a router of its own, because
@@ -21,6 +23,14 @@ func (n *Node) addDelegateWorker() {
 	sender := &loopbackSender{Sender: n.config.Sender, node: n, loop: w.loop}
 	w.router = router.New(router.Config{Loop: w.loop, Sender: sender, IDPrefix: uint8(len(n.workers)), UsesRelays: true})
 	n.workers = append(n.workers, &w.worker)
+}
+
+func (w *delegateWorker) receiveResponses(address string, responses []*wire.Response) {
+	size := w.backlog.admitResponses(responses)
+	w.loop.Dispatch(func() {
+		w.router.HandleResponses(address, responses)
+		w.backlog.releaseSize(size)
+	})
 }
 
 // HandleCall implements multiraft.StateMachine.

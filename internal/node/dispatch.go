@@ -92,7 +92,11 @@ func (n *Node) ReceiveResponses(address string, responses []*wire.Response) {
 		}
 		if int(prefix) < len(n.workers) {
 			w, run := n.workers[prefix], responses[:length]
-			w.loop.Dispatch(func() { w.router.HandleResponses(address, run) })
+			if w == &n.delegateWorker.worker {
+				n.delegateWorker.receiveResponses(address, run)
+			} else {
+				w.loop.Dispatch(func() { w.router.HandleResponses(address, run) })
+			}
 		}
 		responses = responses[length:]
 	}

@@ -33,6 +33,9 @@ func (s *loopbackSender) flush() {
 	s.node.HandleFrame(frame, s)
 }
 
+// IsFull makes a loadcontrol.Queue hold the delegate's requests until it has passed on earlier results.
+func (s *loopbackSender) IsFull() bool { return s.node.delegateWorker.backlog.isFull() }
+
 // Respond implements rpc.Responder.
 func (s *loopbackSender) Respond(response *wire.Response) {
 	s.node.ReceiveResponses(s.node.config.Address, []*wire.Response{response.CloneVT()})

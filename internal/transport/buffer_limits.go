@@ -51,13 +51,24 @@ func (s *Server) divideSendMemory() {
 	s.sendShare.Store(min(max(s.config.BufferLimit/sendShareOverdraft/backloggedCount, minSendShare), maxSendShare))
 }
 
+// getSendShare returns minSendShare while BufferLimit is used up, since many connections may get a backlog between two
+// calls of divideSendMemory. A connection without a backlog is still served, so a stalled peer blocks no other.
+func (c *acceptedConnection) getSendShare() int64 {
+	if c.isClient && c.server.clientUnsentSize.Load() >= c.server.config.BufferLimit {
+		return minSendShare
+	}
+	return c.server.sendShare.Load()
+}
+
 // IsFull reports that the connection's reads should wait until its peer has received earlier responses.
 func (c *acceptedConnection) IsFull() bool {
-	return c.queue.unsentSize.Load() >= c.server.sendShare.Load() && c.ctx.Err() == nil
+	return c.queue.unsentSize.Load() >= c.getSendShare() && c.ctx.Err() == nil
 }
 
 // mustDefer reports whether response should be replaced with BLOCKED. The peer receives that after its
 // backlog and then repeats the read, so it is slowed to the speed of its link.
 func (c *acceptedConnection) mustDefer(response *wire.Response) bool {
-	return (response.GetRead() != nil || response.GetScan() != nil) && c.queue.unsentSize.Load() >= sendShareOverdraft*c.server.sendShare.Load()
+	// Only the result of a read or scan makes a forwarded response that large.
+	isReadResult := response.GetRead() != nil || response.GetScan() != nil || len(response.GetForwarded()) >= minSendShare
+	return isReadResult && c.queue.unsentSize.Load() >= sendShareOverdraft*c.getSendShare()
 }

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +55,44 @@ func TestReaderOfManyLargeValuesIsSlowedInsteadOfDisconnected(t *testing.T) {
 	}
 	require.True(t, wasFull.Load())
 	require.Empty(t, client.disconnects)
+}
+
+func TestStalledReadersShareTheBufferLimit(t *testing.T) {
+	t.Parallel()
+	const connectionCount, responseCount, valueSize = 20, 32, 1 << 20
+	value := make([]byte, valueSize)
+	for name, response := range map[string]*wire.Response{
+		"direct": newReadResponse(value), "forwarded": {Body: &wire.Response_Forwarded{Forwarded: value}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			responders := make(chan rpc.Responder, connectionCount)
+			server := startServer(t, nil, "", func(_ *wire.Frame, responder rpc.Responder) { responders <- responder })
+			request := newRead(1, nil)
+			var sockets []net.Conn
+			var connections []*acceptedConnection
+			for range connectionCount {
+				socket := dialRaw(t, server.address)
+				_, err := socket.Write(appendMessage(make([]byte, frameHeaderSize), requestField, request, request.SizeVT()))
+				require.NoError(t, err)
+				sockets, connections = append(sockets, socket), append(connections, receive(t, responders).(*acceptedConnection))
+			}
+			for _, accepted := range connections {
+				for range responseCount {
+					accepted.Respond(response)
+				}
+			}
+			var unsentSize int64
+			for _, accepted := range connections {
+				if accepted.ctx.Err() == nil { // The operating system ends a stalled connection after acknowledgmentTimeout.
+					unsentSize += accepted.queue.unsentSize.Load()
+				}
+			}
+			require.LessOrEqual(t, unsentSize, server.config.BufferLimit+connectionCount*2*valueSize)
+
+			for _, socket := range sockets {
+				require.NoError(t, socket.Close())
+			}
+			require.Eventually(t, func() bool { return server.clientUnsentSize.Load() == 0 }, testTimeout, time.Millisecond)
+		})
+	}
 }

@@ -186,8 +186,7 @@ func (c *connection) writeQueued(write func([]byte) (int, error)) (state queueSt
 			return state, err
 		}
 		byteCount, c.unsentOffset = byteCount+count, 0
-		c.queue.unsentSize.Add(int64(frameHeaderSize - len(frame.bytes)))
-		frame.release()
+		c.queue.finishWrite(frame)
 	}
 	clear(c.unsent)
 	c.unsent = c.unsent[:0]

@@ -48,6 +48,8 @@ type sendQueue struct {
 	hasCalls    bool // frames holds more than Raft messages.
 	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
 	unsentSize atomic.Int64
+	// totalUnsentSize, unless it is nil, includes unsentSize. The queues of a Server's clients share it.
+	totalUnsentSize *atomic.Int64
 }
 
 // add encodes body as field of a frame, and reports whether the caller has acquired the write token.
@@ -105,8 +107,24 @@ func (q *sendQueue) reserve(size int) (bool, error) {
 		return false, fmt.Errorf("%w: %d bytes are queued, the limit is %d", errQueueFull, q.queuedBytes, maxQueuedBytes)
 	}
 	q.queuedBytes += size
-	q.unsentSize.Add(int64(size))
+	q.addUnsentSize(size)
 	return true, nil
+}
+
+// addUnsentSize requires q.mutex.
+func (q *sendQueue) addUnsentSize(delta int) {
+	q.unsentSize.Add(int64(delta))
+	if q.totalUnsentSize != nil {
+		q.totalUnsentSize.Add(int64(delta))
+	}
+}
+
+// finishWrite releases a frame from take that is completely written.
+func (q *sendQueue) finishWrite(frame *frameBuffer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addUnsentSize(-len(frame.getBody()))
+	frame.release()
 }
 
 // selectFrames returns the frames that get a reserved message of the stream id, and the size up to which they are filled.
@@ -149,7 +167,7 @@ func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls bool
 	if !q.backlog.isEmpty() {
 		next, size := q.backlog.takeNext()
 		frames, q.queuedBytes = append(frames, next), q.queuedBytes-size
-		q.unsentSize.Add(int64(len(next.getBody()) - size))
+		q.addUnsentSize(len(next.getBody()) - size)
 	}
 	switch {
 	case !q.backlog.isEmpty():
@@ -165,6 +183,10 @@ func (q *sendQueue) discard() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.frames, q.backlog, q.queuedBytes = nil, backlog{}, 0
+	if q.totalUnsentSize != nil {
+		q.totalUnsentSize.Add(-q.unsentSize.Load())
+		q.totalUnsentSize = nil
+	}
 }
 
 // tryReturnToken takes the caller's write token, unless the queue has frames or is closed.

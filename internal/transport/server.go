@@ -49,6 +49,8 @@ type Server struct {
 
 	receiveBudget *bufferbudget.Budget
 	sendShare     atomic.Int64 // The unsent bytes at which a connection is full.
+	// clientUnsentSize is the sum of the unsent bytes of the connections from clients.
+	clientUnsentSize atomic.Int64
 
 	mutex            sync.Mutex
 	connections      map[*acceptedConnection]struct{}
@@ -110,6 +112,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	accepted := s.newAcceptedConnection(newConnection(s.ctx), role)
 	accepted.peerID, accepted.dialedAddress, accepted.sharing.peerAddress = peerID, dialedAddress, s.getSharingPeer(request, role)
+	accepted.isClient = request.Header.Get(sharingHeader) == ""
 	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
 		accepted.abort(err)
 		s.logDisconnect(socket, err)
@@ -139,6 +142,9 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 		return
 	}
 	s.connections[accepted] = struct{}{}
+	if accepted.isClient {
+		accepted.queue.totalUnsentSize = &s.clientUnsentSize
+	}
 	s.goroutines.Go(func() {
 		cause := accepted.run(socket, accepted.newReader(socket), guardClusterID(s.config.ClusterID, accepted.peerID, accepted.guardDialedAddress()))
 		s.logDisconnect(socket, cause)
@@ -174,6 +180,8 @@ type acceptedConnection struct {
 	server  *Server
 	role    security.Role
 	sharing sharingState
+	// isClient means that the peer is no node, and the unsent bytes count toward Server.clientUnsentSize.
+	isClient bool
 	// dialedAddress is the value of dialedAddressHeader.
 	dialedAddress string
 }
