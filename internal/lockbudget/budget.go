@@ -3,6 +3,9 @@
 // Small and large prewrites have separate limits, so that abandoned large transactions do not stop small ones.
 // A large prewrite waits for its memory, oldest transaction first. Transactions that each hold a part of their
 // memory would deadlock, so the oldest one may overdraw the limit.
+//
+// Locks outlast their TTL while the shard of their primary key is down, and can exhaust both limits. Each primary
+// shard therefore has a Share, which its transactions may use beyond the limits. The shares add up to the limits.
 package lockbudget
 
 import (
@@ -35,38 +38,72 @@ type Budget struct {
 	overdraftTS  keyspace.Timestamp           // The key of usageByTxn that may exceed limit, or 0.
 	waiters      []*Reservation               // Ordered by startTS.
 	releaseCount uint64
+	// These include what is granted from a Share, which largeUsage and usageByTxn do not.
+	smallUsageByShare, largeUsageByShare map[Share]int64
+	// shareGrants holds, by start timestamp, the latest reservation that Reserve has granted from a Share.
+	shareGrants map[keyspace.Timestamp]*Reservation
+}
+
+// Share identifies the transactions whose primary key is on one shard. Its size is the limit divided by ShardCount.
+type Share struct {
+	PrimaryGroup keyspace.GroupID
+	ShardCount   int
 }
 
 // Reservation is the memory of one large prewrite, or of its locks on one replica.
 type Reservation struct {
 	budget  *Budget
+	share   Share
 	startTS keyspace.Timestamp
 	size    int64
 	onGrant func()
-	// isGranted is guarded by budget.mutex.
-	isGranted bool
+	// These are guarded by budget.mutex.
+	isGranted, isFromShare bool
 }
 
 // New returns a budget of limit bytes for small prewrites, and as many for large ones.
 func New(limit int64) *Budget {
-	return &Budget{limit: limit, usageByTxn: map[keyspace.Timestamp]int64{}}
+	return &Budget{
+		limit: limit, usageByTxn: map[keyspace.Timestamp]int64{},
+		smallUsageByShare: map[Share]int64{}, largeUsageByShare: map[Share]int64{},
+		shareGrants: map[keyspace.Timestamp]*Reservation{},
+	}
 }
 
-// AddSmallUsage adds delta bytes, which may be negative, to the locks of small prewrites.
-func (b *Budget) AddSmallUsage(delta int) { b.smallUsage.Add(int64(delta)) }
+// AddSmallUsage adds deltas, in bytes and possibly negative, to the locks of small prewrites.
+func (b *Budget) AddSmallUsage(deltas map[Share]int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for share, delta := range deltas {
+		b.smallUsage.Add(int64(delta))
+		b.smallUsageByShare[share] += int64(delta)
+	}
+}
 
 // AdmitsSmall reports whether a prewrite below MinLargeSize may be proposed.
-func (b *Budget) AdmitsSmall() bool { return b.smallUsage.Load() < b.limit }
+func (b *Budget) AdmitsSmall(share Share) bool {
+	if b.smallUsage.Load() < b.limit {
+		return true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.smallUsageByShare[share] < b.getShareSize(share)
+}
+
+func (b *Budget) getShareSize(share Share) int64 { return b.limit / int64(share.ShardCount) }
 
 // IsOverfull reports that Charge has taken the large locks further above the limit than Reserve would.
 func (b *Budget) IsOverfull() bool { return b.isOverfull.Load() }
 
 // Reserve requests size bytes for the transaction that started at startTS. Unless isGranted, the reservation waits,
 // and onGrant is called once it is granted. onGrant may run on any goroutine, and must not block or use the budget.
-func (b *Budget) Reserve(startTS keyspace.Timestamp, size int, onGrant func()) (r *Reservation, isGranted bool) {
+func (b *Budget) Reserve(share Share, startTS keyspace.Timestamp, size int, onGrant func()) (r *Reservation, isGranted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	r = &Reservation{budget: b, startTS: startTS, size: int64(size), onGrant: onGrant}
+	r = &Reservation{budget: b, share: share, startTS: startTS, size: int64(size), onGrant: onGrant}
+	if b.tryGrantFromShare(r) {
+		return r, true
+	}
 	index, _ := slices.BinarySearchFunc(b.waiters, startTS, func(w *Reservation, ts keyspace.Timestamp) int { return cmp.Compare(w.startTS, ts) })
 	if (index == 0 || startTS == b.overdraftTS) && b.tryGrant(r) {
 		b.grantWaiters() // The transaction may have obtained the overdraft.
@@ -77,15 +114,20 @@ func (b *Budget) Reserve(startTS keyspace.Timestamp, size int, onGrant func()) (
 }
 
 // Charge is Reserve for the locks of a replicated prewrite, which can neither wait nor be refused.
-func (b *Budget) Charge(startTS keyspace.Timestamp, size int) *Reservation {
+func (b *Budget) Charge(share Share, startTS keyspace.Timestamp, size int) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	r := &Reservation{budget: b, startTS: startTS, size: int64(size)}
-	b.grant(r)
+	r := &Reservation{budget: b, share: share, startTS: startTS, size: int64(size)}
+	// On the leader the locks replace the prewrite's reservation, which still counts in the share.
+	if replaced := b.shareGrants[startTS]; replaced != nil && replaced.size >= r.size || b.needsShare(r) {
+		b.grantFromShare(r)
+	} else {
+		b.grant(r)
+	}
 	return r
 }
 
-// GetReleaseCount returns the number of granted reservations that have been released.
+// GetReleaseCount returns the number of granted reservations that have been released, except those from a Share.
 func (b *Budget) GetReleaseCount() uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -97,16 +139,24 @@ func (r *Reservation) Release() {
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if r.isGranted {
+	switch {
+	case r.isFromShare:
+		if b.shareGrants[r.startTS] == r {
+			delete(b.shareGrants, r.startTS)
+		}
+		b.largeUsageByShare[r.share] -= r.size
+	case r.isGranted:
+		b.largeUsageByShare[r.share] -= r.size
 		b.releaseCount++
 		b.addLargeUsage(-r.size)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
 			b.removeTxn(r.startTS)
 		}
-	} else {
+	default:
 		b.waiters = slices.DeleteFunc(b.waiters, func(w *Reservation) bool { return w == r })
 	}
 	b.grantWaiters()
+	b.grantWaitersFromShare(r.share)
 }
 
 // The remaining methods require b.mutex.
@@ -130,6 +180,42 @@ func (b *Budget) grantWaiters() {
 	}
 }
 
+func (b *Budget) grantWaitersFromShare(share Share) {
+	if b.largeUsageByShare[share] >= b.getShareSize(share) {
+		return
+	}
+	var remaining []*Reservation
+	for _, waiter := range b.waiters {
+		if waiter.share == share && b.tryGrantFromShare(waiter) {
+			waiter.onGrant()
+		} else {
+			remaining = append(remaining, waiter)
+		}
+	}
+	b.waiters = remaining
+	b.grantWaiters() // The first waiter may have changed.
+}
+
+// needsShare reports whether r fits its Share, and might otherwise have to wait or to overdraw the limit.
+func (b *Budget) needsShare(r *Reservation) bool {
+	isContended := len(b.waiters) > 0 || b.largeUsage+r.size > b.limit
+	return isContended && b.largeUsageByShare[r.share]+r.size <= b.getShareSize(r.share)
+}
+
+func (b *Budget) tryGrantFromShare(r *Reservation) bool {
+	if !b.needsShare(r) {
+		return false
+	}
+	b.grantFromShare(r)
+	b.shareGrants[r.startTS] = r
+	return true
+}
+
+func (b *Budget) grantFromShare(r *Reservation) {
+	r.isGranted, r.isFromShare = true, true
+	b.largeUsageByShare[r.share] += r.size
+}
+
 func (b *Budget) tryGrant(r *Reservation) bool {
 	switch {
 	case b.largeUsage+r.size <= b.limit, r.startTS == b.overdraftTS:
@@ -146,4 +232,5 @@ func (b *Budget) grant(r *Reservation) {
 	r.isGranted = true
 	b.addLargeUsage(r.size)
 	b.usageByTxn[r.startTS] += r.size
+	b.largeUsageByShare[r.share] += r.size
 }

@@ -10,12 +10,14 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
+var onlyShare = Share{PrimaryGroup: 1, ShardCount: 1}
+
 func TestWaitersAreGrantedOldestFirst(t *testing.T) {
 	budget := New(100)
-	held, overdraft := budget.Charge(1, 100), budget.Charge(2, maxOverdraftSize)
+	held, overdraft := budget.Charge(onlyShare, 1, 100), budget.Charge(onlyShare, 2, maxOverdraftSize)
 	var granted []keyspace.Timestamp
 	for _, startTS := range []keyspace.Timestamp{30, 10, 20} {
-		_, isGranted := budget.Reserve(startTS, 60, func() { granted = append(granted, startTS) })
+		_, isGranted := budget.Reserve(onlyShare, startTS, 60, func() { granted = append(granted, startTS) })
 		require.False(t, isGranted)
 	}
 	overdraft.Release()
@@ -28,7 +30,7 @@ func TestEverOlderTransactionsCannotOverdrawWithoutBound(t *testing.T) {
 	const limit, size = 16 << 20, 1 << 20
 	budget := New(limit)
 	for startTS := keyspace.Timestamp(1000); startTS > 0; startTS-- {
-		budget.Reserve(startTS, size, nil)
+		budget.Reserve(onlyShare, startTS, size, nil)
 	}
 	require.EqualValues(t, limit+maxOverdraftSize, budget.largeUsage)
 }
@@ -45,7 +47,7 @@ func TestPartialReservationsDoNotDeadlock(t *testing.T) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 		reservations, grantCounts := make([][]*Reservation, txnCount), make([]int, txnCount)
 		for _, txn := range order {
-			reservation, isGranted := budget.Reserve(keyspace.Timestamp(txn+1), partSize, func() { grantCounts[txn]++ })
+			reservation, isGranted := budget.Reserve(onlyShare, keyspace.Timestamp(txn+1), partSize, func() { grantCounts[txn]++ })
 			if reservations[txn] = append(reservations[txn], reservation); isGranted {
 				grantCounts[txn]++
 			}
@@ -61,4 +63,30 @@ func TestPartialReservationsDoNotDeadlock(t *testing.T) {
 		require.Zero(t, budget.largeUsage)
 		require.Empty(t, budget.usageByTxn)
 	}
+}
+
+func TestShareBoundsWhatIsGrantedBeyondTheLimit(t *testing.T) {
+	stalled, healthy := Share{PrimaryGroup: 1, ShardCount: 4}, Share{PrimaryGroup: 2, ShardCount: 4}
+	budget := New(100)
+
+	budget.AddSmallUsage(map[Share]int{stalled: 100, healthy: 24})
+	require.False(t, budget.AdmitsSmall(stalled))
+	require.True(t, budget.AdmitsSmall(healthy))
+	budget.AddSmallUsage(map[Share]int{healthy: 1})
+	require.False(t, budget.AdmitsSmall(healthy))
+
+	budget.Charge(stalled, 1, 100+maxOverdraftSize)
+	_, isGranted := budget.Reserve(stalled, 2, 1, func() { t.Error("granted beyond the share") })
+	require.False(t, isGranted)
+	first, isGranted := budget.Reserve(healthy, 3, 25, nil)
+	require.True(t, isGranted)
+	grantCount := 0
+	_, isGranted = budget.Reserve(healthy, 4, 25, func() { grantCount++ })
+	require.False(t, isGranted)
+	locks := budget.Charge(healthy, 3, 25)
+	first.Release()
+	require.EqualValues(t, 100+maxOverdraftSize, budget.largeUsage, "the locks stay in the share")
+	require.Zero(t, grantCount)
+	locks.Release()
+	require.Equal(t, 1, grantCount)
 }

@@ -69,6 +69,20 @@ func (a *admission) Respond(response *wire.Response) {
 	a.call.Responder.Respond(response)
 }
 
+// redirectResponse sends the response of r to responder, which belongs to a copy of r that the leader then drops.
+// r keeps its admission, and that of the copy ends.
+func (r *request) redirectResponse(responder rpc.Responder) {
+	if a, isAdmitted := responder.(*admission); isAdmitted {
+		a.release()
+		responder = a.call.Responder
+	}
+	if a, isAdmitted := r.Responder.(*admission); isAdmitted {
+		a.call.Responder = responder
+	} else {
+		r.Responder = responder
+	}
+}
+
 func (a *admission) release() {
 	if a.state == admissionReleased {
 		return
@@ -101,14 +115,20 @@ func (l *leader) admitPrewrite(r *request, prewrite *wire.PrewriteRequest) bool 
 	for _, condition := range prewrite.Conditions {
 		size += len(condition.Value)
 	}
-	if len(l.locks.txns) >= maxPreparedTxnCount || size < lockbudget.MinLargeSize && !l.config.Budgets.locks.AdmitsSmall() {
+	share := l.getShare(prewrite)
+	hasTooManyTxns := len(l.locks.txns) >= maxPreparedTxnCount && l.txnCountByShare[share] >= maxPreparedTxnCount/share.ShardCount
+	if hasTooManyTxns || size < lockbudget.MinLargeSize && !l.config.Budgets.locks.AdmitsSmall(share) {
 		l.refuseAsOverloaded(*r, "locks")
 		return false
 	}
-	return size < lockbudget.MinLargeSize || l.admitLargePrewrite(r, prewrite.StartTs, size)
+	return size < lockbudget.MinLargeSize || l.admitLargePrewrite(r, share, prewrite.StartTs, size)
 }
 
-func (l *leader) admitLargePrewrite(r *request, startTS keyspace.Timestamp, size int) bool {
+func (s *Shard) getShare(prewrite *wire.PrewriteRequest) lockbudget.Share {
+	return lockbudget.Share{PrimaryGroup: keyspace.LocateKey(prewrite.Primary, s.config.ShardCount), ShardCount: s.config.ShardCount}
+}
+
+func (l *leader) admitLargePrewrite(r *request, share lockbudget.Share, startTS keyspace.Timestamp, size int) bool {
 	if l.config.Replica.HasFollowerShortOfMemory() {
 		l.refuseAsOverloaded(*r, "locks for the memory limit of a follower")
 		return false
@@ -120,7 +140,7 @@ func (l *leader) admitLargePrewrite(r *request, startTS keyspace.Timestamp, size
 		return false
 	}
 	if a == nil {
-		a = l.addAdmission(startTS, size)
+		a = l.addAdmission(share, startTS, size)
 	}
 	a.call = rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder}
 	if a.state == admissionWaiting {
@@ -146,12 +166,12 @@ func (l *leader) dispatchAfterCollection(r request) {
 	})
 }
 
-func (l *leader) addAdmission(startTS keyspace.Timestamp, size int) *admission {
+func (l *leader) addAdmission(share lockbudget.Share, startTS keyspace.Timestamp, size int) *admission {
 	budget, loop := l.config.Budgets.locks, l.config.Loop
 	a := &admission{table: &l.admissions, state: admissionGranted, startTS: startTS, size: size}
 	a.element, l.admissions.pending[startTS] = l.admissions.all.PushBack(a), a
 	var isGranted bool
-	if a.reservation, isGranted = budget.Reserve(startTS, size, func() { loop.Post(func() { l.grantAdmission(a) }) }); !isGranted {
+	if a.reservation, isGranted = budget.Reserve(share, startTS, size, func() { loop.Post(func() { l.grantAdmission(a) }) }); !isGranted {
 		a.state = admissionWaiting
 		l.scheduleProgressCheck(a, maxProgressCheckCount)
 	}
@@ -211,26 +231,30 @@ func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
 
 // chargeLocks adds the locks of txn to the node's budget. reportSmallLocks completes that for a small txn.
 func (s *Shard) chargeLocks(txn *preparedTxn) {
+	share := s.getShare(&txn.prewrite.PrewriteRequest)
+	s.txnCountByShare[share]++
 	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.size >= lockbudget.MinLargeSize {
-		txn.reservation = s.config.Budgets.locks.Charge(txn.prewrite.StartTs, txn.size)
+		txn.reservation = s.config.Budgets.locks.Charge(share, txn.prewrite.StartTs, txn.size)
 	} else {
-		s.unreportedLockBytes += txn.size
+		s.unreportedLockBytes[share] += txn.size
 	}
 }
 
 // refundLocks reverses chargeLocks.
 func (s *Shard) refundLocks(txn *preparedTxn) {
+	share := s.getShare(&txn.prewrite.PrewriteRequest)
+	s.txnCountByShare[share]--
 	if txn.reservation != nil {
 		txn.reservation.Release()
 	} else {
-		s.unreportedLockBytes -= txn.size
+		s.unreportedLockBytes[share] -= txn.size
 	}
 }
 
-// reportSmallLocks runs once per entry, which keeps the loops from contending for the budget's counter.
+// reportSmallLocks runs once per entry, which keeps the loops from contending for the budget's mutex.
 func (s *Shard) reportSmallLocks() {
-	if s.unreportedLockBytes != 0 {
+	if len(s.unreportedLockBytes) > 0 {
 		s.config.Budgets.locks.AddSmallUsage(s.unreportedLockBytes)
-		s.unreportedLockBytes = 0
+		clear(s.unreportedLockBytes)
 	}
 }

@@ -142,7 +142,7 @@ func TestLargePrewriteKeepsWaitingWhileLocksAreReleased(t *testing.T) {
 	h.fillLockBudget()
 	h.sendPut(20, largeValueSize)
 	for range maxProgressCheckCount {
-		h.leader.config.Budgets.locks.Charge(1, 1).Release()
+		h.leader.config.Budgets.locks.Charge(h.leader.getShare(newPutPrewrite(1, 1)), 1, 1).Release()
 		h.loop.Advance(rpc.MaxQueueTime)
 	}
 	require.Equal(t, append(slices.Repeat([]string{"20: error QUEUED"}, maxProgressCheckCount), "20: error BLOCKED"), h.output)

@@ -75,7 +75,7 @@ func (q *proposalQueue) mergeCopy(r request, startTS keyspace.Timestamp) bool {
 	if !ok || position.entry.origins[position.index].Request.Id != r.Request.Id {
 		return false
 	}
-	position.entry.origins[position.index].Responder = r.Responder
+	position.entry.origins[position.index].redirectResponse(r.Responder)
 	return true
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
@@ -56,7 +57,8 @@ type Shard struct {
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
 	admissions          admissionTable
-	unreportedLockBytes int // The change in small locks since reportSmallLocks.
+	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
+	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
 
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
@@ -78,6 +80,7 @@ func Open(config Config) *Shard {
 	}
 	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
+	s.unreportedLockBytes, s.txnCountByShare = map[lockbudget.Share]int{}, map[lockbudget.Share]int{}
 	for _, prewrite := range state.Prepared {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+func newRemotePrimaryPrewrite(startTS keyspace.Timestamp, valueSize int) *wire.PrewriteRequest {
+	prewrite := newPutPrewrite(startTS, valueSize)
+	prewrite.Primary = fmt.Append(nil, remoteTag, startTS)
+	return prewrite
+}
+
+func TestLocksOfOnePrimaryShardDoNotBlockThoseOfAnother(t *testing.T) {
+	for _, test := range []struct {
+		name                 string
+		memoryLimit          int64
+		valueSize, lockCount int
+	}{
+		{"small", testMemoryLimit, 10_000, 64},
+		{"large", testMemoryLimit, 20_000, 64},
+		{"count", DefaultMemoryLimit, 1, maxPreparedTxnCount},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t)
+			h.leader.config.Budgets = NewBudgets(test.memoryLimit)
+			sendRemote := func(startTS keyspace.Timestamp) []string {
+				return h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: newRemotePrimaryPrewrite(startTS, test.valueSize)}})
+			}
+			var entry wire.ShardEntry
+			for index := range keyspace.Timestamp(test.lockCount) {
+				entry.Commands = append(entry.Commands, &wire.ShardCommand{Prewrite: newRemotePrimaryPrewrite(1000+index, test.valueSize)})
+			}
+			data, err := entry.MarshalVT()
+			require.NoError(t, err)
+			h.leader.Apply(data, false)
+			sendRemote(11) // A large one takes the overdraft.
+			require.Contains(t, sendRemote(12)[0], "error")
+
+			require.Contains(t, h.sendPut(20, test.valueSize)[0], "prepared")
+		})
+	}
+}
+
+func TestPrewriteAboveItsShareIsNotBlockedByTheLocksOfAnotherPrimaryShard(t *testing.T) {
+	h := newBudgetHarness(t)
+	for startTS := keyspace.Timestamp(10); startTS <= 12; startTS++ {
+		request := &wire.Request{Body: &wire.Request_Prewrite{Prewrite: newRemotePrimaryPrewrite(startTS, largeValueSize)}}
+		require.Contains(t, h.exchangeRequest("remote", request)[0], "prepared")
+	}
+	h.sendPut(20, 2*largeValueSize)
+	h.loop.Advance(rpc.MaxQueueTime)
+	var violation error
+	if slices.Contains(h.output, "20: error OVERLOADED") {
+		violation = errors.New("the prewrite was refused, although the shard of its primary key is available")
+	}
+	knownbug.Expect(t, violation)
+}
