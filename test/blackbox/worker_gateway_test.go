@@ -57,8 +57,8 @@ func (w *worker) beginOnGateway(ctx context.Context, p program, retryToken strin
 	}
 	r = w.addRecord(workload, p, primakv.TxnID{}, invoked)
 	r.HasNoSnapshot = hasNoSnapshot
-	// txn is opaque, but the checker needs its timestamp. It ends with the text of a TxnID.
-	if err := r.ID.UnmarshalText([]byte(txn[max(0, strings.Index(txn, "t3.")):])); err != nil {
+	// txn is opaque, but the checker needs its timestamp. It ends with the text of a TxnID, after any "~".
+	if err := r.ID.UnmarshalText([]byte(txn[strings.LastIndex(txn, "~")+1:])); err != nil {
 		r.addError("gateway Begin", err)
 	}
 	return txn, r
