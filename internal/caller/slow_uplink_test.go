@@ -1,7 +1,6 @@
 package caller_test
 
 import (
-	"errors"
 	"net"
 	"net/http/httptest"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -78,9 +76,10 @@ func sendLargePrewrite(t *testing.T, leader fakeLeader) *wire.Response {
 
 func TestCallOutlastsItsTimeoutWhileItIsBeingSent(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if failure := sendLargePrewrite(t, fakeLeader{}).Error; failure != nil {
-		violation = errors.New(failure.Message)
-	}
-	knownbug.Expect(t, violation)
+	require.Nil(t, sendLargePrewrite(t, fakeLeader{}).Error)
+}
+
+func TestUnansweredCallTimesOutAfterItIsSent(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, sendLargePrewrite(t, fakeLeader{ignoresPrewrites: true}).Error.GetCode())
 }

@@ -26,7 +26,7 @@ type call struct {
 	address string // The destination of the latest copy. Empty while the call waits for a leader.
 
 	timeout     time.Duration
-	startedAt   time.Duration // Restarted by BLOCKED and QUEUED.
+	startedAt   time.Duration // Restarted by BLOCKED and QUEUED, and by the progress of upload.
 	sentAt      time.Duration
 	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
 	resendCount int
@@ -35,6 +35,8 @@ type call struct {
 
 	hasEnteredWindow bool
 	isWaitingRead    bool // route.window counts the call as such.
+
+	upload upload
 }
 
 // addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.
@@ -102,6 +104,7 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			call.isQueued = code == wire.ErrorCode_QUEUED
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
 			if code == wire.ErrorCode_BLOCKED {
+				call.upload = upload{}
 				r.dispatch(call)
 			}
 		}
@@ -127,7 +130,9 @@ func isFromLeader(response *wire.Response) bool {
 
 // checkCalls fails the calls that timed out and resends those that appear lost.
 func (r *Router) checkCalls(now time.Duration) {
+	uploads := map[string]upload{}
 	for call := range r.calls.all {
+		r.extendTimeoutDuringUpload(call, now, uploads)
 		switch {
 		case now-call.startedAt >= call.timeout:
 			failure := r.describeTimeout(call)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -47,6 +48,8 @@ type stream struct {
 	id        streamID
 	frames    []*frameBuffer // Invariant: not empty while the stream is in backlog.streams.
 	takenSize int            // The bytes of the body of frames[0] that have been taken as fragments.
+	// totalTakenSize counts the taken bytes of all frames. It may be read without the mutex of the queue.
+	totalTakenSize atomic.Int64
 }
 
 // backlog holds the frames that wait for a busy link. Its streams take turns of at most maxFragmentSize bytes.
@@ -84,6 +87,7 @@ func (b *backlog) takeNext() (next *frameBuffer, size int) {
 		next = newFragment(body[s.takenSize:][:size], len(body))
 		b.isIncomplete[getSizeClass(len(body))] = s.takenSize+size < len(body)
 	}
+	s.totalTakenSize.Add(int64(size))
 	if s.takenSize += size; s.takenSize == len(body) {
 		s.frames[0] = nil
 		s.frames, s.takenSize = s.frames[1:], 0
