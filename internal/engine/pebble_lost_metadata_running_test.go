@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// damageBothCopies damages the tables of the mirrored keys of the space id before any rewrite can read one.
+func damageBothCopies(t *testing.T, engine *Pebble, id SpaceID) {
+	engine.mirrorMutex.Lock()
+	defer engine.mirrorMutex.Unlock()
+	for _, copied := range []region{getMirroredRegion(id), getMirroredRegion(id).getOtherCopy()} {
+		tables, err := engine.listTables(pebble.WithKeyRangeFilter(copied.start, copied.end))
+		require.NoError(t, err)
+		require.Len(t, tables, 1)
+		file, err := os.OpenFile(filepath.Join(engine.config.Directory, getTableName(tables[0].BackingSSTNum)), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), 10)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+}
+
+// failOnLostMetadata damages both copies of the metadata of the space id in an open engine. It returns the
+// engine's failure and the configuration of a copy of the directory that the failure leaves.
+func failOnLostMetadata(t *testing.T, id SpaceID) (restartConfig PebbleConfig, failure error) {
+	config := PebbleConfig{Directory: t.TempDir()}
+	failures := captureFailure(&config)
+	engine := openEngine(t, config)
+	for space := range SpaceID(3) {
+		for _, key := range fixtureKeys {
+			setKey(engine.Space(space), key)
+		}
+	}
+	engine.Flush()
+	damageBothCopies(t, engine, id)
+	engine.scrubTables(t.Context())
+	select {
+	case failure = <-failures:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "the engine reported no failure")
+	}
+	restartConfig = PebbleConfig{Directory: t.TempDir(), MustExist: true}
+	require.NoError(t, os.CopyFS(restartConfig.Directory, os.DirFS(config.Directory)))
+	return restartConfig, failure
+}
+
+func TestLossOfMetadataInOpenEngineAffectsOnlyItsSpace(t *testing.T) {
+	config, failure := failOnLostMetadata(t, 1)
+	if !errors.Is(failure, ErrCorrupt) { // The server discards the store after ErrCorrupt.
+		failure = nil
+	}
+	knownbug.Expect(t, failure)
+	requireLostMetadataInSpace1(t, config)
+}
+
+func TestLossOfNodeMetadataInOpenEngineIsCorruption(t *testing.T) {
+	_, failure := failOnLostMetadata(t, NodeSpace)
+	require.ErrorIs(t, failure, ErrCorrupt)
+}
