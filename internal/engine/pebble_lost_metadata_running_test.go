@@ -2,12 +2,11 @@ package engine
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/test/knownbug"
@@ -20,18 +19,21 @@ func damageBothCopies(t *testing.T, engine *Pebble, id SpaceID) {
 	for _, copied := range []region{getMirroredRegion(id), getMirroredRegion(id).getOtherCopy()} {
 		tables, err := engine.listTables(pebble.WithKeyRangeFilter(copied.start, copied.end))
 		require.NoError(t, err)
-		require.Len(t, tables, 1)
-		file, err := os.OpenFile(filepath.Join(engine.config.Directory, getTableName(tables[0].BackingSSTNum)), os.O_WRONLY, 0)
-		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), 10)
-		require.NoError(t, errors.Join(err, file.Close()))
+		require.NotEmpty(t, tables)
+		for _, table := range tables {
+			file, err := engine.config.fileSystem.OpenReadWrite("engine/"+getTableName(table.BackingSSTNum), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), 10)
+			require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+		}
 	}
 }
 
 // failOnLostMetadata damages both copies of the metadata of the space id in an open engine. It returns the
-// engine's failure and the configuration of a copy of the directory that the failure leaves.
+// engine's failure and the configuration of a copy of the disk that the failure leaves.
 func failOnLostMetadata(t *testing.T, id SpaceID) (restartConfig PebbleConfig, failure error) {
-	config := PebbleConfig{Directory: t.TempDir()}
+	disk := vfs.NewCrashableMem()
+	config := PebbleConfig{Directory: "engine", fileSystem: disk}
 	failures := captureFailure(&config)
 	engine := openEngine(t, config)
 	for space := range SpaceID(3) {
@@ -47,9 +49,7 @@ func failOnLostMetadata(t *testing.T, id SpaceID) (restartConfig PebbleConfig, f
 	case <-time.After(time.Minute):
 		require.FailNow(t, "the engine reported no failure")
 	}
-	restartConfig = PebbleConfig{Directory: t.TempDir(), MustExist: true}
-	require.NoError(t, os.CopyFS(restartConfig.Directory, os.DirFS(config.Directory)))
-	return restartConfig, failure
+	return damageFixture{disk: disk}.damageCopy(t, nil), failure
 }
 
 func TestLossOfMetadataInOpenEngineAffectsOnlyItsSpace(t *testing.T) {
