@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // damageBothCopies damages the tables of the mirrored keys of the space id before any rewrite can read one.
@@ -54,10 +52,8 @@ func failOnLostMetadata(t *testing.T, id SpaceID) (restartConfig PebbleConfig, f
 
 func TestLossOfMetadataInOpenEngineAffectsOnlyItsSpace(t *testing.T) {
 	config, failure := failOnLostMetadata(t, 1)
-	if !errors.Is(failure, ErrCorrupt) { // The server discards the store after ErrCorrupt.
-		failure = nil
-	}
-	knownbug.Expect(t, failure)
+	require.NotErrorIs(t, failure, ErrCorrupt, "the server discards the store after ErrCorrupt")
+	require.ErrorContains(t, failure, "space 1")
 	requireLostMetadataInSpace1(t, config)
 }
 
