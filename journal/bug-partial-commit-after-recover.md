@@ -5,9 +5,7 @@
 - Fix: the leader of a new epoch replicates a recovery fence on every shard. A primary commits a transaction that starts below it only after each participant has
   confirmed its locks, and otherwise aborts it. The recovered shard applies that rule from its election on. A transaction that has lost nothing still commits.
 - Rejected: a check in `CommitPrepared` alone misses an ordinary commit in flight, and would make every such commit wait for all participants.
-- Cost: one request and one entry per pair of a recovered shard and another shard. A recovered shard accepts no prewrite for up to 2 s if another is unreachable, at each
-  change of its leader until all have answered. The commit of an older transaction takes one more round trip, and needs all of its shards.
-- Limit: an intact primary does not know the fence until the recovered shard has reached it, which that shard retries without a pause of more than 20 ms. A commit before
-  then counts among the losses of the recovery.
+- Cost: the commit of an older transaction takes one more round trip, and needs all of its shards.
+- The first way to distribute the fence had two bugs: see bug-recovery-fence-storm.md and bug-commit-overtakes-recovery-fence.md.
 - Also: a late `Finalize` of discarded locks counted as an invariant violation. Below the fence it is now a warning, and still an error for its sender.
 - Test: script `recovery_fence`.

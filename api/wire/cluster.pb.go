@@ -642,7 +642,7 @@ func (x *RestoreState) GetRunId() string {
 type FenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
-	// Raises Watermarks.recovery_fence instead.
+	// Raises Watermarks.recovery_fence instead. The metadata group also accepts it, and passes it to every shard.
 	IsRecovery    bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -704,7 +704,6 @@ type Watermarks struct {
 	// Prewrites that start below restore_fence get RESTORE_INCOMPLETE. Only a shard has it; see FenceRequest.
 	RestoreFence uint64 `protobuf:"varint,4,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`
 	// A forced election of some shard may have discarded the locks of transactions that start below recovery_fence.
-	// Only a shard has it.
 	RecoveryFence uint64 `protobuf:"varint,5,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// The latest epoch of this shard for which every shard has raised its recovery_fence.
 	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`

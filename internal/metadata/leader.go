@@ -25,6 +25,7 @@ type leader struct {
 	latestMap  *wire.ClusterMap
 	mapWaiters []mapWaiter
 	restore    restoreUpdates
+	broadcast  fenceBroadcast
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
@@ -52,7 +53,7 @@ func (l *leader) start() {
 func (l *leader) stop() {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
 	l.oracle.Stop(failure)
-	for _, call := range slices.Concat(l.unconfirmedPins, l.restore.calls) {
+	for _, call := range slices.Concat(l.unconfirmedPins, l.restore.calls, l.broadcast.calls) {
 		call.Fail(failure)
 	}
 	for _, waiter := range l.mapWaiters {
@@ -100,6 +101,7 @@ func (l *leader) handleApplied() {
 	l.oracle.SetDurableLimit(l.state.OracleLimit)
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
 	l.applyRestoreState()
+	l.sendCommittedFence()
 }
 
 func (l *leader) handleCall(call rpc.Call) {
@@ -112,6 +114,8 @@ func (l *leader) handleCall(call rpc.Call) {
 		l.handlePin(call, body.Pin)
 	case *wire.Request_SetRestoreState:
 		l.handleSetRestoreState(call, body.SetRestoreState)
+	case *wire.Request_Fence:
+		l.handleFence(call, body.Fence)
 	case *wire.Request_Admin:
 		l.handleAdmin(call, body.Admin)
 	default:

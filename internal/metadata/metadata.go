@@ -27,6 +27,7 @@ type Config struct {
 	Loop     eventloop.Loop
 	Space    engine.Space
 	Replica  multiraft.Replica
+	Caller   rpc.Caller // Sends recovery fences to the shards.
 	Settings Settings
 	Logger   *slog.Logger
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case

@@ -153,10 +153,11 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	if group != keyspace.MetadataGroup {
 		return n.openShard(group, loop, space, replica)
 	}
+	machineLoop := loop.(multiraft.MachineLoop)
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
-		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap,
+		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
 }
 

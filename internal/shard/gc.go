@@ -10,9 +10,10 @@ func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
 	if s.leader == nil {
 		return
 	}
+	s.leader.setReportedFence(watermarks.GetRecoveryFence())
 	current := s.watermarks
 	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
-		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon
+		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon || watermarks.GetRecoveryFence() > current.RecoveryFence
 	if hasRisen {
 		s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
 	}

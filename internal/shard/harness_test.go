@@ -107,7 +107,7 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	case *wire.Request_Abort:
 		h.output = append(h.output, fmt.Sprintf("to primary: abort %d", body.Abort.StartTs))
 	case *wire.Request_Fence:
-		h.output = append(h.output, fmt.Sprintf("to other shard: recovery fence %d", body.Fence.Ts))
+		h.output = append(h.output, fmt.Sprintf("to group %d: recovery fence %d", request.Group, body.Fence.Ts))
 	case *wire.Request_InspectLock:
 		h.output = append(h.output, fmt.Sprintf("to secondary: inspect %d", body.InspectLock.StartTs))
 	default:
@@ -168,6 +168,9 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "change-leader":
 		h.term = arguments.getNumber("term")
 		h.changeLeader()
+		if !data.HasArg("no-watermarks") {
+			h.leader.SetWatermarks(nil)
+		}
 	case "sleep":
 		for range arguments.getNumber("ms") {
 			h.loop.Advance(time.Millisecond)
@@ -182,6 +185,7 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "watermarks":
 		h.leader.SetWatermarks(&wire.Watermarks{
 			SafePoint: arguments.getNumber("safe-point"), Horizon: arguments.getNumber("horizon"), OutcomeHorizon: arguments.getNumber("outcomes"),
+			RecoveryFence: arguments.getNumber("recovery-fence"),
 		})
 	case "stored": // Reads the store directly, which requests below the safe point cannot.
 		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)

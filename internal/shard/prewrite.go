@@ -25,7 +25,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	if l.proposals.mergeCopy(r, prewrite.StartTs) {
 		return
 	}
-	if !l.lease.isFenced || l.announcement.firstAttemptCount > 0 {
+	if !l.lease.isFenced || l.announcement.epoch != 0 {
 		l.waitForLease(r)
 		return
 	}

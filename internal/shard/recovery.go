@@ -11,77 +11,80 @@ import (
 )
 
 // A forced election may discard locks whose prewrite was acknowledged. The shard's leader therefore announces a
-// recovery fence to all shards: a timestamp from after the election. A primary commits a transaction that starts
-// below the fence only once every other participant has confirmed its locks.
+// recovery fence, a timestamp from after the election, which the metadata group passes to all shards. A primary commits
+// a transaction that starts below the fence only once every other participant has confirmed its locks.
 
 const (
-	announceTimeout    = 2 * time.Second
-	announceRetryDelay = 20 * time.Millisecond
+	// announceTimeout allows for two broadcasts that wait for an unreachable shard.
+	announceTimeout    = 5 * time.Second
+	announceRetryDelay = 200 * time.Millisecond
 )
 
-// announcement is the state of a leader whose epoch is above Watermarks.announced_epoch, and otherwise zero.
+// announcement is a leader's unreplicated knowledge of recovery fences.
 type announcement struct {
+	// epoch is the leader's epoch while the metadata group has not acknowledged its fence, and otherwise 0.
+	// Prewrites wait until then, so that the fence precedes the end of the outage.
 	epoch uint64
-	fence keyspace.Timestamp // math.MaxUint64 until the oracle has answered.
-	// Prewrites wait for the first attempt of each shard, so that the fence precedes the end of the outage. They do not
-	// wait for an unreachable shard, which may never return.
-	firstAttemptCount   int
-	unacknowledgedCount int
+	fence keyspace.Timestamp // The leader's own: 0 if it has none, and math.MaxUint64 until the oracle has answered.
+	// reportedFence is the metadata group's. A shard without a leader misses its broadcast, so a new leader
+	// assumes one at its own first timestamp, as provisionalFence, until it gets the watermarks.
+	reportedFence, provisionalFence keyspace.Timestamp
 }
 
 func (l *leader) prepareAnnouncement() {
+	l.announcement.provisionalFence = math.MaxUint64
 	if epoch := recovery.GetEpoch(l.config.Replica.GetTerm().Term); epoch > l.watermarks.AnnouncedEpoch {
-		l.announcement = announcement{epoch: epoch, fence: math.MaxUint64}
+		l.announcement.epoch, l.announcement.fence = epoch, math.MaxUint64
 	}
 }
 
 // startAnnouncement takes the leader's first timestamp of the oracle.
 func (l *leader) startAnnouncement(oracleTS keyspace.Timestamp) {
-	if l.announcement.epoch == 0 {
-		return
-	}
-	otherShardCount := l.config.ShardCount - 1
-	l.announcement.fence, l.announcement.firstAttemptCount, l.announcement.unacknowledgedCount = oracleTS, otherShardCount, otherShardCount
-	for shard := keyspace.MetadataGroup + 1; int(shard) <= l.config.ShardCount; shard++ {
-		if shard != l.config.Group {
-			l.announceFence(shard, true)
-		}
+	a := &l.announcement
+	if a.provisionalFence = min(a.provisionalFence, oracleTS); a.epoch != 0 {
+		a.fence = oracleTS
+		l.announceFence()
 	}
 }
 
-// announceFence repeats the request until shard has applied it.
-func (l *leader) announceFence(shard keyspace.GroupID, isFirstAttempt bool) {
+// announceFence repeats the request until the metadata group has broadcast the fence.
+func (l *leader) announceFence() {
 	a := &l.announcement
 	body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: a.fence, IsRecovery: true}}
-	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, announceTimeout, func(response *wire.Response) {
-		if !l.isCurrent() {
-			return
-		}
-		if response.Error != nil {
+	l.config.Caller.Call(&wire.Request{Group: keyspace.MetadataGroup, Body: body}, announceTimeout, func(response *wire.Response) {
+		switch {
+		case !l.isCurrent():
+		case response.Error != nil:
 			l.config.Loop.After(announceRetryDelay, func() {
 				if l.isCurrent() {
-					l.announceFence(shard, false)
+					l.announceFence()
 				}
 			})
-		} else if a.unacknowledgedCount--; a.unacknowledgedCount == 0 {
+		default:
 			watermarks := &wire.Watermarks{RecoveryFence: a.fence, AnnouncedEpoch: a.epoch}
 			l.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
-		}
-		if isFirstAttempt {
-			if a.firstAttemptCount--; a.firstAttemptCount == 0 {
-				l.wake(&l.lease.waiters)
-			}
+			a.epoch = 0
+			l.wake(&l.lease.waiters)
 		}
 	})
 }
 
+func (l *leader) setReportedFence(fence keyspace.Timestamp) {
+	a := &l.announcement
+	a.reportedFence, a.provisionalFence = max(a.reportedFence, fence), 0
+}
+
 func (l *leader) getRecoveryFence() keyspace.Timestamp {
-	return max(l.watermarks.RecoveryFence, l.announcement.fence)
+	return max(l.watermarks.RecoveryFence, l.announcement.fence, l.announcement.reportedFence)
+}
+
+func (l *leader) getLockCheckFence() keyspace.Timestamp {
+	return max(l.getRecoveryFence(), l.announcement.provisionalFence)
 }
 
 // needsLockCheck reports whether another participant of txn may have lost its locks.
 func (l *leader) needsLockCheck(txn *preparedTxn) bool {
-	fence := l.getRecoveryFence()
+	fence := l.getLockCheckFence()
 	return txn.prewrite.StartTs < fence && txn.checkedFence != fence && len(txn.prewrite.Participants) > 1
 }
 
@@ -93,7 +96,7 @@ func (l *leader) checkLocks(r request, txn *preparedTxn) {
 	if txn.isCheckingLocks {
 		return
 	}
-	id, fence := txn.getID(), l.getRecoveryFence()
+	id, fence := txn.getID(), l.getLockCheckFence()
 	shards := slices.DeleteFunc(slices.Clone(txn.prewrite.Participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
 	pendingCount, confirmedCount := len(shards), 0
 	txn.isCheckingLocks = true
@@ -108,7 +111,7 @@ func (l *leader) checkLocks(r request, txn *preparedTxn) {
 			switch state := response.GetStatus().GetState(); {
 			case response.Error != nil:
 			case state == wire.TxnState_NONE, state == wire.TxnState_ABORTED:
-				l.config.Logger.Warn("aborting a transaction that lacks its locks on a participant after a forced election",
+				l.config.Logger.Warn("aborting a transaction that lacks its locks on a participant",
 					"shard", l.config.Group, "participant", shard, "start_ts", id.StartTS)
 				l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}}))
 			default:
