@@ -1,0 +1,47 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	api "github.com/primakv/primakv/api/gateway"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+func TestCommitsBehindALockDelayNoOtherCommit(t *testing.T) {
+	const blockedCount = 30
+	h := startHarness(t)
+	client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: h.endpoints})
+	require.NoError(t, err)
+	defer client.Close()
+	holder, err := client.Begin(t.Context(), primakv.WithLockTTL(time.Minute))
+	require.NoError(t, err)
+	require.NoError(t, holder.Put([]byte("locked"), nil))
+	_, err = holder.Prepare(t.Context())
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var blocked sync.WaitGroup
+	defer blocked.Wait()
+	defer cancel()
+	for range blockedCount {
+		request := &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("locked", strings.Repeat("v", 1_000_000))}}
+		blocked.Go(func() { _, _ = h.nodes[2].Commit(ctx, request) })
+	}
+	time.Sleep(time.Second)
+
+	otherCtx, cancelOther := context.WithTimeout(ctx, 2*time.Second)
+	defer cancelOther()
+	_, violation := h.nodes[2].Commit(otherCtx, &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("free", strings.Repeat("v", 25_000))}})
+	if violation != nil {
+		violation = fmt.Errorf("the commit of an unlocked key: %w", violation)
+	}
+	knownbug.ExpectRace(t, violation)
+}
