@@ -1,0 +1,15 @@
+# What the fixes since 2bce71a cost
+
+`primakv bench jobqueue --workers 1024 --duration 15s` ran beside `primakv local --nodes 3 --shards 16`, on 32 AMD EPYC CPUs, alternately with 2bce71a.
+No run had a failure or a violation. Nothing was tuned.
+
+| commit | txn/s | 2bce71a | ratio of the medians | time that the CPUs waited for their host, per run |
+| --- | --- | --- | ---: | --- |
+| ba28c0d | 80,010, 86,257, 88,180 | 75,141, 86,471, 90,212 | 1.00 | up to 8 s |
+| 49bf421 | 28,878, 16,854, 79,696 | 27,473, 30,383, 63,469 | 0.95 | up to 200 s |
+| 4048975 | 74,303, 82,163, 83,910 | 72,056, 84,335, 88,689 | 0.97 | up to 21 s |
+
+The second series measured mostly its host, so it was repeated; the third has the same product code. The costs of single fixes, in delay or availability,
+are in their `bug-*.md` files. The largest known one is for callers that all rewrite several of a few hot keys, and is in the changelog.
+
+One run of the scenario `mass-deletion` on a shared machine had no violation, a p99 of 12 ms before and 63 ms beside the deletion, and returned the space after 15 s.
