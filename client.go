@@ -24,7 +24,7 @@ type Client client.Client
 
 func (c *Client) unwrap() *client.Client { return (*client.Client)(c) }
 
-// Open connects to a cluster. It fails with ErrUnavailable if no endpoint answers within a few
+// Open connects to a cluster. It fails with ErrUnavailable if no endpoint answers within 5
 // seconds or before ctx ends, and the error names the latest cause. It fails with ErrInvalidArgument
 // if the endpoints belong to different clusters. The Client outlives ctx.
 func Open(ctx context.Context, config Config) (*Client, error) {
@@ -32,7 +32,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	return (*Client)(opened), err
 }
 
-// Close aborts the transactions that have not reached their commit point, waits briefly for the
+// Close aborts the transactions that have not reached their commit point, waits up to 2 s for the
 // others to release their locks, and closes the connections. Later calls on c fail. A transaction
 // whose Prepare has returned stays prepared, for any other client to decide.
 func (c *Client) Close() error {
@@ -71,7 +71,8 @@ func (c *Client) run(ctx context.Context, options coordinator.Options, fn func(*
 }
 
 // Begin starts a transaction that the caller must end with Commit, Rollback or Prepare. Until then
-// it keeps its snapshot from being garbage collected, for up to an hour.
+// it keeps its snapshot from being garbage collected, for up to an hour. A client that is paused or cut
+// off for 10 s can lose its snapshots, and their reads then fail with ErrTxnTooOld.
 func (c *Client) Begin(ctx context.Context, options ...TxnOption) (*Txn, error) {
 	txn, err := c.unwrap().Begin(ctx, applyOptions(options))
 	return (*Txn)(txn), err

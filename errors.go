@@ -18,7 +18,7 @@ var (
 	// ErrOverloaded means that a shard refused new work, or that the Client could not start the
 	// transaction in time. The latter is not retried: see Client.Update.
 	ErrOverloaded = coordinator.ErrOverloaded
-	// ErrUnavailable means that a shard or the timestamp oracle did not answer for several seconds.
+	// ErrUnavailable means that a shard or the timestamp oracle did not answer or advance for 5 seconds.
 	ErrUnavailable = coordinator.ErrUnavailable
 )
 

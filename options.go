@@ -13,7 +13,8 @@ const (
 	// Serializable commits writes only if everything that was read is still current: no change of it was
 	// acknowledged before the call of Commit or Prepare. It is the default.
 	Serializable Isolation = iota
-	// Snapshot checks only the keys that are put or deleted, and so permits write skew.
+	// Snapshot checks only the keys that are put or deleted, and so permits write skew. An Update that
+	// takes no snapshot conflicts with no earlier commit, at either level.
 	Snapshot
 )
 

@@ -40,7 +40,7 @@ type ScanOptions struct {
 	// KeysOnly leaves each Value nil.
 	KeysOnly bool
 	// SkipLocked omits the entries that another transaction has locked, changed or reserved, and
-	// briefly reserves the others, so that concurrent workers get different entries. Only the
+	// reserves the others for 500 ms, so that concurrent workers get different entries. Only the
 	// returned keys count as read, and a short or empty result proves nothing.
 	SkipLocked bool
 }
@@ -104,9 +104,10 @@ func (t *Txn) DeleteIf(key, expected []byte) error { return t.unwrap().DeleteIf(
 // without reading it do not conflict with each other.
 func (t *Txn) Add(key []byte, delta int64) error { return t.unwrap().Add(key, delta) }
 
-// Commit makes all of the transaction's writes durable and visible, or none. If ctx ends after the
-// commit request was sent, it fails with ErrOutcomeUnknown. After any other error the transaction
-// has not committed. A repeated call returns the outcome, or continues to seek it.
+// Commit makes all of the transaction's writes durable and visible, or none. If the commit request
+// was sent and gets no decision, as when ctx ends or the Client is closed, it fails with
+// ErrOutcomeUnknown. After any other error the transaction has not committed. A repeated call returns
+// the outcome, or continues to seek it.
 func (t *Txn) Commit(ctx context.Context) error { return exportError(t.unwrap().Commit(ctx)) }
 
 // Rollback aborts the transaction, also after Prepare or an unknown outcome. It fails with

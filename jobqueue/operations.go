@@ -39,9 +39,9 @@ func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry())
 }
 
-// Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. Concurrent claims
-// get different jobs. If that job is past its deadline, Claim expires it instead: the returned job
-// is Dead and the lease is zero.
+// Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. It skips the jobs that
+// concurrent claims have reserved, so those get different jobs. If its job is past its deadline, Claim
+// expires it instead: the returned job is Dead and the lease is zero.
 func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int, now time.Time) (Job, Lease, error) {
 	claimed, err := q.ClaimBatch(ctx, txn, tenant, partition, now, 1)
 	if err != nil {

@@ -19,8 +19,10 @@ const claimGracePeriod = time.Second
 // WaitAndClaim blocks until it has leased 1 to limit due jobs of tenant, from any one of its partitions,
 // in a transaction of its own. It expires the overdue jobs that it meets, and does not return them.
 //
-// An enqueue, or the ReadyAt of a delayed job, wakes one waiting worker per job, and waiting workers send
-// no requests. When ctx ends, a claim in progress gets one more second and may still succeed.
+// An enqueue, or the ReadyAt of a delayed job, wakes one waiting worker per job. The waiting workers
+// of a client share one long poll per shard, and run no transactions.
+//
+// When ctx ends, a claim in progress gets one more second and may still succeed.
 func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
 	err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err())
 	for partition := anyPartition; err == nil; partition, err = q.waitForJob(ctx, client, tenant) {

@@ -42,7 +42,7 @@ any command as --cert-dir. Keep ca.key elsewhere: it is needed only to create ce
 		}),
 		addCertificateRunner(security.RoleClient, &cobra.Command{
 			Use:     "client",
-			Short:   "Create a certificate that may only run transactions",
+			Short:   "Create a certificate that may read and write all data, but not administer the cluster",
 			Example: "  primakv cert client --ca-dir ca --cert-dir worker",
 			Args:    requireArguments(),
 		}),

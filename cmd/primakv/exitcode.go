@@ -29,7 +29,8 @@ const exitCodeDescription = `Exit codes:
   4    cluster or shard unavailable, or --timeout reached; a put, delete or txn did not commit;
        after resolve or abort, the outcome is unknown unless it was printed
   5    the transaction conflicted, was aborted or failed a condition, or an abort found it committed
-  6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID"
+  6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID", and
+       "primakv abort TXN_ID" if it prints pending
   130  interrupted by a signal`
 
 var errInterrupted = errors.New("interrupted")

@@ -18,7 +18,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --node ADDRESS [--yes]",
 		Short: "Declare a restarted node's disk current, so that its replicas vote again",
-		Long: `Declare a restarted node's disk current, so that its replicas vote again. It needs no quorum.
+		Long: `Declare a restarted node's disk current, so that its replicas vote again. A majority of each
+shard's nodes must run.
 
 After a reboot, a replica counts toward a quorum only once its peers have confirmed that its disk is
 not a stale copy. If they are down, its shard waits. Start them if you can: if the disk is a stale

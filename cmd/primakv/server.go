@@ -38,7 +38,7 @@ func addNodeSettings(command *cobra.Command) *nodeSettings {
 		outcomeRetention: defaults.OutcomeRetention,
 		replaceAfter:     defaults.ReplaceAfter,
 	}
-	flags.Var(&settings.memoryLimit, "memory-limit", "memory budget of one node, such as 512MiB or 4GiB")
+	flags.Var(&settings.memoryLimit, "memory-limit", "memory budget of one node, at least 256MiB; the default is 4GiB, or 3/4 of a container's limit if that is less")
 	flags.Var((*positiveDuration)(&settings.outcomeRetention), "outcome-retention", "how long the outcome of a transaction can still be queried")
 	flags.Var((*positiveDuration)(&settings.replaceAfter), "replace-after", "how long a node is down before its replicas are rebuilt on other nodes")
 	flags.TextVar(&settings.logLevel, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")

@@ -72,7 +72,7 @@ func commitOperations(command *cobra.Command, flags *requestFlags, encoding enco
 		})
 	})
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
-		return fmt.Errorf("%w\nRun 'primakv resolve %s' to get the outcome", err, unknown.ID)
+		return fmt.Errorf("%w\nRun 'primakv resolve %[2]s' to get the outcome, and 'primakv abort %[2]s' if that is pending", err, unknown.ID)
 	}
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,28 @@ func TestLostCommitResponseIsAnUnknownOutcome(t *testing.T) {
 	cli.requireFailure(exitUsage, "damaged", "abort", id[:len(id)-4])
 	cli.requireFailure(exitFailure, "no checksum and no record", "abort", formatV1(parsed.StartTS/10))
 	cli.requireFailure(exitConflict, "committed", "abort", formatV1(parsed.StartTS))
+}
+
+func TestAdviceAfterALostCommitRequestSettlesTheOutcome(t *testing.T) {
+	t.Parallel()
+	network := partition.NewNetwork()
+	t.Cleanup(network.Close)
+	var isDiscarding atomic.Bool
+	isDiscarding.Store(true)
+	network.DiscardRequestsFrom = func(request *wire.Request) bool {
+		return isDiscarding.Load() && (request.GetPrewrite() != nil || request.GetAbort() != nil)
+	}
+	_, cli := startCluster(t, localcluster.Config{
+		NodeCount: 1,
+		Advertise: func(_ int, listenAddress string) (string, error) { return network.AddProxy(listenAddress) },
+	})
+	result := cli.requireFailure(exitOutcomeUnknown, "primakv resolve", "put", "a", "1", "--timeout", "3s")
+	isDiscarding.Store(false)
+
+	var outcome string
+	for _, advice := range regexp.MustCompile(`'primakv (\S+) (\S+)'`).FindAllStringSubmatch(result.stderr, -1) {
+		outcome = cli.requireSuccess(advice[1], advice[2])
+	}
+	require.Equal(t, "aborted\n", outcome)
+	cli.requireFailure(exitNotFound, "not found", "get", "a")
 }

@@ -32,6 +32,9 @@ type Network struct {
 	// DiscardResponsesAfter, if set before AddProxy, selects requests. Once a connection has sent one,
 	// its requests still arrive and all its responses are lost.
 	DiscardResponsesAfter func(*wire.Request) bool
+	// DiscardRequestsFrom, if set before AddProxy, selects requests too. Such a request is lost, with all
+	// later ones of its connection.
+	DiscardRequestsFrom func(*wire.Request) bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -162,14 +165,23 @@ func (n *Network) serveConnection(accepted net.Conn, name, target string) {
 		n.forward(ctx, open.link.Reverse(), dialed, discardingWriter{&open.discardsResponses, accepted})
 	}()
 	header, body := bytes.NewReader(consumed.Next(consumed.Len()-headerReader.Buffered())), io.MultiReader(&consumed, accepted)
-	if n.DiscardResponsesAfter != nil && request.Header.Get("Upgrade") != "" {
-		body = &frameReader{source: body, onFrame: func(frame *wire.Frame) {
-			if slices.ContainsFunc(frame.Requests, n.DiscardResponsesAfter) {
-				open.discardsResponses.Store(true)
-			}
-		}}
+	if request.Header.Get("Upgrade") != "" {
+		body = detectRequest(body, n.DiscardResponsesAfter, &open.discardsResponses)
+		body = detectRequest(body, n.DiscardRequestsFrom, &open.discardsRequests)
 	}
 	n.forward(ctx, open.link, io.MultiReader(header, body), discardingWriter{&open.discardsRequests, dialed})
+}
+
+// detectRequest returns a reader of frames that sets isDetected once a request matches, unless matches is nil.
+func detectRequest(frames io.Reader, matches func(*wire.Request) bool, isDetected *atomic.Bool) io.Reader {
+	if matches == nil {
+		return frames
+	}
+	return &frameReader{source: frames, onFrame: func(frame *wire.Frame) {
+		if slices.ContainsFunc(frame.Requests, matches) {
+			isDetected.Store(true)
+		}
+	}}
 }
 
 // forward copies source to destination. A blocked link also delays the end of the stream.
