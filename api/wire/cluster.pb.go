@@ -2436,7 +2436,9 @@ type ReportResponse struct {
 	// Set only if it is newer than the report's map_version.
 	ClusterMap *ClusterMap `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	// The report is ignored, because the node's address leads to another process with its ID.
-	IsDuplicate   bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	IsDuplicate bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	// The secret with which nodes create and check timestamp and decision proofs.
+	ProofKey      []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,6 +2492,13 @@ func (x *ReportResponse) GetIsDuplicate() bool {
 		return x.IsDuplicate
 	}
 	return false
+}
+
+func (x *ReportResponse) GetProofKey() []byte {
+	if x != nil {
+		return x.ProofKey
+	}
+	return nil
 }
 
 // RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
@@ -3744,14 +3753,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
 	"\fContendedKey\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa8\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
-	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\"C\n" +
+	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\x12\x1b\n" +
+	"\tproof_key\x18\x15 \x01(\fR\bproofKey\"C\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +

@@ -250,6 +250,9 @@ type Request struct {
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The receiving node passes the request to the group's leader.
 	Relay bool `protobuf:"varint,60,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The highest Response.timestamp_proof that the sender has. Unless it covers the request's timestamp, a shard's
+	// leader may have to ask the oracle before it serves the request.
+	TimestampProof []byte `protobuf:"bytes,61,opt,name=timestamp_proof,json=timestampProof,proto3" json:"timestamp_proof,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Read
@@ -331,6 +334,13 @@ func (x *Request) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Request) GetTimestampProof() []byte {
+	if x != nil {
+		return x.TimestampProof
+	}
+	return nil
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -773,6 +783,9 @@ type Response struct {
 	// How long the reads, scans and prewrites of this connection to this group have been waiting in the
 	// leader's queue, in microseconds. The sender limits its requests accordingly.
 	QueueDelayUs uint32 `protobuf:"varint,15,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	// With timestamps and successful prewrites: a timestamp that the oracle has reached, and its
+	// authentication code, each in 8 big-endian bytes.
+	TimestampProof []byte `protobuf:"bytes,61,opt,name=timestamp_proof,json=timestampProof,proto3" json:"timestamp_proof,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Read
@@ -841,6 +854,13 @@ func (x *Response) GetQueueDelayUs() uint32 {
 		return x.QueueDelayUs
 	}
 	return 0
+}
+
+func (x *Response) GetTimestampProof() []byte {
+	if x != nil {
+		return x.TimestampProof
+	}
+	return nil
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -1261,11 +1281,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xec\f\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x95\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
-	"\x05relay\x18< \x01(\bR\x05relay\x12/\n" +
+	"\x05relay\x18< \x01(\bR\x05relay\x12'\n" +
+	"\x0ftimestamp_proof\x18= \x01(\fR\x0etimestampProof\x12/\n" +
 	"\x04read\x18\x03 \x01(\v2\x19.primakv.wire.ReadRequestH\x00R\x04read\x12/\n" +
 	"\x04scan\x18\x04 \x01(\v2\x19.primakv.wire.ScanRequestH\x00R\x04scan\x12;\n" +
 	"\bprewrite\x18\x05 \x01(\v2\x1d.primakv.wire.PrewriteRequestH\x00R\bprewrite\x12;\n" +
@@ -1295,11 +1316,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\x96\x06\n" +
+	"\vPingRequest\"\xbf\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
-	"\x0equeue_delay_us\x18\x0f \x01(\rR\fqueueDelayUs\x120\n" +
+	"\x0equeue_delay_us\x18\x0f \x01(\rR\fqueueDelayUs\x12'\n" +
+	"\x0ftimestamp_proof\x18= \x01(\fR\x0etimestampProof\x120\n" +
 	"\x04read\x18\x03 \x01(\v2\x1a.primakv.wire.ReadResponseH\x00R\x04read\x120\n" +
 	"\x04scan\x18\x04 \x01(\v2\x1a.primakv.wire.ScanResponseH\x00R\x04scan\x121\n" +
 	"\x06status\x18\x05 \x01(\v2\x17.primakv.wire.TxnStatusH\x00R\x06status\x12E\n" +

@@ -83,6 +83,11 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.Group = m.Group
 	r.Relay = m.Relay
+	if rhs := m.TimestampProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimestampProof = tmpBytes
+	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRequest_Body }).CloneVT()
 	}
@@ -346,6 +351,11 @@ func (m *Response) CloneVT() *Response {
 	r.Id = m.Id
 	r.Error = m.Error.CloneVT()
 	r.QueueDelayUs = m.QueueDelayUs
+	if rhs := m.TimestampProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimestampProof = tmpBytes
+	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isResponse_Body }).CloneVT()
 	}
@@ -697,6 +707,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.TimestampProof) > 0 {
+		i -= len(m.TimestampProof)
+		copy(dAtA[i:], m.TimestampProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimestampProof)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Relay {
 		i--
@@ -1294,6 +1313,15 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.TimestampProof) > 0 {
+		i -= len(m.TimestampProof)
+		copy(dAtA[i:], m.TimestampProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimestampProof)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.QueueDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
 		i--
@@ -1789,6 +1817,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.Relay {
 		n += 3
 	}
+	l = len(m.TimestampProof)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2121,6 +2153,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.QueueDelayUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
+	}
+	l = len(m.TimestampProof)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3723,6 +3759,40 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampProof = append(m.TimestampProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimestampProof == nil {
+				m.TimestampProof = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4381,6 +4451,40 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_Watch{Watch: v}
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampProof = append(m.TimestampProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimestampProof == nil {
+				m.TimestampProof = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -6248,6 +6352,37 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampProof = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6906,6 +7041,37 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Body = &Response_Watch{Watch: v}
 			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimestampProof = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -163,10 +163,12 @@ func (x *ShardCommand) GetOnePhaseCommitTs() uint64 {
 
 // ShardState is the replicated state of a shard apart from its versions and outcomes.
 type ShardState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prepared      []*PrewriteRequest     `protobuf:"bytes,1,rep,name=prepared,proto3" json:"prepared,omitempty"`
-	LeaseEnd      uint64                 `protobuf:"varint,2,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
-	Watermarks    *Watermarks            `protobuf:"bytes,3,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Prepared   []*PrewriteRequest     `protobuf:"bytes,1,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	LeaseEnd   uint64                 `protobuf:"varint,2,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	Watermarks *Watermarks            `protobuf:"bytes,3,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// In strictly ascending order of both fields.
+	LateAborts    []*LateAbort `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,67 @@ func (x *ShardState) GetWatermarks() *Watermarks {
 	return nil
 }
 
+func (x *ShardState) GetLateAborts() []*LateAbort {
+	if x != nil {
+		return x.LateAborts
+	}
+	return nil
+}
+
+// LateAbort keeps the primary records from start_ts onward until the outcome horizon exceeds safe_point.
+type LateAbort struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	// The shard's safe point when it aborted a transaction that had no record.
+	SafePoint     uint64 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateAbort) Reset() {
+	*x = LateAbort{}
+	mi := &file_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateAbort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateAbort) ProtoMessage() {}
+
+func (x *LateAbort) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateAbort.ProtoReflect.Descriptor instead.
+func (*LateAbort) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LateAbort) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *LateAbort) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
 var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
@@ -239,14 +302,20 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\x06 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x12-\n" +
-	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"\x9e\x01\n" +
+	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"\xd8\x01\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
 	"\tlease_end\x18\x02 \x01(\x04R\bleaseEnd\x128\n" +
 	"\n" +
 	"watermarks\x18\x03 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
-	"watermarksB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"watermarks\x128\n" +
+	"\vlate_aborts\x18\x04 \x03(\v2\x17.primakv.wire.LateAbortR\n" +
+	"lateAborts\"E\n" +
+	"\tLateAbort\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x02 \x01(\x04R\tsafePointB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once
@@ -260,31 +329,33 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 	return file_wire_shard_proto_rawDescData
 }
 
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_shard_proto_goTypes = []any{
 	(*ShardEntry)(nil),      // 0: primakv.wire.ShardEntry
 	(*ShardCommand)(nil),    // 1: primakv.wire.ShardCommand
 	(*ShardState)(nil),      // 2: primakv.wire.ShardState
-	(*PrewriteRequest)(nil), // 3: primakv.wire.PrewriteRequest
-	(*CommitRequest)(nil),   // 4: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil), // 5: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),    // 6: primakv.wire.AbortRequest
-	(*Watermarks)(nil),      // 7: primakv.wire.Watermarks
+	(*LateAbort)(nil),       // 3: primakv.wire.LateAbort
+	(*PrewriteRequest)(nil), // 4: primakv.wire.PrewriteRequest
+	(*CommitRequest)(nil),   // 5: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil), // 6: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),    // 7: primakv.wire.AbortRequest
+	(*Watermarks)(nil),      // 8: primakv.wire.Watermarks
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1, // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
-	3, // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
-	4, // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
-	5, // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
-	6, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
-	7, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
-	3, // 6: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	7, // 7: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
+	5, // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
+	6, // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
+	7, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
+	8, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
+	4, // 6: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	8, // 7: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	3, // 8: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -300,7 +371,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,7 +135,11 @@ type TxnStatus struct {
 	// Prewrite only: the lowest commit timestamp that no read on this shard has missed.
 	MinCommitTs uint64 `protobuf:"varint,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
 	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed.
-	LockExpired   bool `protobuf:"varint,5,opt,name=lock_expired,json=lockExpired,proto3" json:"lock_expired,omitempty"`
+	LockExpired bool `protobuf:"varint,5,opt,name=lock_expired,json=lockExpired,proto3" json:"lock_expired,omitempty"`
+	// The AbortRequest.reason of the request that aborted the transaction, if it had one.
+	AbortReason *AbortReason `protobuf:"bytes,6,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	// Set by the primary's shard if state is terminal. See FinalizeRequest.decision_proof.
+	DecisionProof uint64 `protobuf:"fixed64,7,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +209,83 @@ func (x *TxnStatus) GetLockExpired() bool {
 	return false
 }
 
+func (x *TxnStatus) GetAbortReason() *AbortReason {
+	if x != nil {
+		return x.AbortReason
+	}
+	return nil
+}
+
+func (x *TxnStatus) GetDecisionProof() uint64 {
+	if x != nil {
+		return x.DecisionProof
+	}
+	return 0
+}
+
+// AbortReason is a failure that a rerun of the transaction would not overcome.
+type AbortReason struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PrewriteRequest. The reason does not apply to a commit with another digest.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Key    []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// True if an ADD found no integer at key, and false if the condition on key failed.
+	IsAdd         bool `protobuf:"varint,3,opt,name=is_add,json=isAdd,proto3" json:"is_add,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortReason) Reset() {
+	*x = AbortReason{}
+	mi := &file_wire_txn_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortReason) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortReason) ProtoMessage() {}
+
+func (x *AbortReason) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortReason.ProtoReflect.Descriptor instead.
+func (*AbortReason) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AbortReason) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *AbortReason) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AbortReason) GetIsAdd() bool {
+	if x != nil {
+		return x.IsAdd
+	}
+	return false
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 asks for the latest values. A leader that would have to wait returns an empty response instead.
@@ -221,7 +302,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_wire_txn_proto_msgTypes[1]
+	mi := &file_wire_txn_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +314,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[1]
+	mi := &file_wire_txn_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +327,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{1}
+	return file_wire_txn_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadRequest) GetTs() uint64 {
@@ -288,7 +369,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_wire_txn_proto_msgTypes[2]
+	mi := &file_wire_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +381,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[2]
+	mi := &file_wire_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +394,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{2}
+	return file_wire_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadResponse) GetValues() []*Value {
@@ -343,7 +424,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +436,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +449,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Validity) GetFirstTs() uint64 {
@@ -406,7 +487,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +499,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +512,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Value) GetValue() []byte {
@@ -473,7 +554,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +566,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +579,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -539,7 +620,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +632,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +645,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanRequest) GetTs() uint64 {
@@ -653,7 +734,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +746,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +759,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanResponse) GetEntries() []*KeyValue {
@@ -726,7 +807,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +819,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +832,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -784,7 +865,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +877,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +890,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -861,7 +942,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +954,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +967,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condition) GetMutationIndex() uint32 {
@@ -936,7 +1017,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1029,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1042,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrewriteRequest) GetStartTs() uint64 {
@@ -1048,7 +1129,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1141,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1154,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ValidateRequest) GetStartTs() uint64 {
@@ -1122,7 +1203,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1215,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1228,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -1176,14 +1257,16 @@ type AbortRequest struct {
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// Recorded if the primary's shard has no record yet. May be empty.
-	Participants  []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// Recorded if this request decides the transaction. May be absent.
+	Reason        *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1278,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1291,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortRequest) GetStartTs() uint64 {
@@ -1232,6 +1315,13 @@ func (x *AbortRequest) GetParticipants() []uint32 {
 	return nil
 }
 
+func (x *AbortRequest) GetReason() *AbortReason {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1242,7 +1332,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1344,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1357,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusRequest) GetStartTs() uint64 {
@@ -1290,15 +1380,20 @@ type FinalizeRequest struct {
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// COMMITTED or ABORTED.
-	State         TxnState `protobuf:"varint,3,opt,name=state,proto3,enum=primakv.wire.TxnState" json:"state,omitempty"`
-	CommitTs      uint64   `protobuf:"varint,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	State    TxnState `protobuf:"varint,3,opt,name=state,proto3,enum=primakv.wire.TxnState" json:"state,omitempty"`
+	CommitTs uint64   `protobuf:"varint,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// From the primary's TxnStatus. Without a valid one, the leader asks the primary before it changes a lock.
+	DecisionProof uint64 `protobuf:"fixed64,5,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
+	// Replaces decision_proof with ABORTED: the transaction's only coordinator, which has sent no Commit and
+	// will send none, identifies itself with PrewriteRequest.digest.
+	Digest        uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1405,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1418,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinalizeRequest) GetStartTs() uint64 {
@@ -1354,6 +1449,20 @@ func (x *FinalizeRequest) GetCommitTs() uint64 {
 	return 0
 }
 
+func (x *FinalizeRequest) GetDecisionProof() uint64 {
+	if x != nil {
+		return x.DecisionProof
+	}
+	return 0
+}
+
+func (x *FinalizeRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // InspectLockRequest asks any shard for its own record, which decides nothing.
 type InspectLockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,7 +1474,7 @@ type InspectLockRequest struct {
 
 func (x *InspectLockRequest) Reset() {
 	*x = InspectLockRequest{}
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1486,7 @@ func (x *InspectLockRequest) String() string {
 func (*InspectLockRequest) ProtoMessage() {}
 
 func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1499,7 @@ func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectLockRequest.ProtoReflect.Descriptor instead.
 func (*InspectLockRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{17}
+	return file_wire_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InspectLockRequest) GetStartTs() uint64 {
@@ -1417,7 +1526,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1538,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1551,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{18}
+	return file_wire_txn_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeartbeatRequest) GetStartTs() []uint64 {
@@ -1476,7 +1585,7 @@ type AcquireTurnRequest struct {
 
 func (x *AcquireTurnRequest) Reset() {
 	*x = AcquireTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1597,7 @@ func (x *AcquireTurnRequest) String() string {
 func (*AcquireTurnRequest) ProtoMessage() {}
 
 func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1610,7 @@ func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTurnRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{19}
+	return file_wire_txn_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcquireTurnRequest) GetKey() []byte {
@@ -1566,7 +1675,7 @@ type ReleaseTurnRequest struct {
 
 func (x *ReleaseTurnRequest) Reset() {
 	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1687,7 @@ func (x *ReleaseTurnRequest) String() string {
 func (*ReleaseTurnRequest) ProtoMessage() {}
 
 func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1700,7 @@ func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{20}
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseTurnRequest) GetKey() []byte {
@@ -1626,7 +1735,7 @@ type ReleaseReservationsRequest struct {
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1747,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1760,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -1678,7 +1787,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1799,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1812,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -1724,7 +1833,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1845,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1858,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -1778,7 +1887,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1899,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1912,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{24}
+	return file_wire_txn_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -1838,13 +1947,19 @@ var File_wire_txn_proto protoreflect.FileDescriptor
 
 const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xc1\x01\n" +
+	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xa6\x02\n" +
 	"\tTxnStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x12\"\n" +
 	"\rmin_commit_ts\x18\x04 \x01(\x04R\vminCommitTs\x12!\n" +
-	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\"t\n" +
+	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\x12<\n" +
+	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
+	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\"N\n" +
+	"\vAbortReason\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
+	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\"t\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
@@ -1921,19 +2036,22 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
-	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\"g\n" +
+	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\"\x9a\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
-	"\fparticipants\x18\x03 \x03(\rR\fparticipants\"G\n" +
+	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
+	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\"G\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\fR\aprimary\"\x91\x01\n" +
+	"\aprimary\x18\x02 \x01(\fR\aprimary\"\xd0\x01\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
-	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\"I\n" +
+	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\x12%\n" +
+	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProof\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"I\n" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
@@ -1991,55 +2109,58 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
 	(*TxnStatus)(nil),                  // 2: primakv.wire.TxnStatus
-	(*ReadRequest)(nil),                // 3: primakv.wire.ReadRequest
-	(*ReadResponse)(nil),               // 4: primakv.wire.ReadResponse
-	(*Validity)(nil),                   // 5: primakv.wire.Validity
-	(*Value)(nil),                      // 6: primakv.wire.Value
-	(*KeyRange)(nil),                   // 7: primakv.wire.KeyRange
-	(*ScanRequest)(nil),                // 8: primakv.wire.ScanRequest
-	(*ScanResponse)(nil),               // 9: primakv.wire.ScanResponse
-	(*KeyValue)(nil),                   // 10: primakv.wire.KeyValue
-	(*Mutation)(nil),                   // 11: primakv.wire.Mutation
-	(*Condition)(nil),                  // 12: primakv.wire.Condition
-	(*PrewriteRequest)(nil),            // 13: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 14: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 15: primakv.wire.CommitRequest
-	(*AbortRequest)(nil),               // 16: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 17: primakv.wire.GetStatusRequest
-	(*FinalizeRequest)(nil),            // 18: primakv.wire.FinalizeRequest
-	(*InspectLockRequest)(nil),         // 19: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 20: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 21: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 22: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 23: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 24: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 25: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 26: primakv.wire.TxnLocks
+	(*AbortReason)(nil),                // 3: primakv.wire.AbortReason
+	(*ReadRequest)(nil),                // 4: primakv.wire.ReadRequest
+	(*ReadResponse)(nil),               // 5: primakv.wire.ReadResponse
+	(*Validity)(nil),                   // 6: primakv.wire.Validity
+	(*Value)(nil),                      // 7: primakv.wire.Value
+	(*KeyRange)(nil),                   // 8: primakv.wire.KeyRange
+	(*ScanRequest)(nil),                // 9: primakv.wire.ScanRequest
+	(*ScanResponse)(nil),               // 10: primakv.wire.ScanResponse
+	(*KeyValue)(nil),                   // 11: primakv.wire.KeyValue
+	(*Mutation)(nil),                   // 12: primakv.wire.Mutation
+	(*Condition)(nil),                  // 13: primakv.wire.Condition
+	(*PrewriteRequest)(nil),            // 14: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 15: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 16: primakv.wire.CommitRequest
+	(*AbortRequest)(nil),               // 17: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 18: primakv.wire.GetStatusRequest
+	(*FinalizeRequest)(nil),            // 19: primakv.wire.FinalizeRequest
+	(*InspectLockRequest)(nil),         // 20: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 21: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 22: primakv.wire.AcquireTurnRequest
+	(*ReleaseTurnRequest)(nil),         // 23: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 26: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 27: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
-	6,  // 1: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
-	5,  // 2: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
-	7,  // 3: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
-	10, // 4: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
-	7,  // 5: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
-	5,  // 6: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
-	1,  // 7: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
-	11, // 8: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
-	12, // 9: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
-	7,  // 10: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
-	0,  // 11: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	26, // 12: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 1: primakv.wire.TxnStatus.abort_reason:type_name -> primakv.wire.AbortReason
+	7,  // 2: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
+	6,  // 3: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
+	8,  // 4: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
+	11, // 5: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
+	8,  // 6: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
+	6,  // 7: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
+	1,  // 8: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
+	12, // 9: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
+	13, // 10: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
+	8,  // 11: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
+	3,  // 12: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
+	0,  // 13: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
+	27, // 14: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -2053,7 +2174,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
