@@ -387,9 +387,14 @@ type RaftMessage struct {
 	// The sender's node is short of memory, and its leader should refuse large writes.
 	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
 	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
-	IsCatchUp     bool `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCatchUp bool `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	// If not 0: the recipient's node has acknowledged the committed entry at this index, of term acknowledged_term.
+	RecipientAcknowledgedIndex uint64 `protobuf:"varint,60,opt,name=recipient_acknowledged_index,json=recipientAcknowledgedIndex,proto3" json:"recipient_acknowledged_index,omitempty"`
+	AcknowledgedTerm           uint64 `protobuf:"varint,61,opt,name=acknowledged_term,json=acknowledgedTerm,proto3" json:"acknowledged_term,omitempty"`
+	// In a heartbeat, a vote request or a vote: the same for every node, each as index << 20 | node ID.
+	Acknowledgements []uint64 `protobuf:"varint,62,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -651,6 +656,27 @@ func (x *RaftMessage) GetIsCatchUp() bool {
 		return x.IsCatchUp
 	}
 	return false
+}
+
+func (x *RaftMessage) GetRecipientAcknowledgedIndex() uint64 {
+	if x != nil {
+		return x.RecipientAcknowledgedIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAcknowledgedTerm() uint64 {
+	if x != nil {
+		return x.AcknowledgedTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAcknowledgements() []uint64 {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
 }
 
 // NodeFence is a log position that a trusted replica on one node must have reached.
@@ -1485,7 +1511,8 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xb7\t\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xd2\n" +
+	"\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1526,7 +1553,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
 	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12+\n" +
 	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12\x1e\n" +
-	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\"N\n" +
+	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\x12@\n" +
+	"\x1crecipient_acknowledged_index\x18< \x01(\x04R\x1arecipientAcknowledgedIndex\x12+\n" +
+	"\x11acknowledged_term\x18= \x01(\x04R\x10acknowledgedTerm\x12*\n" +
+	"\x10acknowledgements\x18> \x03(\x04R\x10acknowledgements\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
