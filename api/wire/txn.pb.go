@@ -1578,7 +1578,14 @@ type AcquireTurnRequest struct {
 	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With open: further keys that the rerun needs, on any shards. A leader that gives the open turn requests
 	// simultaneous ones for them, with its own timeout in timeout_ms, which is otherwise 0.
-	OtherKeys     [][]byte `protobuf:"bytes,7,rep,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	OtherKeys [][]byte `protobuf:"bytes,7,rep,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	// Without open, the request is for a turn on these ranges, and key is unused. That turn starts at once, and the
+	// response waits for the writes in progress. With open: the scanned range that contains key, if there is one.
+	Ranges []*KeyRange `protobuf:"bytes,8,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// With open: the time from the start of the sender's commit to its conflict.
+	CommitDurationUs uint32 `protobuf:"varint,9,opt,name=commit_duration_us,json=commitDurationUs,proto3" json:"commit_duration_us,omitempty"`
+	// Set by the leader that has received an open request. The request then applies to other_keys and ranges, and key is unused.
+	Inferred      *InferredRetry `protobuf:"bytes,10,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,11 +1669,89 @@ func (x *AcquireTurnRequest) GetOtherKeys() [][]byte {
 	return nil
 }
 
+func (x *AcquireTurnRequest) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *AcquireTurnRequest) GetCommitDurationUs() uint32 {
+	if x != nil {
+		return x.CommitDurationUs
+	}
+	return 0
+}
+
+func (x *AcquireTurnRequest) GetInferred() *InferredRetry {
+	if x != nil {
+		return x.Inferred
+	}
+	return nil
+}
+
+// InferredRetry describes a failed attempt that seems to belong to a retry loop without a ticket. If the timeout_ms
+// of its request is not 0, the next attempt gets a turn.
+type InferredRetry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the attempt's start timestamp to its conflict.
+	DurationUs uint32 `protobuf:"varint,1,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
+	// The turn admits a prewrite whose start timestamp is at least this old.
+	MinAgeUs      uint32 `protobuf:"varint,2,opt,name=min_age_us,json=minAgeUs,proto3" json:"min_age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InferredRetry) Reset() {
+	*x = InferredRetry{}
+	mi := &file_wire_txn_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InferredRetry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InferredRetry) ProtoMessage() {}
+
+func (x *InferredRetry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InferredRetry.ProtoReflect.Descriptor instead.
+func (*InferredRetry) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *InferredRetry) GetDurationUs() uint32 {
+	if x != nil {
+		return x.DurationUs
+	}
+	return 0
+}
+
+func (x *InferredRetry) GetMinAgeUs() uint32 {
+	if x != nil {
+		return x.MinAgeUs
+	}
+	return 0
+}
+
 // ReleaseTurnRequest ends the turn of ticket, or refuses its waiting AcquireTurnRequest with CONFLICT.
 type ReleaseTurnRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Ticket uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a turn on ranges.
+	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A release that arrives after the AcquireTurnRequest of a later attempt has no effect.
 	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1675,7 +1760,7 @@ type ReleaseTurnRequest struct {
 
 func (x *ReleaseTurnRequest) Reset() {
 	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1772,7 @@ func (x *ReleaseTurnRequest) String() string {
 func (*ReleaseTurnRequest) ProtoMessage() {}
 
 func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1785,7 @@ func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseTurnRequest) GetKey() []byte {
@@ -1735,7 +1820,7 @@ type ReleaseReservationsRequest struct {
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1832,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1845,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -1787,7 +1872,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1884,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1897,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -1833,7 +1918,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1930,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1943,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{24}
+	return file_wire_txn_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -1887,7 +1972,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1984,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1997,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{25}
+	return file_wire_txn_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -2056,7 +2141,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xc2\x01\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xd9\x02\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
@@ -2066,7 +2151,16 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x04open\x18\x05 \x01(\bR\x04open\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1d\n" +
 	"\n" +
-	"other_keys\x18\a \x03(\fR\totherKeys\"X\n" +
+	"other_keys\x18\a \x03(\fR\totherKeys\x12.\n" +
+	"\x06ranges\x18\b \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12,\n" +
+	"\x12commit_duration_us\x18\t \x01(\rR\x10commitDurationUs\x127\n" +
+	"\binferred\x18\n" +
+	" \x01(\v2\x1b.primakv.wire.InferredRetryR\binferred\"N\n" +
+	"\rInferredRetry\x12\x1f\n" +
+	"\vduration_us\x18\x01 \x01(\rR\n" +
+	"durationUs\x12\x1c\n" +
+	"\n" +
+	"min_age_us\x18\x02 \x01(\rR\bminAgeUs\"X\n" +
 	"\x12ReleaseTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x18\n" +
@@ -2109,7 +2203,7 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
@@ -2134,11 +2228,12 @@ var file_wire_txn_proto_goTypes = []any{
 	(*InspectLockRequest)(nil),         // 20: primakv.wire.InspectLockRequest
 	(*HeartbeatRequest)(nil),           // 21: primakv.wire.HeartbeatRequest
 	(*AcquireTurnRequest)(nil),         // 22: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 23: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 26: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 27: primakv.wire.TxnLocks
+	(*InferredRetry)(nil),              // 23: primakv.wire.InferredRetry
+	(*ReleaseTurnRequest)(nil),         // 24: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 25: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 26: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 27: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 28: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
@@ -2155,12 +2250,14 @@ var file_wire_txn_proto_depIdxs = []int32{
 	8,  // 11: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
 	3,  // 12: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
 	0,  // 13: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	27, // 14: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 14: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
+	23, // 15: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
+	28, // 16: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -2174,7 +2271,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
