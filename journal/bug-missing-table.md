@@ -8,6 +8,6 @@
 is damage of one space. The scrub no longer takes a missing file for one that a compaction has deleted. Nothing is written, so a file that is put back works after a restart.
 
 A manifest that has lost its last edits names deleted tables too, and Pebble would delete their successors. So the store still counts as corrupt if it also has a later table that the manifest
-lacks. A crash during a flush or a compaction leaves such a table as well, so a missing table after that still costs the whole store.
+lacks. A crash during a flush or a compaction leaves such a table as well: see `bug-missing-table-after-crash.md`.
 
 **Tests.** `TestMissingTableAffectsOnlyItsSpace`, `TestMissingTableOfMetadataIsRewritten`, `TestManifestThatPrecedesACompactionKeepsItsOutput`.

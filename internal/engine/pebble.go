@@ -62,6 +62,7 @@ type Pebble struct {
 	readerOptions sstable.ReaderOptions
 	// missingTables holds the names of the tables that only the manifest had at opening. See pebble_missing.go.
 	missingTables []string
+	manifestEnd   manifestEnd
 	// pooledBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	pooledBatches chan *pebble.Batch
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
@@ -136,6 +137,9 @@ func (p *Pebble) open() error {
 		err = p.writeFlushCountFile()
 	} else {
 		err = p.restoreRedundancy()
+	}
+	if err == nil {
+		err = p.storeManifestEnd()
 	}
 	if err != nil {
 		return errors.Join(err, p.db.Close())
@@ -242,6 +246,7 @@ func (p *Pebble) Flush() {
 	p.check(p.db.Set(flushCountKey, encodeFlushCount(p.flushCount), pebble.NoSync))
 	p.check(p.db.Flush())
 	p.check(p.writeFlushCountFile())
+	p.check(p.storeManifestEnd()) // The missing table may be the one with the count.
 }
 
 // waitForCompactions bounds the read amplification. Unlike Pebble's own write stall, it lets a repair

@@ -25,7 +25,8 @@ func (f checkedFS) List(directory string) ([]string, error) {
 // findMissingTables returns the names of the tables of db, which is read-only, that have no file.
 //
 // A manifest that has lost its last edits also names deleted tables. Their data is then in later tables that it does
-// not name, and that Pebble would delete. Such a table makes the result an ErrCorrupt.
+// not name, and that Pebble would delete. Such a table makes the result an ErrCorrupt, unless the manifest is known
+// to be complete: it is then the output of an interrupted flush or compaction.
 func (p *Pebble) findMissingTables(db *pebble.DB) ([]string, error) {
 	names, err := p.config.fileSystem.List(p.config.Directory)
 	if err != nil {
@@ -48,9 +49,13 @@ func (p *Pebble) findMissingTables(db *pebble.DB) ([]string, error) {
 			delete(missing, number)
 		}
 	}
-	for number, name := range missing {
-		if number < lastUnreferenced {
-			return nil, fmt.Errorf("%w: table %s is missing, and the manifest lacks the later table %d", ErrCorrupt, name, lastUnreferenced)
+	if numbers := slices.Sorted(maps.Keys(missing)); len(numbers) > 0 && numbers[0] < lastUnreferenced {
+		isComplete, err := p.hasManifestAllDeletions()
+		if err != nil {
+			return nil, err
+		}
+		if !isComplete {
+			return nil, fmt.Errorf("%w: table %s is missing, and the manifest lacks the later table %d", ErrCorrupt, missing[numbers[0]], lastUnreferenced)
 		}
 	}
 	return slices.Collect(maps.Values(missing)), nil

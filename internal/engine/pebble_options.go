@@ -64,6 +64,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { p.handleBackgroundError(err, scheduler) },
 			DataCorruption:  p.handleCorruption,
+			ManifestCreated: p.manifestEnd.handleManifestCreated,
 			FlushEnd:        func(pebble.FlushInfo) { signal(p.tableSignal) },
 			CompactionEnd:   func(pebble.CompactionInfo) { signal(p.tableSignal) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {

@@ -16,6 +16,9 @@ const (
 // Create buffers the writes to a table, which Pebble issues block by block.
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
+	if err == nil && isManifest(path) {
+		return f.engine.manifestEnd.trackFile(file, path), nil
+	}
 	if err != nil || filepath.Ext(path) != tableExtension {
 		return file, err
 	}
