@@ -99,6 +99,9 @@ const (
 	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
 	// A forced candidate asks a replica that is no voter for the committed entries after commit, or for a snapshot.
 	RaftMessageType_RAFT_CATCH_UP_REQUEST RaftMessageType = 16
+	// A damaged leader asks a node for a part of its checkpoint. Neither message has a term.
+	RaftMessageType_RAFT_RECORD_REQUEST  RaftMessageType = 30
+	RaftMessageType_RAFT_RECORD_RESPONSE RaftMessageType = 31
 )
 
 // Enum value maps for RaftMessageType.
@@ -121,6 +124,8 @@ var (
 		14: "RAFT_PROBE",
 		15: "RAFT_PROBE_RESPONSE",
 		16: "RAFT_CATCH_UP_REQUEST",
+		30: "RAFT_RECORD_REQUEST",
+		31: "RAFT_RECORD_RESPONSE",
 	}
 	RaftMessageType_value = map[string]int32{
 		"RAFT_UNSPECIFIED":        0,
@@ -140,6 +145,8 @@ var (
 		"RAFT_PROBE":              14,
 		"RAFT_PROBE_RESPONSE":     15,
 		"RAFT_CATCH_UP_REQUEST":   16,
+		"RAFT_RECORD_REQUEST":     30,
+		"RAFT_RECORD_RESPONSE":    31,
 	}
 )
 
@@ -387,7 +394,9 @@ type RaftMessage struct {
 	// The sender's node is short of memory, and its leader should refuse large writes.
 	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
 	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
-	IsCatchUp bool `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	IsCatchUp      bool            `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	RecordRequest  *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
+	RecordResponse *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
 	// If not 0: the recipient's node has acknowledged the committed entry at this index, of term acknowledged_term.
 	RecipientAcknowledgedIndex uint64 `protobuf:"varint,60,opt,name=recipient_acknowledged_index,json=recipientAcknowledgedIndex,proto3" json:"recipient_acknowledged_index,omitempty"`
 	AcknowledgedTerm           uint64 `protobuf:"varint,61,opt,name=acknowledged_term,json=acknowledgedTerm,proto3" json:"acknowledged_term,omitempty"`
@@ -656,6 +665,20 @@ func (x *RaftMessage) GetIsCatchUp() bool {
 		return x.IsCatchUp
 	}
 	return false
+}
+
+func (x *RaftMessage) GetRecordRequest() *RecordRequest {
+	if x != nil {
+		return x.RecordRequest
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetRecordResponse() *RecordResponse {
+	if x != nil {
+		return x.RecordResponse
+	}
+	return nil
 }
 
 func (x *RaftMessage) GetRecipientAcknowledgedIndex() uint64 {
@@ -989,6 +1012,280 @@ func (x *SnapshotAck) GetTransferCount() uint32 {
 	return 0
 }
 
+// RecordRequest asks for a part of an encoded RecordPage.
+type RecordRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that identifies the page.
+	PageId uint64 `protobuf:"fixed64,1,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
+	// The lowest key of the page.
+	Start  []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// A committed entry. A recipient with an earlier checkpoint first tries to take one there.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRequest) Reset() {
+	*x = RecordRequest{}
+	mi := &file_wire_raft_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRequest) ProtoMessage() {}
+
+func (x *RecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
+func (*RecordRequest) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordRequest) GetPageId() uint64 {
+	if x != nil {
+		return x.PageId
+	}
+	return 0
+}
+
+func (x *RecordRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RecordRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RecordRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecordRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type RecordResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PageId uint64                 `protobuf:"fixed64,1,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The size of the encoded page, or 0 while the sender prepares it.
+	PageSize uint64 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// The XXH3 hash of the encoded page.
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordResponse) Reset() {
+	*x = RecordResponse{}
+	mi := &file_wire_raft_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordResponse) ProtoMessage() {}
+
+func (x *RecordResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordResponse.ProtoReflect.Descriptor instead.
+func (*RecordResponse) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordResponse) GetPageId() uint64 {
+	if x != nil {
+		return x.PageId
+	}
+	return 0
+}
+
+func (x *RecordResponse) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RecordResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RecordResponse) GetPageSize() uint64 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *RecordResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// RecordPage holds all records of a checkpoint from the requested key to end.
+type RecordPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *ReplicaState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// It equals the requested key if the checkpoint is unreadable there.
+	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Keys and values in ascending order of key, encoded as in a SnapshotChunk.
+	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPage) Reset() {
+	*x = RecordPage{}
+	mi := &file_wire_raft_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPage) ProtoMessage() {}
+
+func (x *RecordPage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
+func (*RecordPage) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordPage) GetState() *ReplicaState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *RecordPage) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RecordPage) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ChangeStep states that no record from start to the start of the next step has changed after the entry at index.
+type ChangeStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeStep) Reset() {
+	*x = ChangeStep{}
+	mi := &file_wire_raft_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeStep) ProtoMessage() {}
+
+func (x *ChangeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeStep.ProtoReflect.Descriptor instead.
+func (*ChangeStep) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ChangeStep) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ChangeStep) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // ReplicaState is stored in a replica's space, atomically with each checkpoint.
 type ReplicaState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1010,17 +1307,19 @@ type ReplicaState struct {
 	// If not 0: the space in the replica's log records, which a repair has replaced with this one.
 	LogSpace uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
 	// The fence and the epoch, as in RaftMessage. The write-ahead log may have later ones.
-	FenceTerm     uint64       `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex    uint64       `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	Epoch         uint64       `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	NodeFences    []*NodeFence `protobuf:"bytes,16,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
+	FenceTerm  uint64       `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex uint64       `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	Epoch      uint64       `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeFences []*NodeFence `protobuf:"bytes,16,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
+	// In ascending order. If it is empty, any record may have changed at applied_index. A snapshot omits it.
+	Changes       []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1331,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1344,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -1160,6 +1459,13 @@ func (x *ReplicaState) GetNodeFences() []*NodeFence {
 	return nil
 }
 
+func (x *ReplicaState) GetChanges() []*ChangeStep {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // LogRecord is one record of the write-ahead log.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1489,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1501,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1514,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1332,7 +1638,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1650,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1663,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1511,8 +1817,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xd2\n" +
-	"\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xdd\v\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1553,7 +1858,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
 	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12+\n" +
 	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12\x1e\n" +
-	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\x12@\n" +
+	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\x12B\n" +
+	"\x0erecord_request\x18F \x01(\v2\x1b.primakv.wire.RecordRequestR\rrecordRequest\x12E\n" +
+	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponse\x12@\n" +
 	"\x1crecipient_acknowledged_index\x18< \x01(\x04R\x1arecipientAcknowledgedIndex\x12+\n" +
 	"\x11acknowledged_term\x18= \x01(\x04R\x10acknowledgedTerm\x12*\n" +
 	"\x10acknowledgements\x18> \x03(\x04R\x10acknowledgements\"N\n" +
@@ -1581,7 +1888,28 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
 	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\x85\x04\n" +
+	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\x80\x01\n" +
+	"\rRecordRequest\x12\x17\n" +
+	"\apage_id\x18\x01 \x01(\x06R\x06pageId\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\x8e\x01\n" +
+	"\x0eRecordResponse\x12\x17\n" +
+	"\apage_id\x18\x01 \x01(\x06R\x06pageId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\x04R\bpageSize\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"j\n" +
+	"\n" +
+	"RecordPage\x120\n" +
+	"\x05state\x18\x01 \x01(\v2\x1a.primakv.wire.ReplicaStateR\x05state\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\"8\n" +
+	"\n" +
+	"ChangeStep\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x04\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1604,7 +1932,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"fenceIndex\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x128\n" +
 	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
-	"nodeFences\"\xec\x02\n" +
+	"nodeFences\x122\n" +
+	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achanges\"\xec\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1654,7 +1983,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
-	"\rLAG_EXCESSIVE\x10\x02*\x8e\x03\n" +
+	"\rLAG_EXCESSIVE\x10\x02*\xc1\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1674,7 +2003,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"RAFT_PROBE\x10\x0e\x12\x17\n" +
 	"\x13RAFT_PROBE_RESPONSE\x10\x0f\x12\x19\n" +
-	"\x15RAFT_CATCH_UP_REQUEST\x10\x10*]\n" +
+	"\x15RAFT_CATCH_UP_REQUEST\x10\x10\x12\x17\n" +
+	"\x13RAFT_RECORD_REQUEST\x10\x1e\x12\x18\n" +
+	"\x14RAFT_RECORD_RESPONSE\x10\x1f*]\n" +
 	"\fReplicaTrust\x12\x13\n" +
 	"\x0fTRUST_CONFIRMED\x10\x00\x12\x11\n" +
 	"\rTRUST_RESUMED\x10\x01\x12\x14\n" +
@@ -1703,22 +2034,26 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_raft_proto_goTypes = []any{
-	(FollowerLag)(0),      // 0: primakv.wire.FollowerLag
-	(RaftMessageType)(0),  // 1: primakv.wire.RaftMessageType
-	(ReplicaTrust)(0),     // 2: primakv.wire.ReplicaTrust
-	(SnapshotResult)(0),   // 3: primakv.wire.SnapshotResult
-	(ReplicaRole)(0),      // 4: primakv.wire.ReplicaRole
-	(*RaftMessage)(nil),   // 5: primakv.wire.RaftMessage
-	(*NodeFence)(nil),     // 6: primakv.wire.NodeFence
-	(*RaftEntry)(nil),     // 7: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil), // 8: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 9: primakv.wire.SnapshotAck
-	(*ReplicaState)(nil),  // 10: primakv.wire.ReplicaState
-	(*LogRecord)(nil),     // 11: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil), // 12: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),   // 13: primakv.wire.HealthProbe
+	(FollowerLag)(0),       // 0: primakv.wire.FollowerLag
+	(RaftMessageType)(0),   // 1: primakv.wire.RaftMessageType
+	(ReplicaTrust)(0),      // 2: primakv.wire.ReplicaTrust
+	(SnapshotResult)(0),    // 3: primakv.wire.SnapshotResult
+	(ReplicaRole)(0),       // 4: primakv.wire.ReplicaRole
+	(*RaftMessage)(nil),    // 5: primakv.wire.RaftMessage
+	(*NodeFence)(nil),      // 6: primakv.wire.NodeFence
+	(*RaftEntry)(nil),      // 7: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil),  // 8: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),    // 9: primakv.wire.SnapshotAck
+	(*RecordRequest)(nil),  // 10: primakv.wire.RecordRequest
+	(*RecordResponse)(nil), // 11: primakv.wire.RecordResponse
+	(*RecordPage)(nil),     // 12: primakv.wire.RecordPage
+	(*ChangeStep)(nil),     // 13: primakv.wire.ChangeStep
+	(*ReplicaState)(nil),   // 14: primakv.wire.ReplicaState
+	(*LogRecord)(nil),      // 15: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil),  // 16: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),    // 17: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
@@ -1727,19 +2062,23 @@ var file_wire_raft_proto_depIdxs = []int32{
 	6,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
 	8,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
 	9,  // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	13, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	17, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
 	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
-	10, // 8: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	3,  // 9: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	6,  // 10: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
-	7,  // 11: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	6,  // 12: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
-	4,  // 13: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
+	11, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
+	14, // 10: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	3,  // 11: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	14, // 12: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
+	6,  // 13: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
+	13, // 14: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
+	7,  // 15: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	6,  // 16: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 17: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -1754,7 +2093,7 @@ func file_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
