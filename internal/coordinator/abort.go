@@ -73,7 +73,7 @@ func (m *commit) abortAlone(cause error) {
 		deadline := m.loop.Now() + m.ttl
 		isCancelled := func() bool { return m.isClosed || m.loop.Now() > deadline }
 		m.abortCount++
-		m.callUntilAnswered(m.newAbortRequest(m.prepared.ID, m.prepared.Participants), isCancelled, func(*wire.Response) {
+		m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(*wire.Response) {
 			m.abortCount--
 			m.checkDrained()
 		})
@@ -90,7 +90,7 @@ func (m *commit) abortShared(cause error) {
 	id := m.prepared.ID
 	// A resumed transaction is retried by its remote caller.
 	isCancelled := func() bool { return m.done == nil || m.txn.isResumed }
-	m.callUntilAnswered(m.newAbortRequest(id, m.prepared.Participants), isCancelled, func(response *wire.Response) {
+	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
 		decided, ok := readDecision(id, response)
 		switch {
 		case !ok:

@@ -24,6 +24,8 @@ type commit struct {
 
 	// isShared means that somebody else may send Commit, so only the primary can report an abort.
 	isShared bool
+	// isRepeatable means that the caller may repeat the commit on another coordinator, and expects the same result.
+	isRepeatable bool
 	// ownsRecord means that the primary record is known to have this commit's digest.
 	ownsRecord      bool
 	isStopped       bool // No further step may start. Late responses are ignored.
@@ -267,7 +269,7 @@ func (m *commit) conclude(decided decision, abortCause error) {
 		m.prepared.CommitTS = decided.outcome.CommitTS
 		m.stop(stateCommitted, nil)
 	} else {
-		m.stop(stateAborted, abortCause)
+		m.stop(stateAborted, m.explainAbort(decided, abortCause))
 	}
 }
 

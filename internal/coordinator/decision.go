@@ -33,24 +33,25 @@ type Outcome struct {
 // decision is a terminal outcome, and the only source of Finalize requests. Only readDecision and
 // presumeAborted construct one.
 type decision struct {
-	id      TxnID
-	outcome Outcome
+	id          TxnID
+	outcome     Outcome
+	abortReason *wire.AbortReason // May be nil.
 }
 
 // readDecision returns the decision in a response of the primary's shard, if it holds one.
 func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, ok bool) {
 	switch status := primaryResponse.GetStatus(); {
 	case status.GetState() == wire.TxnState_COMMITTED:
-		return decision{id, Outcome{State: Committed, CommitTS: status.CommitTs}}, true
+		return decision{id: id, outcome: Outcome{State: Committed, CommitTS: status.CommitTs}}, true
 	case status.GetState() == wire.TxnState_ABORTED:
-		return decision{id, Outcome{State: Aborted}}, true
+		return decision{id: id, outcome: Outcome{State: Aborted}, abortReason: status.AbortReason}, true
 	}
 	return decision{}, false
 }
 
 // presumeAborted returns a decision without asking the primary. It is valid only if nobody has sent
 // Commit for id and nobody ever will.
-func presumeAborted(id TxnID) decision { return decision{id, Outcome{State: Aborted}} }
+func presumeAborted(id TxnID) decision { return decision{id: id, outcome: Outcome{State: Aborted}} }
 
 // finalizeMessage embeds the parts of a request to save allocations.
 type finalizeMessage struct {

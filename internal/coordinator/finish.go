@@ -60,18 +60,22 @@ func (t *Txn) isRemoteOutcomeUnknown() bool {
 // settleRemoteCommit repeats the Abort that followed an unanswered one-phase prewrite or delegation. The
 // primary refuses it if that request has committed.
 func (t *Txn) settleRemoteCommit(done func(error)) Task {
-	return t.coordinator.abortUntilAnswered(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
-		switch outcome.State {
-		case Committed:
+	var r *recovery
+	r = t.coordinator.newRecovery(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
+		switch {
+		case outcome.State == Committed:
 			err = nil
-		case Aborted:
-			err = fmt.Errorf("cannot commit txn %v: %w", t.getID(), ErrTxnAborted)
-		case Pending:
+		case outcome.State == Pending:
 			err = newOutcomeUnknownError(t.getID(), err)
+		case r.abortReason != nil:
+			err = r.convertAbortReason(r.abortReason)
+		default:
+			err = fmt.Errorf("cannot commit txn %v: %w", t.getID(), ErrTxnAborted)
 		}
 		t.recordOutcome(outcome, err)
 		done(err)
 	})
+	return r.startRepeatedAbort()
 }
 
 // Prepare locks and validates. After done(nil), anybody may commit the result of Prepared, and the
@@ -92,6 +96,8 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	err := t.checkOpen()
 	if err == nil {
 		err = t.predictConflict()
+	} else if t.state == stateAborted && findValueFailure(t.failure) != nil {
+		err = t.failure // ErrTxnAborted would advise a rerun.
 	}
 	if err != nil {
 		if t.state == stateOpen {
@@ -104,7 +110,10 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	if t.primary == nil {
 		t.primary = placeholderPrimary
 	}
-	m := &commit{Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, isShared: t.isResumed, hasOldStartTS: t.options.HasOldStartTS, done: done}
+	m := &commit{
+		Coordinator: t.coordinator, txn: t, lastPhase: lastPhase, done: done,
+		isShared: t.isResumed, isRepeatable: t.isResumed, hasOldStartTS: t.options.HasOldStartTS,
+	}
 	m.prepared.ID, m.validations = t.getID(), t.planValidations(lastPhase, t.planEarlyRead())
 	m.primaryShard = t.coordinator.locateKey(t.primary)
 	m.participants, m.prepared.Participants = t.planPrewrites(m.primaryShard)

@@ -23,6 +23,8 @@ type recovery struct {
 	isCounted bool // By recoveryCount.
 	outcome   Outcome
 	refusal   error // Set if outcome is the opposite of the requested one.
+
+	abortReason *wire.AbortReason // Of the primary record. May be nil.
 }
 
 // CommitPrepared commits prepared and finalizes its participants. It repeats Commit until the
@@ -53,10 +55,13 @@ func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func
 
 // abortUntilAnswered is abortShards, but repeats Abort until the primary answers or the task is cancelled.
 func (c *Coordinator) abortUntilAnswered(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	r := c.newRecovery(id, shards, done)
-	return r.start(nil, id.StartTS, func() {
-		request := c.newAbortRequest(r.id, slices.Clone(r.shards))
-		c.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
+	return c.newRecovery(id, shards, done).startRepeatedAbort()
+}
+
+func (r *recovery) startRepeatedAbort() Task {
+	return r.start(nil, r.id.StartTS, func() {
+		request := r.newAbortRequest(r.id, slices.Clone(r.shards))
+		r.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
 	})
 }
 
@@ -226,7 +231,7 @@ func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
 		r.fail(r.getRefusal(r.id, primaryResponse))
 		return
 	}
-	if r.outcome = decided.outcome; requested != Pending {
+	if r.outcome, r.abortReason = decided.outcome, decided.abortReason; requested != Pending {
 		r.refusal = decided.checkState(requested)
 	}
 	participants := primaryResponse.GetStatus().GetParticipants()

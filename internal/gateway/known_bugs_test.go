@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -21,21 +20,6 @@ func TestCommitThatOmitsAReadTokenIsSerializable(t *testing.T) {
 	var violation error
 	if _, err := h.commit(&api.CommitRequest{Txn: first.Txn, ReadTokens: [][]byte{first.ReadToken}, Mutations: []*api.Mutation{newPut("c", "")}}); err == nil {
 		violation = fmt.Errorf("txn %s and txn %s have each overwritten a key that the other read", first.Txn, other.Txn)
-	}
-	knownbug.Expect(t, violation)
-}
-
-func TestRepeatedCommitRepeatsItsFailedCondition(t *testing.T) {
-	h := startHarness(t)
-	mutation := newPut("key", "new")
-	mutation.Condition = &api.Mutation_Expected{Expected: "old"}
-	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{mutation}}
-	_, err := h.commit(request)
-	requireCode(t, connect.CodeFailedPrecondition, err)
-	var violation error
-	if _, err = h.commit(request); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		requireCode(t, connect.CodeAborted, err)
-		violation = fmt.Errorf("the repetition got %w, expected failed_precondition", err)
 	}
 	knownbug.Expect(t, violation)
 }

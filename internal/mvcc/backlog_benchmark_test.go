@@ -83,7 +83,7 @@ func (n *backlogNode) applyWrites(store *Store, writes []backlogWrite) {
 		}
 		startTS := write.commitTS*backlogBatchSize + uint64(index)
 		if _, found := store.GetOutcome(startTS); !found {
-			store.PutOutcome(Outcome{startTS, startTS + 5000, true, index%4 == 0, mixBits(startTS), mixBits(^startTS), []uint32{1, 4, 7, 9}})
+			store.PutOutcome(Outcome{startTS, startTS + 5000, true, index%4 == 0, mixBits(startTS), mixBits(^startTS), []uint32{1, 4, 7, 9}, nil})
 		}
 	}
 }

@@ -202,7 +202,7 @@ func BenchmarkOutcome(b *testing.B) {
 	node.measure(retentionTicks, func(index uint64) {
 		store, startTS := node.stores[index%benchmarkStoreCount], node.tick()^(index>>12*0x9e37%4096)
 		if _, found := store.GetOutcome(startTS); !found {
-			store.PutOutcome(Outcome{startTS, startTS + 5000, true, index%5 == 0, node.random.Uint64(), node.random.Uint64(), participants})
+			store.PutOutcome(Outcome{startTS, startTS + 5000, true, index%5 == 0, node.random.Uint64(), node.random.Uint64(), participants, nil})
 		}
 	})
 }

@@ -1,6 +1,9 @@
 package mvcc
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Outcome is the record of a decided transaction on one shard.
 type Outcome struct {
@@ -8,6 +11,7 @@ type Outcome struct {
 	Committed, IsPrimary bool
 	PrimaryHash, Digest  uint64
 	Participants         []uint32
+	AbortReason          []byte // Opaque. Nil if there is none.
 }
 
 // PutOutcome copies outcome into the store. The caller puts each StartTS at most once.
@@ -49,14 +53,19 @@ func (s *Store) DropOutcomes(secondaryBelow, primaryBelow Timestamp) {
 const (
 	outcomeIsCommitted = 1 << iota
 	outcomeHasCommitTS
+	outcomeHasAbortReason
 )
 
 // appendOutcome encodes all fields but StartTS and IsPrimary.
 func appendOutcome(buffer []byte, outcome *Outcome) []byte {
-	hasCommitTS := outcome.CommitTS != 0
-	buffer = append(buffer, encodeFlag(outcome.Committed, outcomeIsCommitted)|encodeFlag(hasCommitTS, outcomeHasCommitTS))
+	hasCommitTS, hasAbortReason := outcome.CommitTS != 0, len(outcome.AbortReason) > 0
+	buffer = append(buffer, encodeFlag(outcome.Committed, outcomeIsCommitted)|encodeFlag(hasCommitTS, outcomeHasCommitTS)|
+		encodeFlag(hasAbortReason, outcomeHasAbortReason))
 	if hasCommitTS {
 		buffer = binary.AppendUvarint(buffer, outcome.CommitTS-outcome.StartTS)
+	}
+	if hasAbortReason {
+		buffer = appendBytes(buffer, outcome.AbortReason)
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, outcome.PrimaryHash)
 	buffer = binary.LittleEndian.AppendUint64(buffer, outcome.Digest)
@@ -71,6 +80,9 @@ func decodeOutcome(input decoder, startTS Timestamp) Outcome {
 	outcome := Outcome{StartTS: startTS, Committed: flags&outcomeIsCommitted != 0}
 	if flags&outcomeHasCommitTS != 0 {
 		outcome.CommitTS = startTS + input.readUvarint()
+	}
+	if flags&outcomeHasAbortReason != 0 {
+		outcome.AbortReason = bytes.Clone(input.readBytes())
 	}
 	outcome.PrimaryHash, outcome.Digest = input.readUint64(), input.readUint64()
 	for len(input) > 0 {

@@ -28,7 +28,7 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 	case *wire.Request_Commit:
 		return cmp.Or(checkCommitTS(body.Commit.StartTs, body.Commit.CommitTs), s.checkKeys(body.Commit.Primary))
 	case *wire.Request_Abort:
-		return cmp.Or(checkTimestamp(body.Abort.StartTs), s.checkKeys(body.Abort.Primary), s.checkParticipants(body.Abort.Participants))
+		return s.checkAbort(body.Abort)
 	case *wire.Request_GetStatus:
 		return s.checkKeys(body.GetStatus.Primary)
 	case *wire.Request_Finalize:
@@ -156,6 +156,14 @@ func checkMutation(mutation *wire.Mutation) *wire.Error {
 	default:
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "operation %v on key %q cannot have a value of %d bytes", operation, mutation.Key, size)
 	}
+}
+
+func (s *Shard) checkAbort(abort *wire.AbortRequest) *wire.Error {
+	err := cmp.Or(checkTimestamp(abort.StartTs), s.checkKeys(abort.Primary), s.checkParticipants(abort.Participants))
+	if err == nil && abort.Reason != nil {
+		return checkKeySize(abort.Reason.Key)
+	}
+	return err
 }
 
 func checkFinalize(finalize *wire.FinalizeRequest) *wire.Error {

@@ -28,7 +28,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())
-	s.store.DropOutcomes(current.Horizon, current.OutcomeHorizon)
+	s.store.DropOutcomes(current.Horizon, s.lateAborts.expire(current.OutcomeHorizon))
 }
 
 // getRecordFloor returns the timestamp below which the shard has no prepared record and accepts

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -28,7 +29,19 @@ func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
 		Digest:       outcome.Digest,
 		CommitTS:     outcome.CommitTS,
 		Participants: outcome.Participants,
+		AbortReason:  decodeAbortReason(outcome),
 	}
+}
+
+func decodeAbortReason(outcome mvcc.Outcome) *wire.AbortReason {
+	if outcome.AbortReason == nil {
+		return nil
+	}
+	reason := new(wire.AbortReason)
+	if err := reason.UnmarshalVTUnsafe(outcome.AbortReason); err != nil {
+		panic(fmt.Errorf("decode the abort reason of txn %d: %w", outcome.StartTS, err))
+	}
+	return reason
 }
 
 func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
@@ -45,6 +58,7 @@ func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Re
 // it committed.
 func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	isCommitted, isPrimary := record.State == wire.TxnState_COMMITTED, s.holdsKey(id.Primary)
+	abortReason, _ := record.AbortReason.MarshalVT() // The generated encoder never fails.
 	s.store.PutOutcome(mvcc.Outcome{
 		StartTS:      id.StartTS,
 		CommitTS:     record.CommitTS,
@@ -53,6 +67,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		PrimaryHash:  record.PrimaryHash,
 		Digest:       record.Digest,
 		Participants: record.Participants,
+		AbortReason:  abortReason,
 	})
 	if s.leader != nil && isPrimary {
 		s.counters.countOutcome(isCommitted)
@@ -62,6 +77,9 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	}
 	txn := s.locks.getTxn(id.StartTS)
 	if txn == nil {
+		if isPrimary && id.StartTS < s.watermarks.SafePoint {
+			s.lateAborts.add(id.StartTS, s.watermarks.SafePoint)
+		}
 		return
 	}
 	if isCommitted {

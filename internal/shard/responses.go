@@ -25,7 +25,7 @@ type responseBuffer struct {
 
 // buildStatus returns a response with record and err, which may be nil.
 func (b *responseBuffer) buildStatus(record txnstate.Record, err *wire.Error) *wire.Response {
-	b.status = wire.TxnStatus{State: record.State, CommitTs: record.CommitTS, Participants: record.Participants}
+	b.status = wire.TxnStatus{State: record.State, CommitTs: record.CommitTS, Participants: record.Participants, AbortReason: record.AbortReason}
 	b.statusBody.Status = &b.status
 	b.response.Error, b.response.Body = err, &b.statusBody
 	return &b.response

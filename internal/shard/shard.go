@@ -51,6 +51,7 @@ type Shard struct {
 	locks      lockTable
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
+	lateAborts lateAborts
 
 	// backgroundMutex orders ApplyInBackground and the methods that the node may call at any time.
 	backgroundMutex sync.Mutex
@@ -84,6 +85,7 @@ func Open(config Config) *Shard {
 	for _, prewrite := range state.Prepared {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
+	s.lateAborts = state.LateAborts
 	s.applyWatermarks(state.Watermarks)
 	s.reportSmallLocks()
 	return s
@@ -97,7 +99,7 @@ func (s *Shard) IsFull() bool { return s.store.IsFull() }
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks}
+	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts}
 	for _, txn := range s.locks.txns {
 		state.Prepared = append(state.Prepared, &txn.prewrite.PrewriteRequest)
 	}

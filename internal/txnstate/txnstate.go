@@ -33,6 +33,7 @@ type Record struct {
 	Digest       uint64             // Of the whole transaction, from its first prewrite.
 	CommitTS     keyspace.Timestamp // Invariant: above StartTS if State is COMMITTED, otherwise 0.
 	Participants []keyspace.GroupID // Retained after the decision, so a retry can finish the cleanup.
+	AbortReason  *wire.AbortReason  // Of the Abort that decided the primary record. May be nil.
 }
 
 // IsDecided reports whether the state is terminal.
@@ -104,7 +105,7 @@ func DecideAbort(request *wire.AbortRequest, record Record, horizon keyspace.Tim
 		// The rollback marker rejects a delayed prewrite.
 		record.PrimaryHash, record.Participants = id.HashPrimary(), request.Participants
 	}
-	record.State = wire.TxnState_ABORTED
+	record.State, record.AbortReason = wire.TxnState_ABORTED, request.Reason
 	return record, nil
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type resumedTxn struct {
 
 // variant is one list of operations, and what any client was told of it.
 type variant struct {
+	// firstInvoked is the time of the first commit, or 0. A repetition may report a condition that failed in that one.
+	firstInvoked            time.Duration
 	operations              []history.Operation
 	isCommitted, isRejected bool
 }
@@ -51,6 +54,7 @@ func (a *attempt) startResumedCommits() {
 // commitResumed commits chosen, records the answer and calls done.
 func (c *client) commitResumed(resumed *resumedTxn, chosen *variant, done func()) {
 	s, invoked := c.sim, c.scheduler.Now()
+	chosen.firstInvoked = cmp.Or(chosen.firstInvoked, invoked)
 	var txn *coordinator.Txn
 	recordAnswer := func(err error) {
 		switch {
@@ -69,7 +73,7 @@ func (c *client) commitResumed(resumed *resumedTxn, chosen *variant, done func()
 			s.coverage["resumed commit: aborted"]++
 			s.checkTooOld("snapshot", resumed.id.StartTS, s.deadlines[resumed.id.StartTS].snapshot, err)
 			s.recordReport(resumed.id, invoked, history.Aborted, 0)
-			s.recordMismatch(history.Txn{StartTS: resumed.id.StartTS, Invoked: invoked, IsSnapshot: resumed.options.SnapshotIsolation, Operations: chosen.operations}, err)
+			s.recordMismatch(history.Txn{StartTS: resumed.id.StartTS, Invoked: chosen.firstInvoked, IsSnapshot: resumed.options.SnapshotIsolation, Operations: chosen.operations}, err)
 		}
 		if chosen.isRejected && (chosen.isCommitted || len(resumed.variants) == 1) {
 			panic(fmt.Errorf("txn %v: a commit was refused as mismatching, but no other mutations were accepted", resumed.id))
