@@ -66,4 +66,4 @@ a torn log tail and a corrupt table. The last two may leave a replica's log inta
 
 - A marker is void if another replica of the group rejoined while its node was down. If a third node then dies, the shard waits as before. A fence per replica would remove that, at the price of a vector in each message.
 - `primakv recover` raises no fence on the dead node. After it ran on a moved node, the former host's directory must not be started again.
-- A snapshot of a virtual machine with its memory restores the marker, and the process too. No rule here covers that.
+- A snapshot of a virtual machine with its memory restores the marker, and the process too. No rule here covers that; see [bug-memory-snapshot.md](bug-memory-snapshot.md).

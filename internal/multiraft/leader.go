@@ -143,10 +143,14 @@ func (r *replica) getProgress(id uint64) (result tracker.Progress) {
 	return result
 }
 
+// stepDown ends the leadership. Raft does that only for a message of a later term.
+func (r *replica) stepDown() {
+	r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: r.id, To: r.id, Term: r.store.term + 1}))
+}
+
 func (r *replica) tickLeader() {
 	if !r.recovery.IsTrusted() {
-		// A fence of a later term has ended the trust. Raft steps down only for a message of a later term.
-		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: r.id, To: r.id, Term: r.store.term + 1}))
+		r.stepDown() // A fence of a later term has ended the trust.
 		return
 	}
 	l := r.leadership
@@ -156,11 +160,13 @@ func (r *replica) tickLeader() {
 	if l.isTransferring {
 		r.tickTransfer()
 	}
+	r.recordAcknowledgement(r.id, r.getProgress(r.id).Match)
 	for _, p := range l.peers {
 		p.ticksSinceResponse++
 		p.stableTicks++
 		matchIndex := r.getProgress(p.id).Match
 		r.tickLag(p, matchIndex)
+		r.recordAcknowledgement(p.id, matchIndex)
 		if !p.isResponsive() || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
 			p.stableTicks = 0
 		}

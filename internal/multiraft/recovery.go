@@ -46,10 +46,11 @@ func (r *replica) attachRecovery() {
 	r.recovery.RaiseFence(r.store.fence)
 }
 
-// mergeFence must precede the handling of each incoming message.
+// mergeFence must precede the handling of each incoming message. It may end the trust in the replica.
 func (r *replica) mergeFence(message *wire.RaftMessage) {
 	r.recovery.MergeFence(message)
 	r.saveFence()
+	r.checkRollback(message)
 }
 
 // saveFence writes a fence that has risen to the log, since a reboot erases the restart marker. It skips one that

@@ -34,6 +34,9 @@
 //  8. Epoch (epoch.go). A forced election takes the first term of a new epoch, which no earlier leader can have had.
 //     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced.
 //
+// A node that is restored together with its marker is outside the model. Its trust ends with the first message from a
+// peer that knows of a later acknowledgement (rollback.go).
+//
 // The caller also refuses a pre-vote for a term that it has reached, takes a heartbeat's commit index only if its
 // log ends in that term, stores the [Fence] and keeps tombstones.
 package recovery

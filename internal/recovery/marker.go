@@ -17,7 +17,8 @@ type Marker []MarkerSlot
 type MarkerSlot struct {
 	writeCount atomic.Uint64 // Its lowest bit is the index of the complete record.
 	records    [2]markerRecord
-	_          [40]byte // No two slots share a cache line.
+	// acknowledgements completes the last cache line, so that no two slots share one.
+	acknowledgements markerAcknowledgements
 }
 
 // markerRecord bounds what the disk of a replica can hold after a crash.

@@ -24,8 +24,7 @@ func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 	s.inquiry, s.objection = inquiry{}, ""
 	err := s.checkLog(message)
 	if err != nil {
-		s.runID, s.rejoin, s.minForcedEpoch = s.drawID(), rejoin{}, 0
-		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
+		s.Distrust()
 	}
 	s.recordCommittedFence(message)
 	if !s.IsTrusted() && message.Term != s.rejoin.acceptedTerm {

@@ -31,6 +31,8 @@ type State struct {
 	// replacement describes the last write after which the log ended at a lower position than before.
 	replacement struct{ previous, written Position }
 
+	acknowledgements acknowledgements // Invariant: slot holds those of the other nodes.
+
 	rejoin   rejoin
 	election election
 }
@@ -50,6 +52,12 @@ func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState, storedFence Posi
 		if storedFence.IsBefore(previous.fence) {
 			s.record.fence = previous.fence // A marker names no node, so this applies to all.
 		}
+	}
+	if previous.matches(disk) {
+		s.acknowledgements = slot.acknowledgements.load()
+	} else {
+		// The disks of all nodes may have been restored, and the group then continues in earlier terms.
+		slot.acknowledgements.store(acknowledgements{}, 0)
 	}
 	return s
 }
@@ -116,11 +124,12 @@ func (s *State) updateMarker() {
 	}
 }
 
-// Stamp adds the replica's trust, run ID, fence and force to an outgoing message.
+// Stamp adds the replica's trust, run ID, fence, force and acknowledgements to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex, message.NodeFences = s.record.fence.Term, s.record.fence.Index, s.nodeFences
 	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
+	s.stampAcknowledgements(message)
 	if s.record.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}

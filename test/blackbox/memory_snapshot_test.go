@@ -12,7 +12,7 @@ import (
 )
 
 // TestOldDiskWithItsMarkerIsNotTrusted is TestOldDiskIsNotTrusted for a snapshot of a virtual machine with its
-// memory, which also restores the runtime directory and the boot ID.
+// memory, which also restores the runtime directory and the boot ID. The lagging node stops at once, so it knows of no later state.
 func TestOldDiskWithItsMarkerIsNotTrusted(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
