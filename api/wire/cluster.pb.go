@@ -189,8 +189,10 @@ type GetTimestampsRequest struct {
 	SenderConfirms bool `protobuf:"varint,3,opt,name=sender_confirms,json=senderConfirms,proto3" json:"sender_confirms,omitempty"`
 	// The sender is a node, a restore or a backup. Others get RESTORE_INCOMPLETE during a restore.
 	IgnoresRestore bool `protobuf:"varint,4,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard leaders that the timestamps are for, each with the epoch of its term.
+	LeaderEpochs  []*ShardEpoch `protobuf:"bytes,30,rep,name=leader_epochs,json=leaderEpochs,proto3" json:"leader_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTimestampsRequest) Reset() {
@@ -251,20 +253,82 @@ func (x *GetTimestampsRequest) GetIgnoresRestore() bool {
 	return false
 }
 
+func (x *GetTimestampsRequest) GetLeaderEpochs() []*ShardEpoch {
+	if x != nil {
+		return x.LeaderEpochs
+	}
+	return nil
+}
+
+// ShardEpoch is an epoch of one shard. See package recovery.
+type ShardEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardEpoch) Reset() {
+	*x = ShardEpoch{}
+	mi := &file_wire_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardEpoch) ProtoMessage() {}
+
+func (x *ShardEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardEpoch.ProtoReflect.Descriptor instead.
+func (*ShardEpoch) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShardEpoch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type GetTimestampsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The timestamps are first + i * keyspace.TimestampStep for i in [0, count).
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	// Set with sender_confirms. The timestamps are valid only if a majority of leader.voters, which
 	// may include the leader, has reported leader.term since the timestamps were requested.
-	Leader        *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The announced epochs that exceed those in leader_epochs. If there is one, the response has no timestamps.
+	LaterEpochs   []*ShardEpoch `protobuf:"bytes,30,rep,name=later_epochs,json=laterEpochs,proto3" json:"later_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTimestampsResponse) Reset() {
 	*x = GetTimestampsResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[1]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +340,7 @@ func (x *GetTimestampsResponse) String() string {
 func (*GetTimestampsResponse) ProtoMessage() {}
 
 func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[1]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +353,7 @@ func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetTimestampsResponse) GetFirst() uint64 {
@@ -306,6 +370,13 @@ func (x *GetTimestampsResponse) GetLeader() *ReplicaTerm {
 	return nil
 }
 
+func (x *GetTimestampsResponse) GetLaterEpochs() []*ShardEpoch {
+	if x != nil {
+		return x.LaterEpochs
+	}
+	return nil
+}
+
 // GetTermRequest asks a replica for its term. One that is not trusted answers UNAVAILABLE.
 type GetTermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +386,7 @@ type GetTermRequest struct {
 
 func (x *GetTermRequest) Reset() {
 	*x = GetTermRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *GetTermRequest) String() string {
 func (*GetTermRequest) ProtoMessage() {}
 
 func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
 func (*GetTermRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 type ReplicaTerm struct {
@@ -358,7 +429,7 @@ type ReplicaTerm struct {
 
 func (x *ReplicaTerm) Reset() {
 	*x = ReplicaTerm{}
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +441,7 @@ func (x *ReplicaTerm) String() string {
 func (*ReplicaTerm) ProtoMessage() {}
 
 func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +454,7 @@ func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
 func (*ReplicaTerm) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaTerm) GetReplicaId() uint64 {
@@ -436,7 +507,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +519,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +532,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PinRequest) GetClientId() uint64 {
@@ -505,7 +576,7 @@ type ReplicatedPin struct {
 
 func (x *ReplicatedPin) Reset() {
 	*x = ReplicatedPin{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +588,7 @@ func (x *ReplicatedPin) String() string {
 func (*ReplicatedPin) ProtoMessage() {}
 
 func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +601,7 @@ func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicatedPin.ProtoReflect.Descriptor instead.
 func (*ReplicatedPin) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicatedPin) GetClientId() uint64 {
@@ -575,7 +646,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +658,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +671,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -643,14 +714,16 @@ type FenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Raises Watermarks.recovery_fence instead. The metadata group also accepts it, and passes it to every shard.
-	IsRecovery    bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	IsRecovery bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// For the metadata group: the sender's epoch. Leaders of that shard in earlier epochs then get no timestamp.
+	SenderEpoch   *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +735,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +748,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceRequest) GetTs() uint64 {
@@ -690,6 +763,13 @@ func (x *FenceRequest) GetIsRecovery() bool {
 		return x.IsRecovery
 	}
 	return false
+}
+
+func (x *FenceRequest) GetSenderEpoch() *ShardEpoch {
+	if x != nil {
+		return x.SenderEpoch
+	}
+	return nil
 }
 
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
@@ -713,7 +793,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +805,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +818,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -793,7 +873,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +885,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +898,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
@@ -849,7 +929,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +941,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +954,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -939,7 +1019,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1031,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1044,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1007,7 +1087,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1099,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1112,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -1071,7 +1151,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1163,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1176,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1295,7 +1375,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1387,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1400,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1453,7 +1533,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1545,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1558,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1518,7 +1598,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1610,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1623,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1621,7 +1701,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1713,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1726,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1666,7 +1746,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1758,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1771,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1712,7 +1792,7 @@ type CancelPreparationRequest struct {
 
 func (x *CancelPreparationRequest) Reset() {
 	*x = CancelPreparationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1804,7 @@ func (x *CancelPreparationRequest) String() string {
 func (*CancelPreparationRequest) ProtoMessage() {}
 
 func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1817,7 @@ func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
 func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelPreparationRequest) GetClusterId() string {
@@ -1761,7 +1841,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1853,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1866,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1827,7 +1907,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1919,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1932,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetNodeReportRequest) GetNodeId() uint32 {
@@ -1882,7 +1962,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1974,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1987,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -1970,7 +2050,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2062,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2075,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -2040,7 +2120,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2132,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2145,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -2205,7 +2285,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2297,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2310,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2258,7 +2338,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2350,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2363,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2314,7 +2394,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2406,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2419,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2388,7 +2468,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2480,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2493,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2445,7 +2525,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2537,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2550,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2512,7 +2592,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2604,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2617,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2565,7 +2645,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2657,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2670,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2620,7 +2700,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2712,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2725,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2674,7 +2754,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2766,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2779,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2727,7 +2807,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2819,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2832,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2780,7 +2860,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2872,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2885,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2830,7 +2910,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2922,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2935,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ClusterStatus struct {
@@ -2882,7 +2962,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2974,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2987,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -3002,7 +3082,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3094,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3107,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3114,7 +3194,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3206,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3219,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3210,7 +3290,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3302,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3315,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3259,17 +3339,19 @@ type MetadataState struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterMap    *ClusterMap            `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	// Every issued timestamp is below oracle_limit, which only rises.
-	OracleLimit   uint64          `protobuf:"varint,3,opt,name=oracle_limit,json=oracleLimit,proto3" json:"oracle_limit,omitempty"`
-	Retention     *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
-	Restore       *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
-	Downtimes     *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
+	OracleLimit uint64          `protobuf:"varint,3,opt,name=oracle_limit,json=oracleLimit,proto3" json:"oracle_limit,omitempty"`
+	Retention   *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
+	Restore     *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
+	Downtimes   *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
+	// The highest epoch that each shard has announced, if any. An entry has only those that it raises.
+	ShardEpochs   []*ShardEpoch `protobuf:"bytes,30,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3363,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3376,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3339,6 +3421,13 @@ func (x *MetadataState) GetDowntimes() *NodeDowntimes {
 	return nil
 }
 
+func (x *MetadataState) GetShardEpochs() []*ShardEpoch {
+	if x != nil {
+		return x.ShardEpochs
+	}
+	return nil
+}
+
 // NodeDowntimes is what the next leader needs to replace a dead node on time.
 type NodeDowntimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3350,7 +3439,7 @@ type NodeDowntimes struct {
 
 func (x *NodeDowntimes) Reset() {
 	*x = NodeDowntimes{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3451,7 @@ func (x *NodeDowntimes) String() string {
 func (*NodeDowntimes) ProtoMessage() {}
 
 func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3464,7 @@ func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntimes.ProtoReflect.Descriptor instead.
 func (*NodeDowntimes) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeDowntimes) GetNodes() []*NodeDowntime {
@@ -3396,7 +3485,7 @@ type NodeDowntime struct {
 
 func (x *NodeDowntime) Reset() {
 	*x = NodeDowntime{}
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3497,7 @@ func (x *NodeDowntime) String() string {
 func (*NodeDowntime) ProtoMessage() {}
 
 func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3510,7 @@ func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntime.ProtoReflect.Descriptor instead.
 func (*NodeDowntime) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeDowntime) GetNodeId() uint32 {
@@ -3456,7 +3545,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3557,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3570,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3529,7 +3618,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3630,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3643,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3575,15 +3664,21 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\"\x94\x01\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\"\xd3\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
 	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\x12'\n" +
-	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\"`\n" +
+	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\x12=\n" +
+	"\rleader_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\fleaderEpochs\"8\n" +
+	"\n" +
+	"ShardEpoch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9d\x01\n" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
-	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\"\x10\n" +
+	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\x12;\n" +
+	"\flater_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vlaterEpochs\"\x10\n" +
 	"\x0eGetTermRequest\"\x98\x01\n" +
 	"\vReplicaTerm\x12\x1d\n" +
 	"\n" +
@@ -3609,11 +3704,12 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1a.primakv.wire.RestorePhaseR\x05phase\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\tR\x05runId\"?\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\"|\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xe3\x01\n" +
+	"isRecovery\x12;\n" +
+	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\"\xe3\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -3819,7 +3915,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xc1\x02\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xfe\x02\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
@@ -3827,7 +3923,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
-	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\"A\n" +
+	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x12;\n" +
+	"\fshard_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\"A\n" +
 	"\rNodeDowntimes\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
 	"\fNodeDowntime\x12\x17\n" +
@@ -3874,125 +3971,130 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
 	(InitPhase)(0),                   // 2: primakv.wire.InitPhase
 	(*GetTimestampsRequest)(nil),     // 3: primakv.wire.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),    // 4: primakv.wire.GetTimestampsResponse
-	(*GetTermRequest)(nil),           // 5: primakv.wire.GetTermRequest
-	(*ReplicaTerm)(nil),              // 6: primakv.wire.ReplicaTerm
-	(*PinRequest)(nil),               // 7: primakv.wire.PinRequest
-	(*ReplicatedPin)(nil),            // 8: primakv.wire.ReplicatedPin
-	(*RestoreState)(nil),             // 9: primakv.wire.RestoreState
-	(*FenceRequest)(nil),             // 10: primakv.wire.FenceRequest
-	(*Watermarks)(nil),               // 11: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),     // 12: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),               // 13: primakv.wire.ClusterMap
-	(*Node)(nil),                     // 14: primakv.wire.Node
-	(*Placement)(nil),                // 15: primakv.wire.Placement
-	(*AdminRequest)(nil),             // 16: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),            // 17: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),             // 18: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),            // 19: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),    // 20: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),   // 21: primakv.wire.ActivateClusterRequest
-	(*CancelPreparationRequest)(nil), // 22: primakv.wire.CancelPreparationRequest
-	(*NodeIdentity)(nil),             // 23: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),     // 24: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),               // 25: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),            // 26: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),              // 27: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),         // 28: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),                // 29: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                  // 30: primakv.wire.OldLock
-	(*ContendedKey)(nil),             // 31: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),           // 32: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 33: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 34: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),           // 35: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),          // 36: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),       // 37: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),             // 38: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil),  // 39: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 40: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),               // 41: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),              // 42: primakv.wire.GroupStatus
-	(*Problem)(nil),                  // 43: primakv.wire.Problem
-	(*MetadataState)(nil),            // 44: primakv.wire.MetadataState
-	(*NodeDowntimes)(nil),            // 45: primakv.wire.NodeDowntimes
-	(*NodeDowntime)(nil),             // 46: primakv.wire.NodeDowntime
-	(*RetentionState)(nil),           // 47: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 48: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),               // 49: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 50: primakv.wire.ReplicaStatus
+	(*ShardEpoch)(nil),               // 4: primakv.wire.ShardEpoch
+	(*GetTimestampsResponse)(nil),    // 5: primakv.wire.GetTimestampsResponse
+	(*GetTermRequest)(nil),           // 6: primakv.wire.GetTermRequest
+	(*ReplicaTerm)(nil),              // 7: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),               // 8: primakv.wire.PinRequest
+	(*ReplicatedPin)(nil),            // 9: primakv.wire.ReplicatedPin
+	(*RestoreState)(nil),             // 10: primakv.wire.RestoreState
+	(*FenceRequest)(nil),             // 11: primakv.wire.FenceRequest
+	(*Watermarks)(nil),               // 12: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 13: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 14: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 15: primakv.wire.Node
+	(*Placement)(nil),                // 16: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 17: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 18: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 19: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 20: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 21: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 22: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 23: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 24: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 25: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 26: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 27: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 28: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 29: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 30: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 31: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 32: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 33: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 34: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 35: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),           // 36: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),          // 37: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),       // 38: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 39: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 40: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 41: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 42: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 43: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 44: primakv.wire.Problem
+	(*MetadataState)(nil),            // 45: primakv.wire.MetadataState
+	(*NodeDowntimes)(nil),            // 46: primakv.wire.NodeDowntimes
+	(*NodeDowntime)(nil),             // 47: primakv.wire.NodeDowntime
+	(*RetentionState)(nil),           // 48: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 49: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),               // 50: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 51: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
-	0,  // 1: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
-	14, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	15, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	1,  // 4: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	18, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	20, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	21, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	24, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	35, // 9: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	37, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	22, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	25, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	33, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	34, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	39, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	19, // 16: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	25, // 17: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	36, // 18: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	38, // 19: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	32, // 20: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	13, // 21: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	40, // 22: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 23: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	13, // 24: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 25: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	13, // 26: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	26, // 27: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	49, // 28: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	50, // 29: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	27, // 30: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	28, // 31: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	30, // 32: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	31, // 33: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	29, // 34: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	29, // 35: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	29, // 36: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	11, // 37: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	13, // 38: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 39: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	50, // 40: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	41, // 41: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	42, // 42: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	42, // 43: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 44: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	43, // 45: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	1,  // 46: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	49, // 47: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	50, // 48: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 49: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 50: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	47, // 51: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	9,  // 52: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	45, // 53: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	46, // 54: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 55: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	48, // 56: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	48, // 57: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	8,  // 58: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	4,  // 0: primakv.wire.GetTimestampsRequest.leader_epochs:type_name -> primakv.wire.ShardEpoch
+	7,  // 1: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
+	4,  // 2: primakv.wire.GetTimestampsResponse.later_epochs:type_name -> primakv.wire.ShardEpoch
+	0,  // 3: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
+	4,  // 4: primakv.wire.FenceRequest.sender_epoch:type_name -> primakv.wire.ShardEpoch
+	15, // 5: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	16, // 6: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	1,  // 7: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	19, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	21, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	22, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	25, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	36, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	38, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	23, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	26, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	34, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	35, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	40, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	20, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	26, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	37, // 21: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	39, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	33, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	14, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	14, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 28: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	14, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	27, // 30: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	50, // 31: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	51, // 32: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	28, // 33: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	29, // 34: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	31, // 35: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	32, // 36: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	30, // 37: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	30, // 38: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	30, // 39: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	12, // 40: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	14, // 41: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 42: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	51, // 43: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	42, // 44: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 45: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 46: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	12, // 47: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 48: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	1,  // 49: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	50, // 50: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	51, // 51: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	28, // 52: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	14, // 53: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 54: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	10, // 55: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 56: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	4,  // 57: primakv.wire.MetadataState.shard_epochs:type_name -> primakv.wire.ShardEpoch
+	47, // 58: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	12, // 59: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 60: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 61: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	9,  // 62: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4002,7 +4104,7 @@ func file_wire_cluster_proto_init() {
 	}
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -4015,7 +4117,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -4030,7 +4132,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1193,10 +1193,13 @@ func (x *ValidateRequest) GetReadTs() uint64 {
 }
 
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	CommitTs      uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary  []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	CommitTs uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// The transaction's shards, which the primary's shard asks if a forced election may have discarded its record.
+	// May be empty if there is no other.
+	Participants  []uint32 `protobuf:"varint,30,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1253,13 @@ func (x *CommitRequest) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetParticipants() []uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
 }
 
 type AbortRequest struct {
@@ -2117,11 +2127,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"a\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\x85\x01\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
-	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\"\x9a\x01\n" +
+	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12\"\n" +
+	"\fparticipants\x18\x1e \x03(\rR\fparticipants\"\x9a\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
