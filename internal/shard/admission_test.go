@@ -114,16 +114,18 @@ func TestLocksOfAFollowerCountUntilItCloses(t *testing.T) {
 	}
 }
 
-func TestPrewritesThatWaitForALockHoldAReservation(t *testing.T) {
+func TestPrewritesThatWaitForALockLeaveTheBudgetToOthers(t *testing.T) {
 	h := newBudgetHarness(t)
 	h.sendPut(10, 1)
-	var output []string
 	for startTS := keyspace.Timestamp(20); startTS < 30; startTS++ {
 		prewrite := newPutPrewrite(startTS, largeValueSize)
+		value := weak.Make(&prewrite.Mutations[0].Value[0])
 		prewrite.Mutations[0].Key = fmt.Append(nil, localTag, 10)
-		output = slices.Concat(output, h.exchangeRequest("put", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}))
+		require.Empty(t, h.exchangeRequest("put", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}))
+		runtime.GC()
+		require.Nil(t, value.Value())
 	}
-	require.Equal(t, slices.Repeat([]string{"put: error QUEUED"}, 7), output)
+	require.Contains(t, h.sendPut(30, largeValueSize)[0], "prepared")
 }
 
 func TestLockDoesNotRetainItsLogEntry(t *testing.T) {

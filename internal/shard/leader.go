@@ -21,6 +21,8 @@ type request struct {
 	precedesOracleTS bool
 	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.
 	nextReportAt     time.Duration      // See reportProgress.
+	charge           waiterCharge
+	droppedSize      int // The encoded size of the body that dropBody has removed, or 0.
 	// scanRemainder is nil, or the rest of the range of a scan that has found nothing in emptyPreloadCount preloads.
 	scanRemainder     *wire.KeyRange
 	emptyPreloadCount int
@@ -44,8 +46,12 @@ type leader struct {
 	// Finalize. The value holds the later ones, which the first one's result answers.
 	deciding map[keyspace.Timestamp][]request
 	// unconfirmed holds the queries that wait for a confirmation of leadership.
-	unconfirmed       []request
-	waiterCount       int // The requests that wait for a lock, the lease, the oracle or a turn.
+	unconfirmed   []request
+	waiterCount   int // The requests that wait for a lock, the lease, the oracle or a turn.
+	waiterAccount waiterAccount
+	// activeWaiters are the requests that wait for a preload, the throttle or the primary of a lock.
+	activeWaiters     map[*request]struct{}
+	repeats           repeatQueue
 	preloads          preloadQueue
 	smallRequestCount int
 	isSweepScheduled  bool
@@ -53,7 +59,7 @@ type leader struct {
 
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
-	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable()}
+	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable(), activeWaiters: map[*request]struct{}{}}
 	l.openTurns.byKeyHash, l.intents.conditionKeys = map[uint64]*openTurn{}, map[string]bool{}
 	s.leader = l
 	for _, txn := range s.locks.txns {
@@ -74,6 +80,7 @@ func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys = nil, nil, nil
 	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed, l.watches.listPolls())
+	unanswered = slices.Concat(unanswered, l.repeats.deferred, l.repeats.due)
 	for _, entry := range l.proposals.entries {
 		unanswered = append(unanswered, entry.origins...)
 	}
@@ -88,6 +95,7 @@ func (s *Shard) StopLeading() {
 		unanswered = append(unanswered, queue.waiters...)
 	}
 	l.refundWatchMemory()
+	l.setWaiterUsages([waiterClassCount]int64{})
 	failure := s.newStepDownError()
 	s.admissions.releaseAll(failure)
 	for _, waiting := range unanswered {
@@ -115,6 +123,10 @@ func newInternalRequest(body *wire.Request) request { return request{Call: rpc.C
 func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) dispatch(r request) {
+	if r.isDropped() {
+		l.queueRepeat(r)
+		return
+	}
 	switch body := r.Request.Body.(type) {
 	case *wire.Request_Read:
 		l.handleRead(r, body.Read)

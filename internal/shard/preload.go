@@ -135,16 +135,12 @@ func (l *leader) runRequestAfterPause(pause mvcc.Pause, origin *request, done fu
 
 // resumeAfterPause passes r to resume as runAfterPause does, or fails it.
 func (l *leader) resumeAfterPause(r request, pause mvcc.Pause, resume func(request)) {
-	if l.waiterCount >= maxWaiterCount {
-		l.refuseAsOverloaded(r, "waiting requests")
-		return
-	}
-	if pause.Preload != nil && pause.Preload.IsBulk() && l.throttleRequest(&r, loadcontrol.MinLargeCost) {
+	if pause.Preload != nil && pause.Preload.IsBulk() && l.throttleRequest(&r, loadcontrol.MinLargeCost) || !l.reserveActiveWaiter(&r) {
 		return
 	}
 	r.isPreloaded = true
 	l.runRequestAfterPause(pause, &r, func() {
-		if l.isCurrent() {
+		if l.endActiveWait(&r); l.isCurrent() {
 			resume(r)
 		} else {
 			r.Fail(l.newStepDownError())

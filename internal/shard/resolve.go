@@ -67,11 +67,13 @@ func (l *leader) sweep() {
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
 	l.expireReservations()
+	l.sweepRepeats()
+	l.recountWaiters()
 	if l.proposals.queuedCount > 0 {
 		l.config.Replica.RequestProposal()
 	}
 	l.isSweepScheduled = false
-	if len(l.locks.txns)+l.waiterCount+l.turns.Len()+len(l.reservations.byExpiry) > 0 {
+	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.turns.Len()+len(l.reservations.byExpiry) > 0 {
 		l.scheduleSweep()
 	}
 }

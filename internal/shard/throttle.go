@@ -41,8 +41,11 @@ func (l *leader) throttleRequest(r *request, cost loadcontrol.Cost) bool {
 
 func (l *leader) holdRequest(r request, cost loadcontrol.Cost) {
 	r.isPreloaded = false // The results of a preload do not last.
+	if !l.reserveActiveWaiter(&r) {
+		return
+	}
 	resume := func() {
-		if l.isCurrent() {
+		if l.endActiveWait(&r); l.isCurrent() {
 			l.dispatch(r)
 		} else {
 			r.Fail(l.newStepDownError())
@@ -51,6 +54,7 @@ func (l *leader) holdRequest(r request, cost loadcontrol.Cost) {
 	if l.config.Throttle.Hold(cost, r.Request.SizeVT(), func() { l.config.Loop.Post(resume) }) {
 		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d delays a large request", l.config.Group))
 	} else {
+		l.endActiveWait(&r)
 		l.refuseAsOverloaded(r, "large requests")
 	}
 }

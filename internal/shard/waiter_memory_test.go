@@ -3,13 +3,15 @@ package shard
 import (
 	"fmt"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/test/knownbug"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 const (
@@ -55,9 +57,69 @@ func (h *harness) sendLockWaiters() (retainedSize int) {
 func TestLockWaitersStayWithinTheMemoryLimit(t *testing.T) {
 	h := newBudgetHarness(t)
 	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
-	var violation error
-	if size := h.sendLockWaiters(); size > testMemoryLimit {
-		violation = fmt.Errorf("waiters retain %d bytes, the limit is %d", size, testMemoryLimit)
+	require.LessOrEqual(t, h.sendLockWaiters(), testMemoryLimit)
+}
+
+func (h *harness) countResponses(prefix string) int {
+	return len(slices.DeleteFunc(slices.Clone(h.output), func(line string) bool { return !strings.HasPrefix(line, prefix) }))
+}
+
+func TestEveryLockWaiterIsAnsweredOnceAndRefunded(t *testing.T) {
+	for name, endWait := range map[string]func(*harness){
+		"abort":     func(h *harness) { h.sendAbort(holderStartTS) },
+		"deadline":  func(*harness) {},
+		"step-down": func(h *harness) { h.leader.StopLeading() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newBudgetHarness(t)
+			require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+			h.sendLockWaiters()
+			endWait(h)
+			h.loop.Advance(rpc.MaxQueueTime)
+			require.Zero(t, h.countResponses("waiter: error OVERLOADED"))
+			require.Equal(t, lockWaiterCount, h.countResponses("waiter: ")-h.countResponses("waiter: error QUEUED"))
+			for class := range waiterClassCount {
+				require.Zero(t, h.leader.config.Budgets.waiters.usages[class].Load(), "class %d", class)
+			}
+		})
 	}
-	knownbug.Expect(t, violation)
+}
+
+func (h *harness) sendLockedRead(label string, otherKeyCount int) []string {
+	read := &wire.ReadRequest{Ts: 20, Keys: [][]byte{fmt.Append(nil, localTag, holderStartTS)}}
+	for index := range otherKeyCount {
+		read.Keys = append(read.Keys, fmt.Appendf(nil, "%s%01000d", localTag, index))
+	}
+	return h.exchangeRequest(label, &wire.Request{Body: &wire.Request_Read{Read: read}})
+}
+
+func TestDroppedWaiterIsRepeatedOnlyOnceItsLockIsReleased(t *testing.T) {
+	h := newBudgetHarness(t)
+	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+	require.Empty(t, h.sendLockedRead("large", 100))
+	h.loop.Advance(rpc.MaxQueueTime)
+	require.Positive(t, h.countResponses("large: error QUEUED"))
+	require.Zero(t, h.countResponses("large: error BLOCKED"))
+	require.Contains(t, h.sendAbort(holderStartTS), "large: error BLOCKED")
+}
+
+func TestSmallLockWaitersAreRefusedAboveTheMemoryLimit(t *testing.T) {
+	h := newBudgetHarness(t)
+	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+	for range testMemoryLimit / waiterOverhead {
+		h.sendLockedRead("small", 0)
+	}
+	require.Equal(t, []string{"small: error OVERLOADED"}, h.output)
+}
+
+func TestLockWaiterDoesNotRetainItsFrame(t *testing.T) {
+	h := newBudgetHarness(t)
+	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+	key := fmt.Append(make([]byte, 0, 128<<10), localTag, holderStartTS)
+	frame := weak.Make(&key[0])
+	require.Empty(t, h.exchangeRequest("waiter", &wire.Request{Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: 20, Keys: [][]byte{key}}}}))
+	h.loop.Advance(sweepInterval)
+	runtime.GC()
+	require.Nil(t, frame.Value())
+	require.Contains(t, h.sendAbort(holderStartTS), "waiter: absent")
 }

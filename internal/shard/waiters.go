@@ -11,12 +11,14 @@ import (
 // maxWaiterCount bounds the requests that wait on one leader.
 const maxWaiterCount = 16 << 10
 
-// park inserts r into waiters at index, or refuses it if the leader is full.
+// park inserts r into waiters at index, possibly without its body, or refuses it if the leader is full.
 func (l *leader) park(waiters *[]request, index int, r request) {
-	if l.waiterCount >= maxWaiterCount {
-		l.refuseAsOverloaded(r, "waiting requests")
-		return
+	if l.reserveWaiter(&r, otherLargeWaiters) {
+		l.insertWaiter(waiters, index, r)
 	}
+}
+
+func (l *leader) insertWaiter(waiters *[]request, index int, r request) {
 	l.waiterCount++
 	r.isPreloaded = false // The results of a preload do not last.
 	*waiters = slices.Insert(*waiters, index, r)
@@ -42,7 +44,11 @@ func (l *leader) expireWaiters(waiters *[]request) {
 			return false
 		}
 		l.waiterCount--
-		r.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group))
+		if r.isDropped() {
+			l.queueRepeat(r)
+		} else {
+			r.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group))
+		}
 		return true
 	})
 }
@@ -51,7 +57,9 @@ func (l *leader) expireWaiters(waiters *[]request) {
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
 	l.contention.record(held.mutation.Key, l.config.Loop.Now())
-	l.park(&held.txn.waiters, len(held.txn.waiters), r)
+	if l.reserveWaiter(&r, largeLockWaiters) {
+		l.insertWaiter(&held.txn.waiters, len(held.txn.waiters), r)
+	}
 	if held.txn.release != nil {
 		l.config.Replica.RequestProposal()
 	} else if l.isExpired(held.txn) {

@@ -20,10 +20,13 @@ func (l *leader) startHolderQuery(r request, mutation *wire.Mutation, holder *pr
 	if !needsOutcome || !mayBeAcknowledged || l.mayWaitFor(prewrite.StartTs, holder) || r.queriedStartTS == id.StartTS || l.waiterCount >= maxWaiterCount {
 		return false
 	}
-	r.queriedStartTS = id.StartTS
+	if r.queriedStartTS = id.StartTS; !l.reserveActiveWaiter(&r) {
+		return true
+	}
 	l.waiterCount++
 	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
 	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, rpc.MaxWait, func(response *wire.Response) {
+		l.endActiveWait(&r)
 		if l.waiterCount--; !l.isCurrent() {
 			r.Fail(l.newStepDownError())
 			return

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// A waiter for which the node has no memory keeps its position and its ID, but not its body. Its sender still has that, and
+// gets QUEUED until the wait is over. BLOCKED then makes it repeat the request.
+
+const (
+	// repeatRate, in bytes per second, keeps the repeats that one event causes from overflowing their senders' connections.
+	repeatRate = 128 << 20
+	// waiterRepeatRate, in bytes per second, bounds the repeats by which a dropped waiter shows that it still waits for a lock.
+	waiterRepeatRate = 8 << 10
+	maxRepeatDelay   = maxProgressCheckCount * rpc.MaxQueueTime
+)
+
+// repeatQueue holds dropped requests that are in no other list of waiters.
+type repeatQueue struct {
+	deferred []request     // They wait for their deadline.
+	due      []request     // They wait for repeatRate. Ordered by deadline.
+	nextAt   time.Duration // The time of the next repeat.
+}
+
+func (r *request) isDropped() bool { return r.droppedSize > 0 }
+
+// getRepeatDelay returns the time for which a dropped request may wait before it is repeated.
+func (r *request) getRepeatDelay() time.Duration {
+	return min(time.Duration(r.droppedSize)*time.Second/waiterRepeatRate, maxRepeatDelay)
+}
+
+// dropBody leaves r only its ID, and ends its admission.
+func (r *request) dropBody(class waiterClass) {
+	if a, isAdmitted := r.Responder.(*admission); isAdmitted {
+		a.release()
+		r.Responder = a.call.Responder
+	}
+	r.droppedSize, r.nextReportAt = r.Request.SizeVT(), r.deadline
+	r.Request, r.scanRemainder = &wire.Request{Id: r.Request.Id}, nil
+	if class == largeLockWaiters {
+		r.deadline += r.getRepeatDelay()
+	}
+}
+
+// reserveActiveWaiter is reserveWaiter for a wait that needs the body of r. It returns false if r is refused or repeated later.
+// Otherwise r is charged until endActiveWait.
+func (l *leader) reserveActiveWaiter(r *request) bool {
+	if !l.reserveWaiter(r, otherLargeWaiters) {
+		return false
+	}
+	if r.isDropped() {
+		l.insertWaiter(&l.repeats.deferred, len(l.repeats.deferred), *r)
+		return false
+	}
+	l.activeWaiters[r] = struct{}{}
+	return true
+}
+
+func (l *leader) endActiveWait(r *request) { delete(l.activeWaiters, r) }
+
+// queueRepeat ends the wait of the dropped request r. A small request passes larger ones, but each for a limited time.
+func (l *leader) queueRepeat(r request) {
+	r.deadline = l.config.Loop.Now() + r.getRepeatDelay()
+	index, _ := slices.BinarySearchFunc(l.repeats.due, r.deadline+1, func(other request, deadline time.Duration) int {
+		return cmp.Compare(other.deadline, deadline)
+	})
+	l.insertWaiter(&l.repeats.due, index, r)
+	l.requestRepeats()
+}
+
+// requestRepeats answers BLOCKED to as many due requests as repeatRate allows.
+func (l *leader) requestRepeats() {
+	q, now := &l.repeats, l.config.Loop.Now()
+	for len(q.due) > 0 && q.nextAt <= now {
+		next := q.due[0]
+		q.due[0], q.due = request{}, q.due[1:]
+		l.waiterCount--
+		q.nextAt = max(q.nextAt, now-sweepInterval) + time.Duration(next.droppedSize)*time.Second/repeatRate
+		next.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "shard %d had no memory for a waiting request of %d bytes", l.config.Group, next.droppedSize))
+	}
+}
+
+// sweepRepeats also keeps the senders of all dropped requests from timing out or sending them again.
+func (l *leader) sweepRepeats() {
+	l.expireWaiters(&l.repeats.deferred)
+	l.requestRepeats()
+	now := l.config.Loop.Now()
+	for waiters := range l.iterateWaiterLists {
+		for index := range waiters {
+			if r := &waiters[index]; r.isDropped() && r.nextReportAt <= now {
+				r.nextReportAt = now + rpc.MaxWait
+				r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d has no memory for a waiting request of %d bytes", l.config.Group, r.droppedSize))
+			}
+		}
+	}
+}
