@@ -83,9 +83,7 @@ func (r *Reservation) Grow(ctx context.Context, size int64) error {
 	if w == nil {
 		return nil
 	}
-	if r.stalledAt.Swap(nil) != nil {
-		defer r.recordProgress() // The peer does not cause this wait.
-	}
+	defer r.SuspendWatch()()
 	for {
 		b.abortStalledTransfers()
 		select {
@@ -97,6 +95,14 @@ func (r *Reservation) Grow(ctx context.Context, size int64) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// SuspendWatch keeps the transfer from counting as stalled until resume, during a wait that its peer does not cause.
+func (r *Reservation) SuspendWatch() (resume func()) {
+	if r.stalledAt.Swap(nil) == nil {
+		return func() {}
+	}
+	return r.recordProgress
 }
 
 // Release returns all memory of the reservation, also after a failed Grow.

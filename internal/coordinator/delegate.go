@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// maxDelegateMemory bounds the calls in progress, in bytes. Each counts as its size plus requestOverhead,
-	// which a commit adds again for each participant.
+	// maxDelegateMemory bounds the calls in progress, in bytes, under any memory limit. Each counts as its size plus
+	// requestOverhead, which a commit adds again for each participant.
 	maxDelegateMemory = 64 << 20
 	requestOverhead   = 1 << 10
+	// directDivisor is the ratio of that memory to the part that admits the calls which a client can also send directly.
+	directDivisor = 4
 	// progressInterval separates the checks of the calls in progress. Two of them are below the time
 	// after which a router repeats a request.
 	progressInterval = rpc.MaxWait / 2
@@ -28,11 +30,11 @@ const (
 // Delegate runs on a node. It forwards the requests and runs the commits of lightly loaded clients, so
 // that they share frames and requests to the oracle. It is confined to the loop of its Config.
 type Delegate struct {
-	coordinator         *Coordinator
-	calls               list[delegatedCall]
-	latestTimestampCall *timestampCall // Nil once it has ended.
-	memorySize          int
-	isCheckScheduled    bool
+	coordinator             *Coordinator
+	calls                   list[delegatedCall]
+	latestTimestampCall     *timestampCall // Nil once it has ended.
+	memorySize, memoryLimit int
+	isCheckScheduled        bool
 }
 
 // delegatedCall is a wire.ForwardRequest whose client awaits a response.
@@ -59,8 +61,17 @@ type delegatedCommit struct {
 	txn    Txn
 }
 
-// NewDelegate returns a delegate. config.LoadShare must be nil.
-func NewDelegate(config Config) *Delegate { return &Delegate{coordinator: New(config)} }
+// NewDelegate returns a delegate whose calls have at most memoryLimit bytes. config.LoadShare must be nil.
+func NewDelegate(config Config, memoryLimit int64) *Delegate {
+	return &Delegate{coordinator: New(config), memoryLimit: int(min(memoryLimit, maxDelegateMemory))}
+}
+
+func (d *Delegate) hasMemoryFor(request *wire.Request, size int) bool {
+	if request.GetDelegateCommit() != nil {
+		return d.memorySize+size <= d.memoryLimit
+	}
+	return d.memorySize+size <= d.memoryLimit/directDivisor
+}
 
 // isForwardable reports whether a Delegate serves request. It acts with the rights of a node, so this
 // must hold only for requests that any client may send.
@@ -98,7 +109,7 @@ func (d *Delegate) HandleCall(call rpc.Call) {
 		call.Fail(failure)
 	case call.Request.Id == 0:
 		router.Send(request)
-	case d.memorySize+size > maxDelegateMemory:
+	case !d.hasMemoryFor(request, size):
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the node is forwarding %d MiB of requests", d.memorySize>>20))
 	case request.GetDelegateCommit() != nil:
 		d.startCommit(request, d.trackCall(call, request, size))

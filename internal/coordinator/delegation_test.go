@@ -71,7 +71,7 @@ func (d *delegation) Respond(response *wire.Response) { d.responses = append(d.r
 // startDelegation returns once the client has sent a commit that read key3 and writes key1 and key2.
 func startDelegation(t *testing.T) *delegation {
 	d := &delegation{client: newHarness(t), node: newHarness(t)}
-	d.delegate = NewDelegate(Config{Loop: d.node.loop, Router: d.node, ShardCount: testShardCount})
+	d.delegate = NewDelegate(Config{Loop: d.node.loop, Router: d.node, ShardCount: testShardCount}, maxDelegateMemory)
 	d.txn = d.client.put(d.client.begin(Options{}), key1, key2)
 	d.client.read(d.txn, key3, &wire.Value{})
 	d.client.forwardToShard4()
@@ -215,7 +215,7 @@ func (o *slowOracle) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done fu
 
 func TestOnlyAClientsOwnEarlyReadWaitsForItsTimestamp(t *testing.T) {
 	node, client, otherClient := &slowOracle{harness: newHarness(t)}, new(delegation), new(delegation)
-	delegate := NewDelegate(Config{Loop: node.loop, Router: node, ShardCount: testShardCount})
+	delegate := NewDelegate(Config{Loop: node.loop, Router: node, ShardCount: testShardCount}, maxDelegateMemory)
 	forward := func(sender *delegation, request *wire.Request) {
 		body := &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: encodeMessage(t, request)}}
 		delegate.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: body}, Responder: sender})

@@ -33,8 +33,9 @@ type forwardedCall struct {
 	request, envelope *wire.Request
 	done              func(*wire.Response)
 	node              listNode[forwardedCall]
-	deadline          time.Duration // After it, the call moves to no other delegateShard.
-	needsResend       bool          // The envelope was cancelled because delegateShard has changed.
+	deadline          time.Duration // After it, the call moves to no other delegateShard. 0 after Cancel.
+	timeout           time.Duration
+	needsResend       bool // The envelope was cancelled because delegateShard has changed.
 }
 
 func (f *forwardingRouter) shouldForward(request *wire.Request) bool {
@@ -86,7 +87,7 @@ func (f *forwardingRouter) Cancel(request *wire.Request) {
 }
 
 func (f *forwardingRouter) forwardCall(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
-	call := &forwardedCall{request: request, envelope: f.newEnvelope(request, timeout), done: done, deadline: f.loop.Now() + timeout}
+	call := &forwardedCall{request: request, envelope: f.newEnvelope(request, timeout), done: done, timeout: timeout, deadline: f.loop.Now() + timeout}
 	if f.callsByRequest == nil {
 		f.callsByRequest = map[*wire.Request]*forwardedCall{}
 	}
@@ -105,7 +106,13 @@ func (f *forwardingRouter) sendEnvelope(call *forwardedCall) {
 		}
 		f.calls.remove(&call.node)
 		delete(f.callsByRequest, call.request)
-		call.done(unwrapResponse(response))
+		// A delegate without memory has not passed the request on. Its refusal is not that of the request's shard.
+		isRefused := response.Error.GetCode() == wire.ErrorCode_OVERLOADED && call.request.GetDelegateCommit() == nil
+		if isRefused && call.deadline != 0 {
+			f.Router.Call(call.request, call.timeout, call.done)
+		} else {
+			call.done(unwrapResponse(response))
+		}
 	})
 }
 

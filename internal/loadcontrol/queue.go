@@ -84,6 +84,7 @@ type queuedRequest struct {
 type Queue struct {
 	loop   eventloop.Loop
 	server Server
+	budget *QueueBudget
 
 	flows      []*flow // In the order of their next turns.
 	flowsByKey map[flowKey]*flow
@@ -96,8 +97,8 @@ type Queue struct {
 }
 
 // NewQueue returns an empty queue.
-func NewQueue(loop eventloop.Loop, server Server) *Queue {
-	return &Queue{loop: loop, server: server, flowsByKey: map[flowKey]*flow{}}
+func NewQueue(loop eventloop.Loop, server Server, budget *QueueBudget) *Queue {
+	return &Queue{loop: loop, server: server, budget: budget, flowsByKey: map[flowKey]*flow{}}
 }
 
 // Add serves, queues or refuses requests, which belong to one group. It does not retain the slice.
@@ -133,10 +134,16 @@ func (q *Queue) enqueue(key flowKey, request *wire.Request) {
 	if f == nil {
 		f = &flow{flowKey: key}
 	}
-	if q.size >= 2*maxQueueSize || q.size >= maxQueueSize && f.size+size > maxQueueSize/len(q.flows) {
-		q.refuse(rpc.Call{Request: request, Responder: key.responder})
+	call, isDroppable := rpc.Call{Request: request, Responder: key.responder}, size >= minDroppedSize && IsNewWork(request)
+	switch {
+	case q.size >= 2*maxQueueSize, q.size >= maxQueueSize && f.size+size > maxQueueSize/len(q.flows), !isDroppable && !q.budget.admitsSmall(q.size):
+		q.refuse(call)
+		return
+	case isDroppable && !q.budget.admitsLarge():
+		q.dropRequest(call, size)
 		return
 	}
+	q.budget.usage.Add(int64(size))
 	if len(f.requests) == 0 {
 		q.flows, q.flowsByKey[key] = append(q.flows, f), f
 	}
@@ -197,9 +204,12 @@ func (q *Queue) serveNextFlow() bool {
 		q.run = append(q.run, queued.request)
 	}
 	count := q.serveRun(delayReporter{f.responder, q.loop.Now() - turn[0].arrivedAt})
+	servedSize := 0
 	for _, served := range turn[:count] {
-		f.size, q.size = f.size-served.size, q.size-served.size
+		servedSize += served.size
 	}
+	f.size, q.size = f.size-servedSize, q.size-servedSize
+	q.budget.usage.Add(-int64(servedSize))
 	clear(turn[:count])
 	if f.requests = f.requests[count:]; len(f.requests) > 0 {
 		q.flows = append(q.flows, f)

@@ -25,7 +25,7 @@ type fakeServer struct {
 
 func newFakeServer(budget int) *fakeServer {
 	s := &fakeServer{Scheduler: eventloop.NewScheduler(1), budget: budget}
-	s.queue = NewQueue(s, s)
+	s.queue = NewQueue(s, s, NewQueueBudget(4*maxQueueSize, 1))
 	return s
 }
 

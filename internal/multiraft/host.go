@@ -26,9 +26,13 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 )
+
+// minQueueBudget is the memory, in bytes, for the queued requests of a node with the minimum memory limit.
+const minQueueBudget = 16 << 20
 
 // Host holds the replicas of one node. Its methods may be called from any goroutine, and their
 // done callbacks run on one of its loops.
@@ -39,6 +43,7 @@ type Host struct {
 	loopIndexes   []int // Indexed by group. Immutable: a replica stays on its loop until a restart.
 	releaser      *logReleaser
 	health        *health.Monitor
+	queueBudget   *loadcontrol.QueueBudget
 	replicaCount  atomic.Int64
 	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
@@ -63,6 +68,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	}
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
 	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
+	h.queueBudget = loadcontrol.NewQueueBudget(max(config.MemoryLimit/4, minQueueBudget), len(config.Loops))
 	h.lastSpace.Store(uint32(lastSpace))
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)
@@ -100,6 +106,16 @@ func (h *Host) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 			w.loop.Dispatch(func() { w.handleFrame(frame, responder) })
 		}
 	}
+}
+
+// RunAfterFrame calls done once the loops have run what an earlier HandleFrame has passed to them for frame.
+func (h *Host) RunAfterFrame(frame *wire.Frame, done func()) {
+	workers := slices.DeleteFunc(slices.Clone(h.workers), func(w *worker) bool { return !w.hasWorkIn(frame) })
+	if len(workers) == 0 {
+		done()
+		return
+	}
+	runOnEach(workers, func(_ *worker, finish func()) { finish() }, done)
 }
 
 // HandleDisconnect reports that the connection to address broke. The followers of a leader at
@@ -147,13 +163,17 @@ func (h *Host) TransferLeaderships(done func()) {
 
 // runOnWorkers runs task on each loop, and done after each task has called finish.
 func (h *Host) runOnWorkers(task func(w *worker, finish func()), done func()) {
+	runOnEach(h.workers, task, done)
+}
+
+func runOnEach(workers []*worker, task func(w *worker, finish func()), done func()) {
 	var finishedCount atomic.Int32
 	finish := func() {
-		if int(finishedCount.Add(1)) == len(h.workers) {
+		if int(finishedCount.Add(1)) == len(workers) {
 			done()
 		}
 	}
-	for _, w := range h.workers {
+	for _, w := range workers {
 		w.loop.Post(func() { task(w, finish) })
 	}
 }

@@ -43,7 +43,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
 		tombstones:      loadTombstones(host.config.Engine),
 	}
-	w.queue = loadcontrol.NewQueue(loop, w)
+	w.queue = loadcontrol.NewQueue(loop, w, host.queueBudget)
 	return w
 }
 

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard"
 )
 
 // delegateWorker serves the lightly loaded clients of all shards that the node leads. One per node,
@@ -45,7 +48,7 @@ func (s *hostedShard) HandleCall(call rpc.Call) {
 			clusterMap := s.node.ClusterMap()
 			w.delegate = coordinator.NewDelegate(coordinator.Config{
 				Loop: w.loop, Router: w.router, ShardCount: len(clusterMap.Groups) - 1, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId),
-			})
+			}, cmp.Or(s.node.config.ShardMemoryLimit, shard.DefaultMemoryLimit))
 		}
 		w.delegate.HandleCall(call)
 	})

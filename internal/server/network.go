@@ -100,7 +100,7 @@ func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringCon
 		node: started,
 		transport: transport.NewServer(transport.ServerConfig{
 			Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger, BufferLimit: n.bufferLimit, Pool: n.pool,
-			CheckDialedAddress: started.CheckDialedAddress,
+			CheckDialedAddress: started.CheckDialedAddress, RunAfterFrame: started.RunAfterFrame,
 		}),
 		mux: http.NewServeMux(),
 	}

@@ -47,11 +47,13 @@ type connection struct {
 	isIdentified atomic.Bool
 	lookupEnded  chan struct{} // A Pool closes it once it has resolved the peer's name.
 
-	peerID        string // The peer's cluster ID at the time of the handshake.
-	activity      activity
-	pacer         pacer
-	receiveBudget *bufferbudget.Budget // Nil on a Pool that receives only what it has asked for.
-	reassembly    reassembly           // It belongs to the reader.
+	peerID           string // The peer's cluster ID at the time of the handshake.
+	activity         activity
+	pacer            pacer
+	receiveBudget    *bufferbudget.Budget      // Nil on a Pool that receives only what it has asked for.
+	reassembly       reassembly                // It belongs to the reader.
+	handlerBudget    *bufferbudget.Budget      // Nil unless a client has connected to a Server with RunAfterFrame.
+	frameReservation *bufferbudget.Reservation // The latest frame's part of handlerBudget, or nil. It belongs to the reader.
 
 	// The remaining fields belong to the holder of the write token, which is run at the start.
 	socket       net.Conn
@@ -133,6 +135,7 @@ func (c *connection) run(socket net.Conn, reader *bufio.Reader, handleFrame func
 
 func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) error) error {
 	defer c.reassembly.reset()
+	defer c.releaseUnhandledFrame()
 	for c.ctx.Err() == nil {
 		frame, err := c.readFrame(reader)
 		if errors.Is(err, io.EOF) {
@@ -144,6 +147,7 @@ func (c *connection) readFrames(reader io.Reader, handleFrame func(*wire.Frame) 
 		c.flusher.BeginBatch()
 		err = handleFrame(frame)
 		c.flusher.EndBatch()
+		c.releaseUnhandledFrame()
 		if err != nil {
 			return err
 		}

@@ -113,8 +113,6 @@ func (c *connection) readPart(reader io.Reader, size, bodySize int) ([]byte, err
 		r.bodies[class] = body
 		return nil, nil
 	}
-	if r.bodies[class] = nil; r.listIncomplete() == [sizeClassCount]bool{} {
-		r.reset()
-	}
+	r.bodies[class] = nil
 	return body, nil
 }

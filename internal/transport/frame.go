@@ -123,6 +123,12 @@ func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	c.pacer.recordRead(getTimes(header[:]), time.Since(clockOrigin))
 	length := binary.BigEndian.Uint32(header[:])
 	buffer, err := c.readBody(reader, length)
+	if err == nil {
+		err = c.waitForHandler(len(buffer))
+	}
+	if c.reassembly.listIncomplete() == [sizeClassCount]bool{} {
+		c.reassembly.reset()
+	}
 	if err != nil {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF

@@ -25,6 +25,9 @@ const refusalLogInterval = time.Second
 type ServerConfig struct {
 	// Handler is called from one goroutine per connection, which reads nothing while it runs.
 	Handler rpc.Handler
+	// RunAfterFrame, unless it is nil, calls done once the work that Handler has started for frame no longer waits for
+	// another goroutine. The frames of clients for which it has not are bounded by a part of BufferLimit.
+	RunAfterFrame func(frame *wire.Frame, done func())
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
 	// CheckDialedAddress, unless it is nil, returns an error if a peer that has dialed address expects another
@@ -48,6 +51,7 @@ type Server struct {
 	goroutines sync.WaitGroup
 
 	receiveBudget *bufferbudget.Budget
+	handlerBudget *bufferbudget.Budget
 	sendShare     atomic.Int64 // The unsent bytes at which a connection is full.
 	// clientUnsentSize is the sum of the unsent bytes of the connections from clients.
 	clientUnsentSize atomic.Int64
@@ -67,6 +71,7 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{
 		config: config, ctx: ctx, abortAll: abortAll, connections: map[*acceptedConnection]struct{}{},
 		receiveBudget: bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
+		handlerBudget: bufferbudget.NewOrdered(config.BufferLimit / handlerBudgetDivisor),
 	}
 	if config.Pool != nil {
 		config.Pool.server.Store(s)
@@ -144,6 +149,9 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 	s.connections[accepted] = struct{}{}
 	if accepted.isClient {
 		accepted.queue.totalUnsentSize = &s.clientUnsentSize
+		if s.config.RunAfterFrame != nil {
+			accepted.handlerBudget = s.handlerBudget
+		}
 	}
 	s.goroutines.Go(func() {
 		cause := accepted.run(socket, accepted.newReader(socket), guardClusterID(s.config.ClusterID, accepted.peerID, accepted.guardDialedAddress()))
@@ -209,6 +217,7 @@ func (c *acceptedConnection) serveFrame(frame *wire.Frame) error {
 	}
 	if len(frame.Requests)+len(frame.RaftMessages) > 0 && c.server.ctx.Err() == nil {
 		c.server.config.Handler.HandleFrame(frame, c)
+		c.releaseAfterHandling(frame)
 	}
 	return nil
 }

@@ -1,0 +1,20 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// RunAfterFrame calls done, on any goroutine, once the loops have handled frame, which HandleFrame has received.
+func (n *Node) RunAfterFrame(frame *wire.Frame, done func()) {
+	host := n.host.Load()
+	switch {
+	case host == nil:
+		done()
+	case slices.ContainsFunc(frame.Requests, func(request *wire.Request) bool { return request.GetForward() != nil }):
+		host.RunAfterFrame(frame, func() { n.delegateWorker.loop.Post(done) })
+	default:
+		host.RunAfterFrame(frame, done)
+	}
+}
