@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -30,8 +31,7 @@ func (q *Queue) getClaimOverhead(job Job) int {
 	return 6 * (len(q.config.Prefix) + len(job.Tenant) + jobHeaderSize + maxEntrySuffixSize)
 }
 
-// readBatch returns the jobs of the first valid entries that fit one batch. The size of a record is
-// unknown before its read, so each read takes as many records as fit at the mean size of the last.
+// readBatch returns the jobs of the first valid entries that fit one batch. Each read takes as many records as fit.
 func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries []storedEntry, now time.Time) ([]indexedJob, error) {
 	if len(entries) <= 1 {
 		return q.readIndexedJobs(ctx, txn, entries, now)
@@ -39,11 +39,7 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 	var batch []indexedJob
 	payloadSize, overheadSize := 0, 0
 	for len(entries) > 0 {
-		meanSize := primakv.MaxValueSize
-		if stored, exists := q.meanPayloadSizes.Load(tenant); exists {
-			meanSize = stored.(int)
-		}
-		count := min(len(entries), 1+(maxBatchPayloadSize-payloadSize)/meanSize)
+		count := q.countFittingEntries(tenant, entries, maxBatchPayloadSize-payloadSize)
 		jobs, err := q.readIndexedJobs(ctx, txn, entries[:count], now)
 		if err != nil {
 			return nil, err
@@ -61,12 +57,29 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 	return batch, nil
 }
 
-func (q *Queue) recordPayloadSizes(tenant string, jobs []indexedJob) {
-	size := 0
-	for _, indexed := range jobs {
-		size += len(indexed.job.Payload)
+// countFittingEntries counts entries through the first whose payload exceeds the rest of freeSize. An entry
+// without a size has a small payload, unless an earlier version wrote it, so it counts with the last mean of such entries.
+func (q *Queue) countFittingEntries(tenant string, entries []storedEntry, freeSize int) int {
+	meanSize := primakv.MaxValueSize
+	if stored, exists := q.meanPayloadSizes.Load(tenant); exists {
+		meanSize = stored.(int)
 	}
-	if len(jobs) > 0 {
-		q.meanPayloadSizes.Store(tenant, max(1, size/len(jobs)))
+	for index, entry := range entries {
+		if freeSize -= cmp.Or(entry.payloadSize, meanSize); freeSize < 0 {
+			return index + 1
+		}
+	}
+	return len(entries)
+}
+
+func (q *Queue) recordPayloadSizes(tenant string, jobs []indexedJob) {
+	size, count := 0, 0
+	for _, indexed := range jobs {
+		if indexed.entry.payloadSize == 0 {
+			size, count = size+len(indexed.job.Payload), count+1
+		}
+	}
+	if count > 0 {
+		q.meanPayloadSizes.Store(tenant, size/count)
 	}
 }

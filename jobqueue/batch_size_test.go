@@ -1,7 +1,6 @@
 package jobqueue_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/jobqueue"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestBatchSize(t *testing.T) {
@@ -68,11 +66,14 @@ func testBatchAfterPayloadsHaveGrown(f fixture) {
 	for range 20 {
 		f.enqueue(jobqueue.Job{Payload: make([]byte, payloadSize)})
 	}
-	var violation error
-	if claimed, counting := f.claimCounted(jobqueue.MaxBatchSize); counting.byteCount > (len(claimed)+2)*payloadSize {
-		violation = fmt.Errorf("a claim of %d jobs has read %d bytes", len(claimed), counting.byteCount)
-	}
-	knownbug.ExpectRace(f, violation) // A rerun of the claim knows the new size.
+	txn, err := f.client.Begin(f.Context()) // A rerun of the claim would know the new size.
+	require.NoError(f, err)
+	f.readCounts()
+	counting := &countingTxn{Txn: txn}
+	claimed, err := f.queue.ClaimBatch(f.Context(), counting, tenant, 0, epoch, jobqueue.MaxBatchSize)
+	require.NoError(f, err)
+	require.LessOrEqual(f, counting.byteCount, (len(claimed)+2)*payloadSize, "a claim of %d jobs", len(claimed))
+	require.NoError(f, txn.Rollback(f.Context()))
 }
 
 func testBatchOfSmallJobsReadsOnce(f fixture) {

@@ -48,7 +48,7 @@ func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 		return err
 	}
 	stored := storedEntry{Entry: entry, key: q.appendEntryKey(nil, entry)}
-	if err := txn.DeleteIf(stored.key, appendEntryValue(buffers.expected, entry)); err != nil {
+	if err := txn.DeleteIf(stored.key, appendEntryValue(buffers.expected, entry, 0)); err != nil {
 		return err
 	}
 	return q.deleteJob(ctx, txn, stored)
@@ -64,7 +64,7 @@ func (q *Queue) endAttemptIf(ctx context.Context, txn Txn, claimed ClaimedJob, e
 	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, ended.ID[:]), appendJob(buffers.value, ended), appendJob(buffers.expected, claimed.Job)); err != nil {
 		return err
 	}
-	if err := q.moveEntry(ctx, txn, q.locateLease(claimed.Lease), ended.Entry()); err != nil {
+	if err := q.moveEntry(ctx, txn, q.locateLease(claimed.Lease), ended.Entry(), len(ended.Payload)); err != nil {
 		return err
 	}
 	return checkWrites(ctx, txn, txn.DeleteIf(q.appendRecordKey(buffers.key, kindLease, ended.ID[:]), appendLease(buffers.expected, claimed.Lease)))

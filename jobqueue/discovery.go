@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -19,42 +18,12 @@ const (
 	discoveryTimeout     = time.Minute
 )
 
-type partitionDiscovery struct {
-	mutex     sync.Mutex
-	isStarted bool            // False again after a failure.
-	firstWait context.Context // Ends with the first attempt, or after discoveryWaitTimeout.
-}
-
 // discoverPartitions starts the scan unless it runs or has succeeded. The scan has transactions of its
 // own, since a read of counters would make txn conflict. Only the Go client can run them.
 func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
 	if target := getClientTxn(txn); target != nil {
-		select {
-		case <-q.startDiscovery((*primakv.Client)(target.GetClient())).Done():
-		case <-ctx.Done():
-		}
+		q.discovery.startAndWait(ctx, discoveryWaitTimeout, func() error { return q.storeMissingCounts((*primakv.Client)(target.GetClient())) })
 	}
-}
-
-func (q *Queue) startDiscovery(cluster *primakv.Client) (firstWait context.Context) {
-	d := &q.discovery
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isStarted {
-		return d.firstWait
-	}
-	wait, endWait := context.WithTimeout(context.Background(), discoveryWaitTimeout)
-	if d.isStarted = true; d.firstWait == nil {
-		d.firstWait = wait
-	}
-	go func() {
-		defer endWait()
-		err := q.storeMissingCounts(cluster)
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.isStarted = err == nil
-	}()
-	return d.firstWait
 }
 
 func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {

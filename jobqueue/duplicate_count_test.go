@@ -1,27 +1,68 @@
 package jobqueue_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/jobqueue"
 	"github.com/primakv/primakv/primakvtest"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // The first version accepted a second Enqueue of an ID. With an equal ReadyAt, it rewrote the record and the
 // entry, and added to the counter again.
+func (f fixture) countDuplicate(partition string) {
+	require.NoError(f, f.update(func(txn *primakv.Txn) error { return txn.Add([]byte(f.prefix+"{c"+partition+":"+tenant+"}r"), 1) }))
+}
+
+func (f fixture) getCorrectedCounts() (counts jobqueue.Counts, err error) {
+	err = f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
+		counts, err = f.queue.GetCounts(f.Context(), txn, tenant)
+		return err
+	})
+	return counts, err
+}
+
 func TestDuplicateOfTheFirstVersionIsCountedOnce(t *testing.T) {
 	f := fixture{T: t, client: primakvtest.StartCluster(t)}.openQueue(jobqueue.Config{})
 	f.enqueue(jobqueue.Job{})
-	require.NoError(t, f.update(func(txn *primakv.Txn) error { return txn.Add([]byte("{c0:"+tenant+"}r"), 1) }))
+	f.countDuplicate("0")
 	f.requireClaim(epoch)
-	var violation error
-	if counts := f.readCounts(); counts != (jobqueue.Counts{jobqueue.Running: 1}) {
-		violation = fmt.Errorf("the counts are %v, expected one running job", counts)
+	for range 2 {
+		counts, err := f.getCorrectedCounts()
+		require.NoError(t, err)
+		require.Equal(t, jobqueue.Counts{jobqueue.Running: 1}, counts)
+		require.Equal(t, counts, f.readCounts())
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestConcurrentUsersCorrectADuplicateOnce(t *testing.T) {
+	f := fixture{T: t, client: primakvtest.StartCluster(t)}.openQueue(jobqueue.Config{})
+	expected := jobqueue.Counts{jobqueue.Ready: int64(len(f.enqueueAsFirstVersion()))}
+	f.countDuplicate("11")
+	earlier, err := f.client.Begin(t.Context())
+	require.NoError(t, err)
+
+	var group errgroup.Group
+	var results [8]jobqueue.Counts
+	for index := range results {
+		user := f.openQueue(jobqueue.Config{})
+		group.Go(func() (err error) {
+			results[index], err = user.getCorrectedCounts()
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	for _, counts := range results {
+		require.Equal(t, expected, counts)
+	}
+	require.Equal(t, expected, f.readCounts())
+	require.Equal(t, uint8(1), f.readKey("{c11:" + tenant + "}r")[0])
+
+	counts, err := f.queue.GetCounts(t.Context(), earlier, tenant)
+	require.NoError(t, err)
+	require.Equal(t, expected, counts, "in a snapshot that precedes the correction")
+	require.NoError(t, earlier.Rollback(t.Context()))
 }

@@ -20,6 +20,7 @@ import (
 //	{f PARTITION} TIME ID                     Finished index
 //	{d PARTITION} TIME ID                     Dead (dead-letter) index
 //	{c PARTITION : TENANT} STATE              counter
+//	{c0: TENANT} e                            excess that the recount has removed
 //	{p} TENANT                                highest partition count so far
 //
 // A hash tag keeps each index partition on one shard, so a head scan is one request.
@@ -27,6 +28,7 @@ const (
 	kindJob           = 'j'
 	kindLease         = 'l'
 	kindCounter       = 'c'
+	excessSuffix      = 'e'
 	partitionCountTag = "{p}"
 
 	jobVersion   = 1
@@ -34,6 +36,12 @@ const (
 	// entryHeader precedes the tenant in the value of an index entry of version 2. A value of version 1
 	// is the tenant alone, which contains no brace.
 	entryHeader = "{\x02"
+	// sizedEntryHeader starts version 3, in which the payload's size precedes the tenant. Only a Ready
+	// entry whose payload exceeds maxUnsizedPayloadSize has that version.
+	sizedEntryHeader     = "{\x03"
+	payloadSizeFieldSize = 4
+	// maxUnsizedPayloadSize lets MaxBatchSize payloads fit maxBatchPayloadSize.
+	maxUnsizedPayloadSize = 4 << 10
 
 	integerSize        = 8 // Of a time, a sequence number, a token or a counter.
 	minEntrySuffixSize = integerSize + len(ID{})
@@ -76,12 +84,30 @@ func (q *Queue) appendEntryKey(buffer []byte, entry Entry) []byte {
 	return append(key, entry.JobID[:]...)
 }
 
-func appendEntryValue(buffer []byte, entry Entry) []byte {
+func appendEntryValue(buffer []byte, entry Entry, payloadSize int) []byte {
+	if entry.State == Ready && payloadSize > maxUnsizedPayloadSize {
+		return append(binary.BigEndian.AppendUint32(append(buffer, sizedEntryHeader...), uint32(payloadSize)), entry.Tenant...)
+	}
 	return append(append(buffer, entryHeader...), entry.Tenant...)
 }
 
 func (q *Queue) appendCounterKey(buffer []byte, state State, tenant string, partition int) []byte {
 	return append(q.appendTag(buffer, kindCounter, tenant, partition), indexKinds[state])
+}
+
+func (q *Queue) encodeExcessKey(tenant string) []byte {
+	return append(q.appendTag(nil, kindCounter, tenant, 0), excessSuffix)
+}
+
+// decodeCounter returns 0 for an absent value.
+func decodeCounter(key, value []byte) (int64, error) {
+	if value == nil {
+		return 0, nil
+	}
+	if len(value) != integerSize {
+		return 0, fmt.Errorf("counter %q has %d bytes, expected %d: %w", key, len(value), integerSize, ErrCorrupt)
+	}
+	return int64(binary.LittleEndian.Uint64(value)), nil
 }
 
 func (q *Queue) encodePartitionCountKey(tenant string) []byte {
@@ -93,7 +119,8 @@ type storedEntry struct {
 	Entry
 	key []byte
 	// isVersion1 means that a duplicate Enqueue may have replaced the job record since.
-	isVersion1 bool
+	isVersion1  bool
+	payloadSize int // 0 if the entry does not hold it.
 }
 
 // decodeEntry returns false for a key that is not an index entry, such as one of a queue with a
@@ -104,8 +131,12 @@ func decodeEntry(state State, pair primakv.KeyValue, prefixSize int) (storedEntr
 		return storedEntry{}, false
 	}
 	tenant, hasHeader := bytes.CutPrefix(pair.Value, []byte(entryHeader))
+	payloadSize := 0
+	if body, isSized := bytes.CutPrefix(pair.Value, []byte(sizedEntryHeader)); isSized && len(body) >= payloadSizeFieldSize {
+		tenant, hasHeader, payloadSize = body[payloadSizeFieldSize:], true, int(min(binary.BigEndian.Uint32(body), primakv.MaxValueSize))
+	}
 	entry := Entry{state, decodeTime(suffix), ID(suffix[len(suffix)-len(ID{}):]), string(tenant)}
-	return storedEntry{entry, pair.Key, !hasHeader}, true
+	return storedEntry{entry, pair.Key, !hasHeader, payloadSize}, true
 }
 
 // encodeTime maps the zero time to 0, and clamps any other to the range 1 to math.MaxInt64.

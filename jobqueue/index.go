@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -126,7 +125,7 @@ func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, de
 	if defect == unreadableRecord {
 		to = Entry{Dead, now, from.JobID, from.Tenant}
 	}
-	if err := q.moveEntry(ctx, txn, from, to); err != nil || indexed.lease == (Lease{}) {
+	if err := q.moveEntry(ctx, txn, from, to, 0); err != nil || indexed.lease == (Lease{}) {
 		return err
 	}
 	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindLease, from.JobID[:])))
@@ -137,8 +136,8 @@ func (q *Queue) locateLease(lease Lease) storedEntry {
 }
 
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
-// new job, and to is zero for a deleted one.
-func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry) error {
+// new job, and to is zero for a deleted one. payloadSize matters only if to is Ready.
+func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry, payloadSize int) error {
 	err := q.recordPartitionCount(ctx, txn, max(from.Tenant, to.Tenant)) // They are equal, or one is empty.
 	buffers := acquireBuffers()
 	defer buffers.release()
@@ -147,7 +146,7 @@ func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Ent
 		err, changes = txn.Delete(from.key), append(changes, counterChange{from.Entry, -1})
 	}
 	if to.State != 0 && err == nil {
-		err, changes = txn.Put(q.appendEntryKey(buffers.key, to), appendEntryValue(buffers.value, to)), append(changes, counterChange{to, 1})
+		err, changes = txn.Put(q.appendEntryKey(buffers.key, to), appendEntryValue(buffers.value, to, payloadSize)), append(changes, counterChange{to, 1})
 	}
 	if err == nil {
 		err = q.addToCounters(ctx, txn, changes, buffers.key)
@@ -191,10 +190,8 @@ func readCounters(ctx context.Context, txn Txn, keys [][]byte) ([]int64, error) 
 	}
 	counts := make([]int64, len(keys))
 	for index, value := range values {
-		if len(value) == 8 {
-			counts[index] = int64(binary.LittleEndian.Uint64(value))
-		} else if value != nil {
-			return nil, fmt.Errorf("counter %q has %d bytes, expected 8: %w", keys[index], len(value), ErrCorrupt)
+		if counts[index], err = decodeCounter(keys[index], value); err != nil {
+			return nil, err
 		}
 	}
 	return counts, nil

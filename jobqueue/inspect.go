@@ -20,20 +20,36 @@ func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error
 	return decodeJob(id, value)
 }
 
-// GetCounts reads the counters of tenant.
+// GetCounts returns the number of jobs of tenant in each state. The first call for a tenant with ready jobs
+// also recounts those, in transactions of its own, and waits up to 5 s for that. See docs/jobqueue.md.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
+	counts, err := q.GetStoredCounts(ctx, txn, tenant)
+	if err != nil || counts[Ready] <= 0 {
+		return counts, err
+	}
+	excess, err := q.findReadyExcess(ctx, txn, tenant)
+	if err != nil || excess == 0 {
+		return counts, err
+	}
+	counts, err = q.GetStoredCounts(ctx, txn, tenant) // The recount may have found further partitions.
+	counts[Ready] -= excess
+	return counts, err
+}
+
+// GetStoredCounts is GetCounts without the recount, for a program that checks the counters against the indexes.
+func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
 	}
 	defer (*client.Txn)(txn).LockOperation()()
 	q.discoverPartitions(ctx, txn)
-	if _, err := q.readPartitionCount(ctx, txn, tenant); err != nil {
+	partitionCount, err := q.countUsedPartitions(ctx, txn, tenant)
+	if err != nil {
 		return Counts{}, err
 	}
-	storedCount := q.partitions.getCount(tenant)
 	var keys [][]byte
 	var states []State
-	for partition := range max(q.PartitionCount(tenant), storedCount) {
+	for partition := range partitionCount {
 		for state := Ready; state <= Dead; state++ {
 			keys, states = append(keys, q.appendCounterKey(nil, state, tenant, partition)), append(states, state)
 		}
@@ -44,6 +60,12 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 		counts[states[index]] += value
 	}
 	return counts, err
+}
+
+// countUsedPartitions returns the number of partitions of tenant that can hold a job or a counter.
+func (q *Queue) countUsedPartitions(ctx context.Context, txn Txn, tenant string) (int, error) {
+	_, err := q.readPartitionCount(ctx, txn, tenant)
+	return max(q.PartitionCount(tenant), q.partitions.getCount(tenant)), err
 }
 
 // ListJobs iterates over the jobs whose ID starts with idPrefix, which may be empty. It yields

@@ -36,7 +36,7 @@ func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job), nil); err != nil {
 		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
 	}
-	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry())
+	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry(), len(job.Payload))
 }
 
 // Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. It skips the jobs that
@@ -52,7 +52,7 @@ func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int
 
 // ClaimBatch is like Claim for 1 to limit jobs. A batch also ends once its payloads, or its keys and other
 // fields, exceed 4 MiB. It takes the round trips of Claim, and more for the Queue's first batch of a
-// tenant or after its payloads have become smaller.
+// tenant.
 func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
 	txn, unlock := beginOperation(ctx, txn)
 	defer unlock()
@@ -131,7 +131,7 @@ func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedVal
 	}
 	return renewed, checkWrites(ctx, txn,
 		txn.Delete(q.appendEntryKey(buffers.key, stored.Entry())),
-		txn.Put(q.appendEntryKey(buffers.key, renewed.Entry()), appendEntryValue(buffers.value, renewed.Entry())))
+		txn.Put(q.appendEntryKey(buffers.key, renewed.Entry()), appendEntryValue(buffers.value, renewed.Entry(), 0)))
 }
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
@@ -219,7 +219,7 @@ func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry storedEntry) error
 	if err := checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindJob, entry.JobID[:]))); err != nil {
 		return err
 	}
-	return q.moveEntry(ctx, txn, entry, Entry{})
+	return q.moveEntry(ctx, txn, entry, Entry{}, 0)
 }
 
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
@@ -270,7 +270,7 @@ func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from storedEntry, 
 	if err := checkWrites(ctx, txn, txn.Put(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job))); err != nil {
 		return err
 	}
-	return q.moveEntry(ctx, txn, from, to)
+	return q.moveEntry(ctx, txn, from, to, len(job.Payload))
 }
 
 // checkWrites returns the first error among the results of an operation that has begun to write. It

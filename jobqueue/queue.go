@@ -66,9 +66,10 @@ type Queue struct {
 	config     Config
 	partitions *partitionCache
 	refresher  partitionRefresher
-	discovery  partitionDiscovery
+	discovery  backgroundTask
 
-	meanPayloadSizes  sync.Map // From a tenant to an int, as of its last batch.
+	recounts          sync.Map // From a clusterTenant to a *readyRecount.
+	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.
 	guessAgainAt      sync.Map // From a tenant to a time.Time. See guessPause.
 	claimAttemptCount atomic.Int64
 }

@@ -120,7 +120,7 @@ func (f fixture) deleteOldest(job jobqueue.Job, endedBy time.Time) (entry jobque
 func (f fixture) readCounts() (counts jobqueue.Counts) {
 	f.listIndex(jobqueue.Entry{State: jobqueue.Ready, Tenant: tenant})
 	require.NoError(f, f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
-		counts, err = f.queue.GetCounts(f.Context(), txn, tenant)
+		counts, err = f.queue.GetStoredCounts(f.Context(), txn, tenant)
 		return err
 	}))
 	return counts

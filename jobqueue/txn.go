@@ -13,7 +13,8 @@ import (
 // Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts. In particular,
 // the methods must copy the keys and values that they retain. Each operation starts with a BatchGet of no keys. A
 // wrapper of a *primakv.Txn must forward that with its context. Any other implementation must not commit while
-// an operation runs.
+// an operation runs. If a wrapper blocks an operation for a second while Commit waits for it, as one that holds
+// a mutex in all its methods does, the transaction fails with primakv.ErrTxnAborted.
 type Txn interface {
 	ID() primakv.TxnID
 	BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error)

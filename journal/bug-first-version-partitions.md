@@ -13,3 +13,6 @@ every shard per `Queue`, for which its first claim waits up to 1 s. A `Queue` th
 partitions needs 10,000 reads, since the used ones can be sparse.
 
 **Test.** `TestPartitionsAreFound`, subtest "first version".
+
+**Example workers.** The Python and Node.js workers read only the stored count, so without a Go claim they never found those partitions (`timeout after 1m30s waiting until the output contains "found"`).
+Each now scans the counter keys once too, and again after a minute if a shard was unavailable. The test is `TestExampleWorkersFindThePartitionsOfTheFirstVersion`.

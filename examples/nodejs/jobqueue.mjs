@@ -12,6 +12,8 @@ const guessPauseMs = 60_000; // After a shard was unavailable, claims follow onl
 const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
 const sharedPartitionCount = 1024;
 const partitionRefreshMs = 10_000;
+const maxPartitionCount = 10_000;
+const maxUnsizedPayloadSize = 4096;
 
 /** The lease was revoked or has ended. Nothing was written. */
 export class LeaseLostError extends Error {}
@@ -72,6 +74,7 @@ export class Queue {
   #leaseDuration;
   #partitionCount = 1;
   #partitionRefreshTime = 0;
+  #discoveryTime = 0; // Infinite once the counters have been scanned.
   #guessTime = 0;
   #sequence = 0n;
 
@@ -92,12 +95,13 @@ export class Queue {
     const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
     const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
     const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
-    await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id)]);
+    await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id, payload.length)]);
     return job;
   }
 
   /** Waits on a watch of all partitions until it has claimed a job, and returns the lease: { job, expiry, token }. */
   async waitAndClaim() {
+    await this.#discoverPartitions();
     await this.#refreshPartitionCount();
     const firstPartition = performance.now() >= this.#guessTime ? randomInt(this.#partitionCount) : await this.#waitForJob();
     for (let partition = firstPartition; ; partition = await this.#waitForJob()) {
@@ -141,9 +145,35 @@ export class Queue {
     this.#partitionRefreshTime = performance.now() + partitionRefreshMs;
   }
 
+  /** Finds the partitions of the first version, which stored no count but left a counter in each. */
+  async #discoverPartitions() {
+    if (performance.now() < this.#discoveryTime) return;
+    const isComplete = await this.#gateway.runTransaction((txn) => this.#scanCounters(txn));
+    this.#discoveryTime = isComplete ? Infinity : performance.now() + guessPauseMs;
+  }
+
+  /** Raises the partition count, and returns false if a shard is unavailable. */
+  async #scanCounters(txn) {
+    const tag = `${this.#prefix}{c`;
+    const request = { txn, startBytes: encodeBase64(Buffer.from(`${tag}1`)), end: `${tag}:`, limit: 1000, keysOnly: true, format: "BYTES" };
+    for (;;) {
+      const scan = await this.#gateway.tryCall("Scan", request);
+      if (!scan) return false;
+      const keys = scan.entries.map((entry) => Buffer.from(entry.keyBytes, "base64"));
+      for (const key of keys) {
+        const [, digits, tenant] = /^(\d+):(.+)\}[rxfd]$/s.exec(key.toString().slice(tag.length)) ?? [];
+        if (tenant === this.#tenant && Number(digits) < maxPartitionCount) this.#partitionCount = Math.max(this.#partitionCount, Number(digits) + 1);
+      }
+      if (!scan.cursor) return true;
+      // Each page has its own snapshot, since a long scan could outlast one.
+      Object.assign(request, { txn: "", startBytes: encodeBase64(concatenateBytes(keys.at(-1), [0])) });
+    }
+  }
+
   /** Returns a partition that has a due entry. */
   async #waitForJob() {
     for (;;) {
+      await this.#discoverPartitions();
       await this.#refreshPartitionCount();
       const { fired, index } = await this.#gateway.repeatCall("Wait", () => this.#buildWait());
       if (fired) return index;
@@ -210,7 +240,7 @@ export class Queue {
       buildPut(this.#encodeJobKey(job.id), encodeJob(job)),
       buildDelete(this.#encodeLeaseKey(job.id), { expectedBytes: encodeBase64(encodeLease(lease)) }),
       ...this.#buildRemoval(State.running, this.#encodeEntryKey(State.running, lease.expiry, job.id)),
-      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id),
+      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id, job.payload.length),
     ]);
   }
 
@@ -222,16 +252,18 @@ export class Queue {
     }
   }
 
-  #buildInsertion(state, time, id) {
-    return [this.#buildEntry(state, time, id), this.#buildCounterAdd(state, id, 1)];
+  #buildInsertion(state, time, id, payloadSize = 0) {
+    return [this.#buildEntry(state, time, id, payloadSize), this.#buildCounterAdd(state, id, 1)];
   }
 
   #buildRemoval(state, entryKey) {
     return [buildDelete(entryKey), this.#buildCounterAdd(state, entryKey.subarray(-idSize), -1)];
   }
 
-  #buildEntry(state, time, id) {
-    return buildPut(this.#encodeEntryKey(state, time, id), Buffer.from(`{\x02${this.#tenant}`));
+  #buildEntry(state, time, id, payloadSize = 0) {
+    const isSized = state === State.ready && payloadSize > maxUnsizedPayloadSize;
+    const header = isSized ? concatenateBytes("{\x03", encodeUint32(payloadSize)) : "{\x02";
+    return buildPut(this.#encodeEntryKey(state, time, id), concatenateBytes(header, this.#tenant));
   }
 
   #buildCounterAdd(state, id, delta) {

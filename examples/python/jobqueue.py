@@ -4,8 +4,10 @@ Times are Unix nanoseconds, and 0 means none.
 """
 
 import base64
+import math
 import os
 import random
+import re
 import struct
 import time
 from dataclasses import dataclass, replace
@@ -21,6 +23,8 @@ GUESS_PAUSE_SECONDS = 60  # After a shard was unavailable, claims follow only wa
 READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
 SHARED_PARTITION_COUNT = 1024
 PARTITION_REFRESH_SECONDS = 10
+MAX_PARTITION_COUNT = 10_000
+MAX_UNSIZED_PAYLOAD_SIZE = 4096
 
 
 class LeaseLostError(Exception):
@@ -100,6 +104,7 @@ class Queue:
         self._lease_duration = int(lease_seconds * 1e9)
         self._partition_count = 1
         self._partition_refresh_time = time.monotonic()
+        self._discovery_time = time.monotonic()  # Infinite once the counters have been scanned.
         self._guess_time = time.monotonic()
         self._sequence = 0
 
@@ -108,11 +113,12 @@ class Queue:
         self._refresh_partition_count()
         job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or time.time_ns(), deadline, 0, self._tenant, payload)
         record = build_put(self._encode_job_key(job.id), encode_job(job), expectAbsent=True)
-        self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id)])
+        self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id, len(payload))])
         return job
 
     def wait_and_claim(self):
         """Blocks on a watch of all partitions until it has claimed a job, and returns the lease."""
+        self._discover_partitions()
         self._refresh_partition_count()
         partition = random.randrange(self._partition_count) if time.monotonic() >= self._guess_time else self._wait_for_job()
         while not (lease := self._gateway.run_transaction(lambda txn: self._claim_job(txn, partition))):
@@ -153,9 +159,33 @@ class Queue:
             self._partition_count = max(self._partition_count, int(read["entries"][0].get("integer", 1)))
         self._partition_refresh_time = time.monotonic() + PARTITION_REFRESH_SECONDS
 
+    def _discover_partitions(self):
+        """Finds the partitions of the first version, which stored no count but left a counter in each."""
+        if time.monotonic() < self._discovery_time:
+            return
+        is_complete = self._gateway.run_transaction(self._scan_counters)
+        self._discovery_time = math.inf if is_complete else time.monotonic() + GUESS_PAUSE_SECONDS
+
+    def _scan_counters(self, txn):
+        """Raises the partition count, and returns False if a shard is unavailable."""
+        tag = self._prefix + b"{c"
+        pattern = re.compile(rb"%b(\d+):%b}[rxfd]" % (re.escape(tag), re.escape(self._tenant)))
+        request = {"startBytes": encode_base64(tag + b"1"), "endBytes": encode_base64(tag + b":")}
+        request.update(txn=txn, limit=1000, keysOnly=True, format="BYTES")
+        while scan := self._gateway.try_call("Scan", request):
+            for entry in scan["entries"]:
+                if (match := pattern.fullmatch(base64.b64decode(entry["keyBytes"]))) and int(match[1]) < MAX_PARTITION_COUNT:
+                    self._partition_count = max(self._partition_count, int(match[1]) + 1)
+            if not scan.get("cursor"):
+                return True
+            # Each page has its own snapshot, since a long scan could outlast one.
+            request.update(txn="", startBytes=encode_base64(base64.b64decode(scan["entries"][-1]["keyBytes"]) + b"\0"))
+        return False
+
     def _wait_for_job(self):
         """Returns a partition that has a due entry."""
         while True:
+            self._discover_partitions()
             self._refresh_partition_count()
             reply = self._gateway.repeat_call("Wait", self._build_wait)
             if reply["fired"]:
@@ -226,7 +256,7 @@ class Queue:
             build_put(self._encode_job_key(job.id), encode_job(job)),
             build_delete(self._encode_lease_key(job.id), expectedBytes=encode_base64(encode_lease(lease))),
             *self._build_removal(RUNNING, self._encode_entry_key(RUNNING, lease.expiry, job.id)),
-            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id),
+            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id, len(job.payload)),
         ]
         self._commit_under_lease(mutations)
 
@@ -238,14 +268,16 @@ class Queue:
                 raise LeaseLostError(str(error)) from error
             raise
 
-    def _build_insertion(self, state, entry_time, job_id):
-        return [self._build_entry(state, entry_time, job_id), self._build_counter_add(state, job_id, 1)]
+    def _build_insertion(self, state, entry_time, job_id, payload_size=0):
+        return [self._build_entry(state, entry_time, job_id, payload_size), self._build_counter_add(state, job_id, 1)]
 
     def _build_removal(self, state, entry_key):
         return [build_delete(entry_key), self._build_counter_add(state, entry_key[-ID_SIZE:], -1)]
 
-    def _build_entry(self, state, entry_time, job_id):
-        return build_put(self._encode_entry_key(state, entry_time, job_id), b"{\x02" + self._tenant)
+    def _build_entry(self, state, entry_time, job_id, payload_size=0):
+        is_sized = state == READY and payload_size > MAX_UNSIZED_PAYLOAD_SIZE
+        header = b"{\x03" + payload_size.to_bytes(4, "big") if is_sized else b"{\x02"
+        return build_put(self._encode_entry_key(state, entry_time, job_id), header + self._tenant)
 
     def _build_counter_add(self, state, job_id, delta):
         partition = select_partition(job_id, self._partition_count)

@@ -1,6 +1,15 @@
 package client
 
-import "context"
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// wrappedOperationTimeout is how long a commit waits for an operation on a wrapper that does not read.
+const wrappedOperationTimeout = time.Second
 
 // probeKey is the context key of the **Txn that FindTxn waits for.
 type probeKey struct{}
@@ -15,6 +24,7 @@ func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
 	found, isProbe := ctx.Value(probeKey{}).(**Txn)
 	if isProbe {
 		*found = t
+		t.isWrapped.Store(true)
 	}
 	return isProbe
 }
@@ -27,4 +37,41 @@ func (t *Txn) GetClient() *Client { return t.client }
 func (t *Txn) LockOperation() (unlock func()) {
 	t.operationMutex.Lock()
 	return t.operationMutex.Unlock
+}
+
+// lockOperationForCommit is LockOperation, except that it aborts the transaction instead of waiting for an operation
+// that has stopped in a wrapper. That operation may need a mutex which the wrapper holds during the commit.
+func (t *Txn) lockOperationForCommit() (unlock func()) {
+	if t.operationMutex.TryLock() {
+		return t.operationMutex.Unlock
+	}
+	acquired, released := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer t.LockOperation()()
+		close(acquired)
+		<-released
+	}()
+	unlock = func() { close(released) }
+	for previousCount := t.getFetchCount(); ; {
+		select {
+		case <-acquired:
+			return unlock
+		case <-time.After(wrappedOperationTimeout):
+		}
+		count := t.getFetchCount()
+		if count == previousCount && t.isWrapped.Load() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.txn.Discard(fmt.Errorf("%w: its commit has waited %v for an operation that is blocked in a wrapper", coordinator.ErrTxnAborted, wrappedOperationTimeout))
+			return unlock
+		}
+		previousCount = count
+	}
+}
+
+// getFetchCount waits for a read in progress.
+func (t *Txn) getFetchCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.fetchCount
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -15,6 +16,7 @@ type Txn struct {
 	client *Client
 	// operationMutex precedes mutex. See LockOperation.
 	operationMutex sync.Mutex
+	isWrapped      atomic.Bool // FindTxn has returned t.
 	// runContext is the context of Run, which bounds ID and confirmReads. It is nil for other transactions.
 	runContext context.Context
 	mutex      sync.Mutex
@@ -23,6 +25,8 @@ type Txn struct {
 	abandonPhase *coordinator.Phase
 	// confirmationErr is why confirmReads aborted the attempt, or nil. Guarded by mutex.
 	confirmationErr error
+	// fetchCount counts the finished reads. Guarded by mutex.
+	fetchCount int
 }
 
 // Begin implements primakv.Client.Begin.
@@ -82,6 +86,7 @@ func (t *Txn) confirmReads() {
 // fetch requires t.mutex. A retryable error promises that the attempt cannot commit, so it aborts the attempt.
 func (t *Txn) fetch(ctx context.Context, read fetcher) error {
 	err := t.client.fetch(ctx, read)
+	t.fetchCount++
 	if coordinator.IsRetryable(err) {
 		t.txn.Discard(err)
 	} else if err != nil && ctx.Err() != nil {
@@ -228,7 +233,7 @@ func (t *Txn) Add(key []byte, delta int64) error {
 
 // Commit implements primakv.Txn.Commit.
 func (t *Txn) Commit(ctx context.Context) error {
-	defer t.LockOperation()()
+	defer t.lockOperationForCommit()()
 	return t.finish(ctx, t.startCommit)
 }
 
@@ -251,7 +256,7 @@ func (t *Txn) Rollback(ctx context.Context) error {
 
 // Prepare implements primakv.Txn.Prepare. Prepared returns the result.
 func (t *Txn) Prepare(ctx context.Context) error {
-	defer t.LockOperation()()
+	defer t.lockOperationForCommit()()
 	return t.finish(ctx, (*coordinator.Txn).Prepare)
 }
 

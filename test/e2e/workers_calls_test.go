@@ -55,6 +55,9 @@ func requireCallsPerOperation(t *testing.T, calls []gatewayCall) map[string]int 
 }
 
 func isPartitionCountRead(t *testing.T, call gatewayCall) bool {
+	if call.method == "Scan" {
+		return decodeMessage(t, call.request, &gateway.ScanRequest{}).KeysOnly // Of the counters.
+	}
 	if call.method != "Read" {
 		return false
 	}

@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/jobqueue"
+)
+
+func TestExampleWorkersFindThePartitionsOfTheFirstVersion(t *testing.T) {
+	runForEachExample(t, func(_ *testing.T, queue sharedQueue, startWorker func() exampleWorker) {
+		queue.enqueueJob(jobqueue.Job{ID: jobqueue.ID{15: queuePartitionCount - 1}, Payload: []byte(`["found"]`)})
+		queue.requireCommit(func(txn *primakv.Txn) error {
+			for index := range 1500 { // These counters fill the first page of the scan.
+				if err := txn.Add(fmt.Appendf(nil, "%s{c100:other%d}r", queuePrefix, index), 0); err != nil {
+					return err
+				}
+			}
+			return txn.Delete([]byte(queuePrefix + "{p}" + queueTenant))
+		})
+		startWorker().waitForOutput("found")
+	})
+}
+
+func TestExampleProducersStoreTheSizeOfALargePayload(t *testing.T) {
+	t.Parallel()
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			skipUnlessInstalled(t, interpreter)
+			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1})
+			payload := fmt.Sprintf("[%q]", strings.Repeat("x", 0x1400-len(`[""]`)))
+			produced := startExampleWorker(cli.withInput(payload), interpreter, "enqueue", cluster.Endpoints()).wait()
+			require.Zero(t, produced.exitCode, produced)
+			prefix := []byte(queuePrefix + "{r0:" + queueTenant + "}")
+			openSharedQueue(t, cluster.Endpoints()).requireCommit(func(txn *primakv.Txn) error {
+				entries := collectValues(t, txn.Scan(t.Context(), prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{}))
+				require.Len(t, entries, 1)
+				require.Equal(t, "{\x03\x00\x00\x14\x00"+queueTenant, string(entries[0].Value))
+				return nil
+			})
+		})
+	}
+}
