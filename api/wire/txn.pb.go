@@ -1875,7 +1875,11 @@ func (x *ReleaseReservationsRequest) GetKeys() [][]byte {
 type ListLocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists the transactions whose start timestamp is at least this.
-	MinStartTs    uint64 `protobuf:"varint,1,opt,name=min_start_ts,json=minStartTs,proto3" json:"min_start_ts,omitempty"`
+	MinStartTs uint64 `protobuf:"varint,1,opt,name=min_start_ts,json=minStartTs,proto3" json:"min_start_ts,omitempty"`
+	// If it is not empty, the response instead has only the transaction that has held a lock on one of these keys for the
+	// longest, without its keys. Adds, and transactions that started at or after writer_start_ts, are left out.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	WriterStartTs uint64   `protobuf:"varint,3,opt,name=writer_start_ts,json=writerStartTs,proto3" json:"writer_start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1917,20 @@ func (*ListLocksRequest) Descriptor() ([]byte, []int) {
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
 	if x != nil {
 		return x.MinStartTs
+	}
+	return 0
+}
+
+func (x *ListLocksRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListLocksRequest) GetWriterStartTs() uint64 {
+	if x != nil {
+		return x.WriterStartTs
 	}
 	return 0
 }
@@ -2178,10 +2196,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"4\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"p\n" +
 	"\x10ListLocksRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
-	"minStartTs\"c\n" +
+	"minStartTs\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
+	"\x0fwriter_start_ts\x18\x03 \x01(\x04R\rwriterStartTs\"c\n" +
 	"\x11ListLocksResponse\x12:\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x16.primakv.wire.TxnLocksR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"j\n" +

@@ -15,6 +15,21 @@ func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {
 	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().PingShard(shard, done) }))
 }
 
+// FindBlockingLock implements coordinator.Coordinator.FindBlockingLock.
+func (c *Client) FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, keys [][]byte) (*coordinator.Lock, error) {
+	var result *coordinator.Lock
+	err := c.fetch(ctx, fetchFunc(func(done func(error)) {
+		c.chooseCoordinator().FindBlockingLock(shard, startTS, keys, func(lock *coordinator.Lock, err error) {
+			result = lock
+			done(err)
+		})
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
 // ReleaseTurns does not wait for the shards. See coordinator.Coordinator.ReleaseTurns.
 func (c *Client) ReleaseTurns(retry coordinator.RetryState) {
 	c.chooseCoordinator().ReleaseTurns(retry)

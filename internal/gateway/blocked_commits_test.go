@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/primakv/primakv"
 	api "github.com/primakv/primakv/api/gateway"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestCommitsBehindALockDelayNoOtherCommit(t *testing.T) {
@@ -39,9 +37,6 @@ func TestCommitsBehindALockDelayNoOtherCommit(t *testing.T) {
 
 	otherCtx, cancelOther := context.WithTimeout(ctx, 2*time.Second)
 	defer cancelOther()
-	_, violation := h.nodes[2].Commit(otherCtx, &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("free", strings.Repeat("v", 25_000))}})
-	if violation != nil {
-		violation = fmt.Errorf("the commit of an unlocked key: %w", violation)
-	}
-	knownbug.ExpectRace(t, violation)
+	_, err = h.nodes[2].Commit(otherCtx, &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("free", strings.Repeat("v", 25_000))}})
+	require.NoError(t, err, "the commit of an unlocked key")
 }

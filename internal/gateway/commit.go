@@ -37,7 +37,9 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.commitGate.admitCommit(cluster, getAdmission(ctx).requestCost, listWrittenKeys(handle, request))
+	release, err := s.commitGate.admitCommit(cluster, getAdmission(ctx).requestCost, listWrittenKeys(handle, request), func() error {
+		return checkLocks(ctx, cluster, handle.id.StartTS, listMutatedKeys(request))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -75,15 +77,23 @@ func (s service) startNextTxn(ctx context.Context, request *api.CommitRequest) (
 	return result, nil
 }
 
-// listWrittenKeys includes the primary. The mutations of request must be valid.
-func listWrittenKeys(handle txnHandle, request *api.CommitRequest) iter.Seq[[]byte] {
+// listMutatedKeys requires that the mutations of request are valid.
+func listMutatedKeys(request *api.CommitRequest) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, mutation := range request.Mutations {
 			if key, _ := selectBytes("key", mutation.Key, mutation.KeyBytes); !yield(key) {
 				return
 			}
 		}
-		yield(handle.id.Primary)
+	}
+}
+
+// listWrittenKeys is listMutatedKeys with the primary.
+func listWrittenKeys(handle txnHandle, request *api.CommitRequest) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if yield(handle.id.Primary) {
+			listMutatedKeys(request)(yield)
+		}
 	}
 }
 

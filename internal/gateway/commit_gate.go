@@ -11,10 +11,10 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// uncheckedDivisor is the ratio of budgets.work to the part of it that commits may hold without a ping of their shards.
+// uncheckedDivisor is the ratio of budgets.work to the part of it that commits may hold without a check of their shards and keys.
 const uncheckedDivisor = 4
 
-// commitGate keeps the commits that wait for an unavailable shard from filling budgets.work. It is safe for concurrent use.
+// commitGate keeps the commits that wait for an unavailable shard or a lock from filling budgets.work. It is safe for concurrent use.
 type commitGate struct {
 	unchecked tieredBudget // Counts a part of budgets.work again. Nothing waits for it.
 
@@ -34,8 +34,8 @@ func newCommitGate(workSize int64) *commitGate {
 }
 
 // admitCommit refuses a commit that holds cost bytes if g.unchecked is full and the shard of one of keys does not
-// answer. Otherwise the caller calls release after the commit.
-func (g *commitGate) admitCommit(cluster shardPinger, cost int64, keys iter.Seq[[]byte]) (release func(), err error) {
+// answer, or checkLocks then fails. Otherwise the caller calls release after the commit.
+func (g *commitGate) admitCommit(cluster shardPinger, cost int64, keys iter.Seq[[]byte], checkLocks func() error) (release func(), err error) {
 	if cost <= inlineSize {
 		return func() {}, nil
 	}
@@ -57,6 +57,9 @@ func (g *commitGate) admitCommit(cluster shardPinger, cost int64, keys iter.Seq[
 		if !ping.isDone() || ping.answeredAt.IsZero() {
 			return nil, fmt.Errorf("%w: shard %d does not answer, and the gateway has no memory for another commit that waits", coordinator.ErrUnavailable, shard)
 		}
+	}
+	if err := checkLocks(); err != nil {
+		return nil, err
 	}
 	return func() {}, nil
 }

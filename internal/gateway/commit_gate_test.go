@@ -25,7 +25,7 @@ func TestCommitsForAnUnavailableShardHoldAPartOfTheBudget(t *testing.T) {
 			keyByShard[keyspace.LocateKey(key, cluster.ShardCount())] = key
 		}
 		admit := func(keys ...[]byte) error {
-			_, err := gate.admitCommit(cluster, cost, slices.Values(keys))
+			_, err := gate.admitCommit(cluster, cost, slices.Values(keys), func() error { return nil })
 			return err
 		}
 		admittedCount, start := 0, time.Now()

@@ -142,8 +142,10 @@ func (l *leader) dispatch(r request) {
 		l.handleDecision(r, &wire.ShardCommand{Abort: body.Abort})
 	case *wire.Request_Finalize:
 		l.handleDecision(r, &wire.ShardCommand{Finalize: body.Finalize})
-	case *wire.Request_GetStatus, *wire.Request_InspectLock, *wire.Request_ListLocks:
+	case *wire.Request_GetStatus, *wire.Request_InspectLock:
 		l.handleQuery(r)
+	case *wire.Request_ListLocks:
+		l.handleListLocks(r, body.ListLocks)
 	case *wire.Request_Heartbeat:
 		l.handleHeartbeat(r, body.Heartbeat)
 	case *wire.Request_AcquireTurn:
