@@ -2,6 +2,7 @@ package primakv_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,27 +15,86 @@ import (
 	"github.com/primakv/primakv/test/knownbug"
 )
 
+func locateKey(key []byte) keyspace.GroupID {
+	return keyspace.LocateKey(key, (*internalclient.Client)(client).ShardCount())
+}
+
+// finalizeSecondaries sends finalize to the shards of keys other than the primary's, and returns their error codes.
+func (f fixture) finalizeSecondaries(keys [][]byte, finalize *wire.FinalizeRequest) map[wire.ErrorCode]bool {
+	cluster, codes := caller.Dial(endpoints, nil), map[wire.ErrorCode]bool{}
+	defer cluster.Close()
+	for _, key := range keys {
+		if shard := locateKey(key); shard != locateKey(finalize.Primary) {
+			response, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Finalize{Finalize: finalize}}, testTimeout)
+			require.NoError(f, err)
+			codes[response.Error.GetCode()] = true
+		}
+	}
+	return codes
+}
+
 func TestWireClientCannotSplitAnOutcome(t *testing.T) {
 	f := newFixture(t)
-	keys, shardCount := f.makeKeys(20), (*internalclient.Client)(client).ShardCount()
+	keys := f.makeKeys(20)
 	txn := f.beginWrite(keys, "value", primakv.WithLockTTL(primakv.MaxLockTTL))
 	prepared, err := txn.Prepare(f.ctx)
 	require.NoError(t, err)
-	cluster, id := caller.Dial(endpoints, nil), txn.ID()
-	defer cluster.Close()
-	for _, key := range keys {
-		if shard := keyspace.LocateKey(key, shardCount); shard != keyspace.LocateKey(id.Primary, shardCount) {
-			finalize := &wire.FinalizeRequest{StartTs: id.StartTS, Primary: id.Primary, State: wire.TxnState_ABORTED}
-			_, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Finalize{Finalize: finalize}}, testTimeout)
-			require.NoError(t, err)
-		}
-	}
+	codes := f.finalizeSecondaries(keys, &wire.FinalizeRequest{StartTs: txn.ID().StartTS, Primary: txn.ID().Primary, State: wire.TxnState_ABORTED})
 	outcome, err := client.CommitPrepared(f.ctx, prepared)
 	require.Equal(t, primakv.Committed, outcome.State, "%v", err)
+	require.Len(t, f.scanKeys(f.begin(), f.makeKey(""), primakv.ScanOptions{}), len(keys))
+	require.Equal(t, map[wire.ErrorCode]bool{wire.ErrorCode_INVALID_REQUEST: true}, codes)
+}
+
+func TestWireClientCannotCommitOnlyTheSecondaries(t *testing.T) {
+	f := newFixture(t)
+	keys := f.makeKeys(20)
+	txn := f.beginWrite(keys, "value", primakv.WithLockTTL(primakv.MaxLockTTL))
+	_, err := txn.Prepare(f.ctx)
+	require.NoError(t, err)
+	codes := f.finalizeSecondaries(keys, &wire.FinalizeRequest{
+		StartTs: txn.ID().StartTS, Primary: txn.ID().Primary, State: wire.TxnState_COMMITTED, CommitTs: txn.ID().StartTS + 1, DecisionProof: 1,
+	})
+	outcome, err := client.Abort(f.ctx, txn.ID())
+	require.Equal(t, primakv.Aborted, outcome.State, "%v", err)
+	require.Empty(t, f.scanKeys(f.begin(), f.makeKey(""), primakv.ScanOptions{}))
+	require.Equal(t, map[wire.ErrorCode]bool{wire.ErrorCode_INVALID_REQUEST: true}, codes)
+}
+
+func TestWireClientCannotHideCommitsWithAFutureTimestamp(t *testing.T) {
+	f := newFixture(t)
+	keys := f.makeKeys(1)
+	f.expectValues(keys, nil) // The lease now covers the oracle's position.
+	txn := f.begin()
+	require.NoError(t, txn.Rollback(f.ctx))
+	failure := f.sendWireRead(keys[0], txn.ID().StartTS+1<<28)
+	f.write(keys, "value")
+	f.expectValues(keys, []byte("value"))
+	require.Equal(t, wire.ErrorCode_INVALID_REQUEST, failure.GetCode())
+}
+
+func TestWireClientCannotCommitAnIncompletePrewrite(t *testing.T) {
+	f := newFixture(t)
+	keys, txn := f.makeKeys(20), f.begin()
+	require.NoError(t, txn.Rollback(f.ctx))
+	primary, startTS, shard := keys[0], txn.ID().StartTS, locateKey(keys[0])
+	secondary := keys[slices.IndexFunc(keys, func(key []byte) bool { return locateKey(key) != shard })]
+	cluster := caller.Dial(endpoints, nil)
+	defer cluster.Close()
+	prepared, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
+		StartTs: startTS, Primary: primary, Mutations: []*wire.Mutation{{Key: primary}}, TtlMs: uint32(primakv.MaxLockTTL.Milliseconds()),
+		Participants: []uint32{min(shard, locateKey(secondary)), max(shard, locateKey(secondary))},
+	}}}, testTimeout)
+	require.NoError(t, err)
+	require.Nil(t, prepared.Error)
+	commit := &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: prepared.GetStatus().MinCommitTs}
+	response, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Commit{Commit: commit}}, testTimeout)
+	require.NoError(t, err)
 
 	var violation error
-	if len(f.scanKeys(f.begin(), f.makeKey(""), primakv.ScanOptions{})) != len(keys) {
-		violation = errors.New("a committed transaction lacks the writes of its secondaries")
+	if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
+		violation = errors.New("the transaction has committed, although one of its participants has no prewrite")
 	}
-	knownbug.Expect(t, violation)
+	// A leader checks the participants by itself until it has the watermarks.
+	knownbug.ExpectRace(t, violation)
 }

@@ -77,7 +77,7 @@ func (m *commit) abortAlone(cause error) {
 			m.abortCount--
 			m.checkDrained()
 		})
-		m.finalizeSecondaries(presumeAborted(m.prepared.ID))
+		m.finalizeSecondaries(presumeAborted(m.prepared.ID, m.getDigest()))
 	}
 	m.stop(stateAborted, cause)
 }

@@ -36,22 +36,26 @@ type decision struct {
 	id          TxnID
 	outcome     Outcome
 	abortReason *wire.AbortReason // May be nil.
+	// proof or, if the abort is presumed, digest authorizes the Finalize.
+	proof, digest uint64
 }
 
 // readDecision returns the decision in a response of the primary's shard, if it holds one.
 func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, ok bool) {
 	switch status := primaryResponse.GetStatus(); {
 	case status.GetState() == wire.TxnState_COMMITTED:
-		return decision{id: id, outcome: Outcome{State: Committed, CommitTS: status.CommitTs}}, true
+		return decision{id: id, outcome: Outcome{State: Committed, CommitTS: status.CommitTs}, proof: status.DecisionProof}, true
 	case status.GetState() == wire.TxnState_ABORTED:
-		return decision{id: id, outcome: Outcome{State: Aborted}, abortReason: status.AbortReason}, true
+		return decision{id: id, outcome: Outcome{State: Aborted}, abortReason: status.AbortReason, proof: status.DecisionProof}, true
 	}
 	return decision{}, false
 }
 
 // presumeAborted returns a decision without asking the primary. It is valid only if nobody has sent
 // Commit for id and nobody ever will.
-func presumeAborted(id TxnID) decision { return decision{id: id, outcome: Outcome{State: Aborted}} }
+func presumeAborted(id TxnID, digest uint64) decision {
+	return decision{id: id, outcome: Outcome{State: Aborted}, digest: digest}
+}
 
 // finalizeMessage embeds the parts of a request to save allocations.
 type finalizeMessage struct {
@@ -62,7 +66,9 @@ type finalizeMessage struct {
 
 // set stores decided in the message, and returns its request, which still needs a Group.
 func (f *finalizeMessage) set(decided decision) *wire.Request {
-	f.finalize = wire.FinalizeRequest{StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED}
+	f.finalize = wire.FinalizeRequest{
+		StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED, DecisionProof: decided.proof, Digest: decided.digest,
+	}
 	if decided.outcome.State == Committed {
 		f.finalize.State, f.finalize.CommitTs = wire.TxnState_COMMITTED, decided.outcome.CommitTS
 	}

@@ -25,6 +25,8 @@ const (
 	idTag         = 1<<3 | varintType
 	groupTag      = 2<<3 | varintType
 	queueDelayTag = 15<<3 | varintType
+	// timestampProofTag is the encoding of the two-byte tag of field 61.
+	timestampProofTag = "\xea\x03"
 )
 
 // Frame decodes data into frame, which is empty.
@@ -44,6 +46,8 @@ type envelope struct {
 	scalar  uint64 // The group of a request, or the queue delay of a response.
 	bodyTag byte   // 0 if the message has any other form.
 	body    []byte
+
+	timestampProof []byte
 }
 
 func splitEnvelope(data []byte, scalarTag byte) (e envelope) {
@@ -57,6 +61,9 @@ func splitEnvelope(data []byte, scalarTag byte) (e envelope) {
 		case tag&0x87 == bytesType && e.bodyTag == 0:
 			e.body, size = protowire.ConsumeBytes(data[1:])
 			e.bodyTag = tag
+		case len(data) > 1 && string(data[:2]) == timestampProofTag:
+			data = data[1:]
+			e.timestampProof, size = protowire.ConsumeBytes(data[1:])
 		}
 		if size <= 0 {
 			return envelope{}

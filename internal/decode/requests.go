@@ -89,6 +89,6 @@ func (s *requestStorage) decodeRequest(encoded []byte) (request *wire.Request, e
 		request = &wire.Request{}
 		return request, request.UnmarshalVTUnsafe(encoded)
 	}
-	request.Id, request.Group = e.id, uint32(e.scalar)
+	request.Id, request.Group, request.TimestampProof = e.id, uint32(e.scalar), e.timestampProof
 	return request, err
 }

@@ -62,10 +62,12 @@ func (s *responseStorage) decodeResponse(encoded []byte) (*wire.Response, error)
 	case statusResponseTag:
 		r := takeFirst(&s.statuses)
 		r.response.Id, r.response.QueueDelayUs, r.response.Body, r.body.Status = e.id, uint32(e.scalar), &r.body, &r.status
+		r.response.TimestampProof = e.timestampProof
 		return &r.response, r.status.UnmarshalVTUnsafe(e.body)
 	case readResponseTag:
 		r := takeFirst(&s.reads)
 		r.response.Id, r.response.QueueDelayUs, r.response.Body, r.body.Read = e.id, uint32(e.scalar), &r.body, &r.read
+		r.response.TimestampProof = e.timestampProof
 		return &r.response, s.decodeRead(&r.read, e.body)
 	default:
 		response := &wire.Response{}

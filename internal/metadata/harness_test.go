@@ -14,6 +14,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -44,6 +45,7 @@ func startHarness(t *testing.T, nodeCount int, settings Settings) *harness {
 	}
 	h.config = Config{
 		Loop: h.scheduler, Space: engine.NewMemory().Space(1), Replica: h, Settings: settings, Logger: slog.New(slog.DiscardHandler), FirstMap: h.clusterMap,
+		Signer:       new(proof.Signer),
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { h.clusterMap = clusterMap },
 		ProbeNode:    func(address string) { h.probed = append(h.probed, address) },
 	}

@@ -44,7 +44,8 @@ func (l *leader) start() {
 	}
 	l.beginEpoch()
 	l.inheritDowntimes()
-	l.oracle = oracle.Start(l.config.Loop, l, max(l.state.OracleLimit, l.latestMap.OracleFloor))
+	l.config.Signer.GetOrCreateKey()
+	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.tick()

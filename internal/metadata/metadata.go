@@ -15,6 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -27,7 +28,8 @@ type Config struct {
 	Loop     eventloop.Loop
 	Space    engine.Space
 	Replica  multiraft.Replica
-	Caller   rpc.Caller // Sends recovery fences to the shards.
+	Caller   rpc.Caller    // Sends recovery fences to the shards.
+	Signer   *proof.Signer // The node's. A leader distributes its key.
 	Settings Settings
 	Logger   *slog.Logger
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case

@@ -44,7 +44,7 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
 	}
-	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks()}
+	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {
 		response.ClusterMap = l.state.ClusterMap
 	}

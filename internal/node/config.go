@@ -44,6 +44,8 @@ type Config struct {
 	CallOnNewConnection func(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// CheckCertificate is that of health.Dependencies.
 	CheckCertificate func() error
+	// ProofKey is the first key of the node's proof.Signer, for a simulation that must be repeatable. Nil selects a random one.
+	ProofKey []byte
 
 	Timing           multiraft.Timing
 	VersionRetention time.Duration

@@ -25,6 +25,7 @@ import (
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/shard"
@@ -37,6 +38,7 @@ type Node struct {
 	throttle     *loadcontrol.Throttle
 	budget       *mvcc.Budget
 	shardBudgets *shard.Budgets
+	signer       proof.Signer
 	workers      []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
 	loop         eventloop.Loop // The control loop.
 	router       *router.Router // The control loop's.
@@ -106,6 +108,7 @@ func newNode(config Config) *Node {
 			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), UsesRelays: true, IgnoresRestore: true}),
 		})
 	}
+	n.signer.SetKey(config.ProofKey)
 	n.shardBudgets = shard.NewBudgets(cmp.Or(config.ShardMemoryLimit, shard.DefaultMemoryLimit))
 	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
@@ -155,7 +158,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	}
 	machineLoop := loop.(multiraft.MachineLoop)
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
-		Loop: loop, Space: space, Replica: replica, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
+		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
 		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}

@@ -125,6 +125,7 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 	if n.stopIfDuplicate(response.IsDuplicate); !response.IsDuplicate {
 		n.updateClusterMap(response.ClusterMap)
 		n.identity.isIDUnconfirmed = false
+		n.signer.SetKey(response.ProofKey)
 		n.setWatermarks(response.Watermarks)
 	}
 }

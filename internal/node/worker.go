@@ -39,7 +39,7 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 	w := n.getWorker(loop.Loop)
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
-		Caller: shardCaller{w.router, loop}, Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Logger: n.config.Logger,
+		Caller: shardCaller{w.router, loop}, Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
 	})}
 	w.shards = append(w.shards, s)
 	return s

@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -41,8 +42,9 @@ type Group interface {
 
 // Oracle serves GetTimestampsRequest.
 type Oracle struct {
-	loop  eventloop.Loop
-	group Group
+	loop   eventloop.Loop
+	group  Group
+	signer *proof.Signer
 
 	next          keyspace.Timestamp // Invariant: a multiple of TimestampStep, above all issued.
 	durableLimit  keyspace.Timestamp // Invariant: above all issued timestamps, of any term.
@@ -59,8 +61,8 @@ type Oracle struct {
 }
 
 // Start begins a term. durableLimit must include all entries of earlier terms.
-func Start(loop eventloop.Loop, group Group, durableLimit keyspace.Timestamp) *Oracle {
-	o := &Oracle{loop: loop, group: group, next: getFirstAbove(durableLimit), durableLimit: durableLimit, proposedLimit: durableLimit}
+func Start(loop eventloop.Loop, group Group, signer *proof.Signer, durableLimit keyspace.Timestamp) *Oracle {
+	o := &Oracle{loop: loop, group: group, signer: signer, next: getFirstAbove(durableLimit), durableLimit: durableLimit, proposedLimit: durableLimit}
 	o.reserveBeyond(o.next)
 	return o
 }
@@ -148,7 +150,8 @@ func (o *Oracle) serveCall(call rpc.Call) {
 	if request.SenderConfirms {
 		response.Leader = o.group.GetTerm()
 	}
-	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}})
+	timestampProof := o.signer.AppendTimestampProof(nil, end-keyspace.TimestampStep)
+	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}, TimestampProof: timestampProof})
 }
 
 // reserveBeyond proposes a higher limit unless the proposed one reaches well past ts.

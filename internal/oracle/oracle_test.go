@@ -9,6 +9,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -22,7 +23,7 @@ type harness struct {
 
 func startHarness(durableLimit keyspace.Timestamp) *harness {
 	h := &harness{scheduler: eventloop.NewScheduler(1)}
-	h.Oracle = Start(h.scheduler, h, durableLimit)
+	h.Oracle = Start(h.scheduler, h, new(proof.Signer), durableLimit)
 	return h
 }
 

@@ -82,6 +82,7 @@ func (r *Router) dispatch(call *call) {
 
 func (r *Router) transmit(call *call, address string) {
 	call.address, call.sentAt, call.resendAt, call.isQueued = address, r.loop.Now(), 0, false
+	r.attachTimestampProof(call.request)
 	r.sender.SendRequest(address, call.request)
 }
 

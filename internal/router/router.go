@@ -49,6 +49,7 @@ type Router struct {
 	routes         []*route // Indexed by group; grown on demand.
 	maps           mapCache
 	timestamps     timestampBatcher
+	timestampProof []byte // The highest in any response. Immutable.
 	foreign        foreignAddresses
 	averageLatency time.Duration // Of the recent calls.
 	baseLatency    time.Duration // The latency that all recent responses had. 0 unless isClient.
@@ -144,6 +145,7 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 			if call == nil {
 				continue
 			}
+			r.recordTimestampProof(response)
 			if r.recordLatency(call); call.route != nil {
 				r.handleGroupResponse(call, address, response)
 			} else if !r.relayInterimResponse(call, response) {

@@ -14,6 +14,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -43,10 +44,12 @@ func BenchmarkWrite(b *testing.B) {
 	const shardCount, keyCount, batchSize = 16, 1 << 16, 32
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	loop, budget := eventloop.NewScheduler(1), mvcc.NewBudget(16<<30)
+	signer := new(proof.Signer)
+	signer.RecordTimestamp(maxTimestamp)
 	open := func() *Shard {
 		return Open(Config{
 			Group: 1, ShardCount: 1, Loop: loop, Space: engine.NewMemory().Space(1), Replica: benchmarkPeer{}, Caller: benchmarkPeer{},
-			Budget: budget, Logger: slog.New(slog.DiscardHandler),
+			Budget: budget, Signer: signer, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	var leaders, followers [shardCount]*Shard

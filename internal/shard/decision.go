@@ -39,7 +39,7 @@ func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 		l.decidePrepared(r, command, txn)
 	} else if before := l.getRecord(startTS); before.IsDecided() {
 		record, err := l.evaluateDecision(command, before)
-		l.replyToDecision(r, record, err)
+		l.replyToDecision(r, command, record, err)
 	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
 	} else {
@@ -98,7 +98,7 @@ func (s *Shard) applyDecision(command *wire.ShardCommand) (txnstate.Record, *wir
 }
 
 func (l *leader) completeDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
-	l.replyToDecision(r, record, err)
+	l.replyToDecision(r, command, record, err)
 	if len(l.deciding) == 0 {
 		return
 	}
@@ -110,7 +110,7 @@ func (l *leader) completeDecision(r request, command *wire.ShardCommand, record 
 	}
 }
 
-func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Error) {
+func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
 	switch finalize := r.Request.GetFinalize(); {
 	case err.GetCode() != wire.ErrorCode_INVARIANT_VIOLATION:
 	case finalize != nil && finalize.StartTs < l.getRecoveryFence():
@@ -127,7 +127,7 @@ func (l *leader) replyToDecision(r request, record txnstate.Record, err *wire.Er
 		if err == nil && r.Request.GetCommit() != nil {
 			record.Participants = nil
 		}
-		r.Reply(l.responses.buildStatus(record, err))
+		r.Reply(l.buildRecordResponse(getDecisionID(command), record, err))
 	default:
 		r.Fail(err)
 	}

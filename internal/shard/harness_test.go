@@ -19,6 +19,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -47,6 +48,7 @@ type harness struct {
 	leader, follower *Shard
 	output           []string
 	term             uint64
+	signer           proof.Signer
 	labels           []string // Indexed by request ID - 1.
 
 	isPaused            bool // Entries and confirmations are withheld.
@@ -60,6 +62,8 @@ type harness struct {
 func newHarness(t *testing.T) *harness {
 	require.NotEqual(t, keyspace.LocateKey([]byte(localTag), 2), keyspace.LocateKey([]byte(remoteTag), 2))
 	h := &harness{t: t, loop: eventloop.NewScheduler(1)}
+	h.signer.GetOrCreateKey()
+	h.signer.RecordTimestamp(maxTimestamp) // As if every request had a timestamp proof.
 	h.leader, h.follower = h.openShard(engine.NewMemory().Space(1)), h.openShard(engine.NewMemory().Space(1))
 	h.leader.StartLeading()
 	h.oracleCalls[0](1, nil)
@@ -72,7 +76,7 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) openShard(space engine.Space) *Shard {
 	return Open(Config{
 		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
-		Budget: mvcc.NewBudget(64 << 20), Logger: slog.New(slog.DiscardHandler),
+		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
@@ -189,6 +193,8 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		})
 	case "stored": // Reads the store directly, which requests below the safe point cannot.
 		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)
+	case "forget-proofs":
+		h.leader.config.Signer = new(proof.Signer)
 	case "violations":
 		return fmt.Sprint(h.leader.counters.InvariantViolations)
 	case "report":
@@ -196,6 +202,9 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		return fmt.Sprintf("floor=%d locks=%d commands=%d", report.RecordFloor, report.LockCount, report.AppliedCommands)
 	default:
 		request := arguments.buildRequest(h.leader.config.Group)
+		if finalize := request.GetFinalize(); finalize != nil && !data.HasArg("no-proof") {
+			finalize.DecisionProof = h.signer.SignDecision(describeDecision(finalize))
+		}
 		if !data.HasArg("no-reply") {
 			h.labels = append(h.labels, fmt.Sprint(data.Cmd, " ", arguments.getNumber("txn")))
 			request.Id = uint64(len(h.labels))
@@ -305,7 +314,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		a.data.MaybeScanArgs(a.t, "ttl", &ttl)
 		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
 			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
-			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(),
+			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(), Digest: a.getNumber("digest"),
 		}}
 		if prewrite := request.GetPrewrite(); a.data.HasArg("one-phase") {
 			prewrite.OnePhase, prewrite.Participants = true, []uint32{group}
@@ -317,7 +326,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "abort":
 		request.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: primary}}
 	case "finalize":
-		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS}}
+		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS, Digest: a.getNumber("digest")}}
 	case "status":
 		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
 	case "inspect":

@@ -11,8 +11,8 @@ import (
 )
 
 // Commit timestamps derive from the timestamps in requests, and a commit above the oracle's position
-// is invisible to new transactions. This file bounds how far and for how long a request can put the
-// shard ahead of the oracle. See journal/request-timestamps.md.
+// is invisible to new transactions. This file therefore refuses a timestamp that the oracle has not
+// reached. See journal/request-timestamps.md.
 
 const (
 	// oracleSyncInterval is the longest delay between a rise of lease.maxTS and the next sync.
@@ -29,7 +29,7 @@ type oracleSync struct {
 	// mayLackLeases holds until the first reply, if a forced election may have discarded the entries of earlier leases.
 	mayLackLeases bool
 	latestTS      keyspace.Timestamp // The oracle's last reply.
-	// Both hold requests with a timestamp above lease.limit, or with a failed condition. Those in checking
+	// Both hold requests with a timestamp that is above lease.limit or has no proof, or with a failed condition. Those in checking
 	// arrived before the request in flight was sent, so its reply exceeds every valid timestamp among them.
 	arrived, checking []request
 }
@@ -57,9 +57,14 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 
 // dispatchOrPark dispatches r, or parks it until the oracle has checked its timestamp.
 func (l *leader) dispatchOrPark(r request) {
-	if getRequestTimestamp(r.Request) <= l.lease.limit {
+	switch ts, finalize := getRequestTimestamp(r.Request), r.Request.GetFinalize(); {
+	case ts > l.lease.limit:
+		l.waitForOracle(r)
+	case finalize != nil: // The primary has checked the timestamp of its decision.
+		l.checkAndDispatchFinalize(r, finalize)
+	case l.config.Signer.VerifyTimestamp(ts, r.Request.TimestampProof):
 		l.dispatch(r)
-	} else {
+	default:
 		l.waitForOracle(r)
 	}
 }
@@ -136,6 +141,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	checked, arrived := l.oracle.checking, l.oracle.arrived
 	l.oracle.checking, l.oracle.arrived, l.oracle.latestTS = nil, nil, oracleTS
 	l.waiterCount -= len(checked) + len(arrived)
+	l.config.Signer.RecordTimestamp(oracleTS)
 	for index := range checked {
 		checked[index].precedesOracleTS = true
 	}

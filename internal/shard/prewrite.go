@@ -140,7 +140,11 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 		}
 	}
 	result.record.Participants = nil
-	response := l.responses.buildStatus(result.record, nil)
+	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, result.record, nil)
 	response.GetStatus().MinCommitTs = minCommitTS
+	if result.record.State == wire.TxnState_PREPARED && l.lease.maxTS > prewrite.StartTs {
+		// The sender's own proof may not cover the commit timestamp.
+		response.TimestampProof = l.config.Signer.AppendTimestampProof(l.responses.proofBuffer[:0], l.lease.maxTS)
+	}
 	r.Reply(response)
 }

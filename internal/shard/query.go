@@ -62,7 +62,7 @@ func (l *leader) answerQuery(r request) {
 		r.Fail(err)
 		return
 	}
-	response := l.responses.buildStatus(record, nil)
+	response := l.buildRecordResponse(id, record, nil)
 	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
 	r.Reply(response)
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
@@ -14,20 +15,21 @@ const (
 // responseBuffer holds the most frequent responses without allocation. A Responder has encoded a
 // response when it returns, so each is valid only until the next is built.
 type responseBuffer struct {
-	response   wire.Response
-	status     wire.TxnStatus
-	statusBody wire.Response_Status
-	read       wire.ReadResponse
-	readBody   wire.Response_Read
-	validity   wire.Validity
-	freeValues []*wire.Value // Each keeps the capacity of its Value.
+	response    wire.Response
+	status      wire.TxnStatus
+	statusBody  wire.Response_Status
+	read        wire.ReadResponse
+	readBody    wire.Response_Read
+	validity    wire.Validity
+	proofBuffer [proof.TimestampProofSize]byte
+	freeValues  []*wire.Value // Each keeps the capacity of its Value.
 }
 
 // buildStatus returns a response with record and err, which may be nil.
 func (b *responseBuffer) buildStatus(record txnstate.Record, err *wire.Error) *wire.Response {
 	b.status = wire.TxnStatus{State: record.State, CommitTs: record.CommitTS, Participants: record.Participants, AbortReason: record.AbortReason}
 	b.statusBody.Status = &b.status
-	b.response.Error, b.response.Body = err, &b.statusBody
+	b.response.Error, b.response.Body, b.response.TimestampProof = err, &b.statusBody, nil
 	return &b.response
 }
 
@@ -41,7 +43,7 @@ func (b *responseBuffer) addValue() *wire.Value {
 // buildRead returns a response with the values since the last clearValues.
 func (b *responseBuffer) buildRead(validity *wire.Validity) *wire.Response {
 	b.readBody.Read, b.read.Validity = &b.read, validity
-	b.response.Error, b.response.Body = nil, &b.readBody
+	b.response.Error, b.response.Body, b.response.TimestampProof = nil, &b.readBody, nil
 	return &b.response
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 )
@@ -39,6 +40,7 @@ type Config struct {
 	Budget     *mvcc.Budget
 	Budgets    *Budgets              // Shared by the shards of a node. Nil selects DefaultMemoryLimit for this shard alone.
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
+	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
 }
 

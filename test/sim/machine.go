@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
 )
@@ -75,7 +77,9 @@ func (m *machine) start() {
 		m.loops = append(m.loops, m.endpoint.newLoop())
 		loops = append(loops, m.loops[index])
 	}
+	proofKey := sha256.Sum256(fmt.Append(nil, m.address, s.scheduler.Now()))
 	started, err := node.Start(node.Config{
+		ProofKey:           proofKey[:proof.KeySize],
 		Address:            m.address,
 		Join:               s.listNodeAddresses(),
 		Loops:              loops,

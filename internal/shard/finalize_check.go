@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// Any client may send a Finalize, so a secondary's leader applies one only if it is the primary's decision.
+
+// buildRecordResponse returns a response with the record of id and err, which may be nil.
+func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
+	response := l.responses.buildStatus(record, err)
+	if record.IsDecided() && l.holdsKey(id.Primary) {
+		decision := proof.Decision{StartTS: id.StartTS, PrimaryHash: record.PrimaryHash, CommitTS: record.CommitTS}
+		response.GetStatus().DecisionProof = l.config.Signer.SignDecision(decision)
+	}
+	return response
+}
+
+func describeDecision(finalize *wire.FinalizeRequest) proof.Decision {
+	return proof.Decision{StartTS: finalize.StartTs, PrimaryHash: txnstate.ID{Primary: finalize.Primary}.HashPrimary(), CommitTS: finalize.CommitTs}
+}
+
+// checkAndDispatchFinalize dispatches r at once if finalize needs no confirmation, and otherwise once the primary has confirmed it.
+func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequest) {
+	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
+	switch {
+	case l.config.Signer.VerifyDecision(describeDecision(finalize), finalize.DecisionProof), l.isAbortByCoordinator(finalize):
+		l.dispatch(r)
+	case l.holdsKey(id.Primary), l.getRecord(id.StartTS).IsDecided(): // finalize can change nothing.
+		l.dispatch(r)
+	case l.waiterCount >= maxWaiterCount:
+		l.refuseAsOverloaded(r, "waiting requests")
+	default:
+		l.confirmFinalize(r, id)
+	}
+}
+
+// isAbortByCoordinator reports whether finalize is an abort that, if dispatched now, removes no lock
+// of a prewrite with another digest. See wire.FinalizeRequest.Digest.
+func (l *leader) isAbortByCoordinator(finalize *wire.FinalizeRequest) bool {
+	if finalize.State != wire.TxnState_ABORTED || finalize.Digest == 0 {
+		return false
+	}
+	if txn := l.locks.getTxn(finalize.StartTs); txn != nil {
+		return txn.record.Digest == finalize.Digest
+	}
+	if position, isProposed := l.proposals.prewrites[finalize.StartTs]; isProposed {
+		return position.entry.commands[position.index].Prewrite.Digest == finalize.Digest
+	}
+	_, isDeciding := l.deciding[finalize.StartTs] // A prewrite could overtake a request that waits there.
+	return !isDeciding
+}
+
+func (l *leader) confirmFinalize(r request, id txnstate.ID) {
+	l.waiterCount++
+	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
+	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, resolveTimeout, func(response *wire.Response) {
+		l.waiterCount--
+		switch finalize, status := r.Request.GetFinalize(), response.GetStatus(); {
+		case !l.isCurrent():
+			r.Fail(l.newStepDownError())
+		case response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE:
+			// With that code, the sender would search for another leader of this shard.
+			r.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the primary of txn %v has not confirmed its outcome: %s", id, response.Error.Message))
+		case response.Error != nil:
+			r.Fail(response.Error)
+		case status.GetState() != finalize.State || status.GetCommitTs() != finalize.CommitTs:
+			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize txn %v as %v with commit_ts %d: its primary record is %v with commit_ts %d",
+				id, finalize.State, finalize.CommitTs, status.GetState(), status.GetCommitTs()))
+		default:
+			l.dispatch(r)
+		}
+	})
+}
