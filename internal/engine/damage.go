@@ -15,6 +15,7 @@ import (
 type DamageError struct {
 	Space SpaceID
 	Cause error
+	start []byte // The lowest key of the table, or nil if it is unknown.
 }
 
 func (e *DamageError) Error() string { return fmt.Sprintf("space %d is damaged: %v", e.Space, e.Cause) }

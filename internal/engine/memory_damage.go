@@ -46,7 +46,7 @@ type corruption struct {
 // checkRead returns only if the entry with key is readable.
 func (c corruption) checkRead(key []byte) {
 	if c.engine != nil && bytes.Compare(key, c.start) >= 0 && (c.end == nil || bytes.Compare(key, c.end) < 0) && !isMirrored(c.id, key) {
-		damage := &DamageError{Space: c.id, Cause: errSimulatedDamage}
+		damage := &DamageError{Space: c.id, Cause: errSimulatedDamage, start: c.start}
 		c.engine.addDamage(damage)
 		panic(damage)
 	}

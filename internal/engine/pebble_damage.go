@@ -21,6 +21,7 @@ func (s *pebbleSpace) checkRead(err error, isStartupRead bool) {
 	damage := &DamageError{Space: s.id, Cause: err}
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
 		damage.Cause = describeTableError(info.Path, info.Details) // handleCorruption has recorded it.
+		damage.start = info.Bounds.Start[min(prefixSize, len(info.Bounds.Start)):]
 		if isStartupRead && isReadError(err) {
 			s.engine.check(damage.Cause)
 		}

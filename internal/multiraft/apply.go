@@ -59,6 +59,8 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 		}
 		isOwnTerm := r.leadership != nil && entry.GetTerm() == r.store.term
 		switch {
+		case r.isReplaying() && entry.GetIndex() > r.damage.replay.target.Index:
+			return false
 		case entry.GetType() != raftpb.EntryNormal:
 			r.applyConfigurationChange(entry)
 		case len(entry.Data) == 0:

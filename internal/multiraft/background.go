@@ -24,7 +24,7 @@ func (r *replica) runWhenMachineIsIdle(callback func()) {
 // startBackgroundApply reports whether it has passed the first pending entries to another goroutine.
 func (r *replica) startBackgroundApply() bool {
 	machine, ok := r.machine.wrapped.(BackgroundApplier)
-	if !ok || !r.machine.isOpen() || r.leadership != nil || r.isSmallBacklog(r.pendingApplies[0]) || r.machine.IsFull() {
+	if !ok || !r.machine.isOpen() || r.leadership != nil || r.isReplaying() || r.isSmallBacklog(r.pendingApplies[0]) || r.machine.IsFull() {
 		return false
 	}
 	entries, isComplete := r.listPendingCommands()

@@ -95,6 +95,7 @@ func (r *replica) startCheckpoint() {
 	w.checkpointCount++
 	state := r.applied.CloneVT()
 	r.store.copyHardState(state)
+	state.Changes = r.takeChanges()
 	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
 	var committed *wire.ReplicaState
@@ -111,7 +112,7 @@ func (r *replica) startCheckpoint() {
 	})
 }
 
-// endCheckpoint takes a nil state if damage interrupted the checkpoint.
+// endCheckpoint takes a nil state if no checkpoint was written.
 func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
 	w := r.worker
 	r.isCheckpointing = false

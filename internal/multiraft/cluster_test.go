@@ -170,6 +170,7 @@ func (c *testCluster) start(ids ...uint32) {
 		var err error
 		p.host, err = Open(Config{
 			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Marker: node.marker, Timing: c.timing,
+			GetRecordFormat: func(keyspace.GroupID) RecordFormat { return listFormat{} },
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)
 			},

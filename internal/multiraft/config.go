@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
@@ -21,7 +22,9 @@ type Config struct {
 	Engine           engine.Engine
 	Sender           rpc.Sender
 	OpenStateMachine OpenStateMachine
-	Marker           recovery.Marker // With a slot for each group, or nil.
+	// GetRecordFormat returns nil for a group whose checkpoints cannot be combined. It may be nil.
+	GetRecordFormat func(keyspace.GroupID) RecordFormat
+	Marker          recovery.Marker // With a slot for each group, or nil.
 	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64
@@ -62,6 +65,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.IsShortOfMemory == nil {
 		c.IsShortOfMemory = func() bool { return false }
+	}
+	if c.GetRecordFormat == nil {
+		c.GetRecordFormat = func(keyspace.GroupID) RecordFormat { return nil }
 	}
 	t := &c.Timing
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 100*time.Millisecond)

@@ -21,6 +21,7 @@ type listMachine struct {
 
 	values          []uint64
 	checkpointCount int // The length of values in the last checkpoint.
+	reportedCount   int // The length of values at the last TakeChanges.
 	backgroundCount int // The values from ApplyInBackground.
 	lastProposal    []byte
 
@@ -36,7 +37,7 @@ func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.
 	for ok := iterator.First(); ok; ok = iterator.Next() {
 		m.appendValue(binary.BigEndian.Uint64(iterator.Value()))
 	}
-	m.checkpointCount = len(m.values)
+	m.checkpointCount, m.reportedCount = len(m.values), len(m.values)
 	return m
 }
 

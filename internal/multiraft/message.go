@@ -73,6 +73,10 @@ func isWellFormed(message *wire.RaftMessage) bool {
 	switch message.Type {
 	case wire.RaftMessageType_RAFT_PROBE, wire.RaftMessageType_RAFT_PROBE_RESPONSE:
 		return true
+	case wire.RaftMessageType_RAFT_RECORD_REQUEST:
+		return message.RecordRequest != nil
+	case wire.RaftMessageType_RAFT_RECORD_RESPONSE:
+		return message.RecordResponse != nil
 	case wire.RaftMessageType_RAFT_CATCH_UP_REQUEST:
 		return message.IsCatchUp
 	case wire.RaftMessageType_RAFT_REJOIN, wire.RaftMessageType_RAFT_REJOIN_RESPONSE:

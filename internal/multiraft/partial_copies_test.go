@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func makeListKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, index) }
@@ -27,7 +25,9 @@ func TestReplicasDamagedInDifferentBlocksRecover(t *testing.T) {
 	for _, id := range threeNodes {
 		c.corruptValue(id, 10*uint64(id))
 	}
-	knownbug.Expect(t, c.checkServes())
+	require.NoError(t, c.checkServes())
+	c.write(0, 1)
+	c.waitUntilConverged()
 }
 
 // The damaged value is intact on nodes 2 and 3. Only node 1 has the latest values, and its log has released some of them.
@@ -41,5 +41,7 @@ func TestDamagedReplicaBesideRolledBackDiskRecovers(t *testing.T) {
 	c.corruptValue(1, 10)
 	c.start(2)
 	c.getNode(3).isIsolated = false
-	knownbug.Expect(t, c.checkServes())
+	require.NoError(t, c.checkServes())
+	c.write(0, 1)
+	c.waitUntilConverged()
 }

@@ -9,13 +9,18 @@ import (
 // A replica whose space has a damaged table closes its state machine, but stays a full member of its
 // group: it appends, votes, and applies configuration changes. It takes no checkpoint, and so keeps its
 // entries. It may win an election, since its log may be the longest, and then passes the leadership on. A
-// snapshot from an intact leader replaces its checkpoint and nothing else. See journal/table-damage.md.
+// snapshot from an intact leader replaces its checkpoint and nothing else. See journal/table-damage.md,
+// and assembly.go for a group without an intact leader.
 
 // damage tracks a replica whose space is damaged.
 type damage struct {
 	cause       error // nil while the space is intact.
 	closedTicks int   // For which a closed state machine has waited to be reopened.
 	logCopy     logCopy
+	replay      replay
+	assembly    *assembly // nil unless the replica leads.
+	// source serves the assembly of the leader, also while this replica is intact.
+	source recordSource
 }
 
 // needsRepair reports whether damage has closed the state machine.
@@ -23,6 +28,8 @@ func (r *replica) needsRepair() bool { return r.machine != nil && !r.machine.isO
 
 // tickDamage may close r.
 func (r *replica) tickDamage() {
+	r.tickRecordSource()
+	r.tickAssembly()
 	if r.machine == nil {
 		return
 	}
@@ -34,7 +41,12 @@ func (r *replica) tickDamage() {
 	r.machine.closeIfInterrupted()
 	switch {
 	case cause == nil || slices.Equal(r.applied.Voters, []uint64{r.id}):
-		r.reopenIfClosed()
+		r.damage.replay = replay{}
+		if r.needsRepair() && r.isReadyToReopen() {
+			r.reopen().campaignAtStartup()
+		}
+	case r.isReplayPending():
+		r.tickReplay()
 	default:
 		r.machine.Close()
 		if r.leadership != nil {
@@ -43,25 +55,25 @@ func (r *replica) tickDamage() {
 	}
 }
 
-// reopenIfClosed restarts a replica from its checkpoint: one whose damage has ended, or one that no peer can
-// repair, so that its undamaged keys stay readable.
-func (r *replica) reopenIfClosed() {
-	if !r.needsRepair() {
-		return
-	}
+// isReadyToReopen must be called once per tick while a closed state machine waits to be reopened.
+func (r *replica) isReadyToReopen() bool {
 	r.damage.closedTicks++
 	isIdle := !r.isCheckpointing && !r.background.isRunning && !r.isInstallingSnapshot() && !r.lastWrite.isPending() && !r.raft.HasReady()
-	if r.damage.closedTicks >= r.worker.host.electionTicks && isIdle {
-		r.worker.removeReplica(r)
-		successor := r.worker.addReplica(r.store, r.recovery)
-		successor.damage.logCopy.nextTraffic = r.damage.logCopy.nextTraffic
-		successor.campaignAtStartup()
-	}
+	return r.damage.closedTicks >= r.worker.host.electionTicks && isIdle
+}
+
+// reopen restarts a replica from its checkpoint: one whose damage has ended, one that begins a replay, or one that no peer can
+// repair, so that its undamaged keys stay readable.
+func (r *replica) reopen() (successor *replica) {
+	r.worker.removeReplica(r)
+	successor = r.worker.addReplica(r.store, r.recovery)
+	successor.damage.logCopy.nextTraffic = r.damage.logCopy.nextTraffic
+	return successor
 }
 
 // getRepairIndex returns the lowest index of a snapshot that repairs the replica, or 0 if it needs none.
 func (r *replica) getRepairIndex() uint64 {
-	if r.needsRepair() {
+	if r.needsRepair() || r.isReplaying() {
 		return r.store.checkpoint.AppliedIndex
 	}
 	return 0

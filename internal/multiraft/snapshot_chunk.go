@@ -49,6 +49,9 @@ func (s *snapshotReader) readHeader() (*wire.SnapshotChunk, error) {
 		return nil, errors.New("space has no replica state")
 	}
 	state, err := decodeState(iterator.Value())
+	if err == nil {
+		state.Changes = nil // Each chunk repeats the state.
+	}
 	s.state, s.nextKey = state, []byte{1} // The lowest key above the reserved ones.
 	return &wire.SnapshotChunk{State: state, Checksum: xxh3.Hash(nil)}, err
 }

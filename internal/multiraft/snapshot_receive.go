@@ -138,8 +138,7 @@ func (r *replica) writeIncomingSpace(write func(engine.Space), done func()) {
 	})
 }
 
-// installSnapshot durably switches to the received space, and then replaces r with a replica on it.
-// A crash leaves one or the other, since Open prefers the higher space that has a stateKey.
+// installSnapshot takes a message of the transfer whose last chunk is written.
 func (r *replica) installSnapshot(message *wire.RaftMessage) {
 	r.updateStore()
 	if message.Term != r.store.term {
@@ -150,22 +149,30 @@ func (r *replica) installSnapshot(message *wire.RaftMessage) {
 	if r.skipSnapshot(message) {
 		return
 	}
-	transfer, state := r.incoming, message.Chunk.State.CloneVT()
+	r.installIncomingSpace(message.Chunk.State.CloneVT(), r.canReplaceCheckpoint(message.Chunk.State), func(successor *replica) {
+		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
+	})
+}
+
+// installIncomingSpace durably switches to the received space, and then replaces r with a replica on it, which it passes to done.
+// A crash leaves one or the other, since Open prefers the higher space that has a stateKey.
+func (r *replica) installIncomingSpace(state *wire.ReplicaState, keepsLog bool, done func(successor *replica)) {
+	transfer := r.incoming
 	transfer.isInstalling = true
 	state.Group, state.ReplicaId, state.LogSpace = r.group, r.id, 0
 	r.store.copyHardState(state)
-	if r.canReplaceCheckpoint(state) {
+	if keepsLog {
 		state.LogSpace = r.store.getLogSpace()
 	}
 	// Until then, the log on the disk may continue the snapshot with entries that have been replaced.
 	r.runWhenDurable(func() {
 		if r.incoming == transfer {
-			r.switchToSnapshot(message, state)
+			r.switchToSnapshot(state, done)
 		}
 	})
 }
 
-func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.ReplicaState) {
+func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor *replica)) {
 	w, transfer := r.worker, r.incoming
 	if state.LogSpace == 0 { // The snapshot replaces the log.
 		r.recovery.RecordWrite(recovery.Position{Term: state.AppliedTerm, Index: state.AppliedIndex})
@@ -185,7 +192,7 @@ func (r *replica) switchToSnapshot(message *wire.RaftMessage, state *wire.Replic
 		successor := w.addReplica(installed, r.recovery)
 		successor.allowedBacklogLength, successor.addressedEpoch = successor.countUnappliedEntries(), r.addressedEpoch
 		successor.isLagging = r.isLagging
-		successor.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_INSTALLED)
+		done(successor)
 	})
 }
 

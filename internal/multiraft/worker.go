@@ -164,6 +164,10 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	switch {
 	case message.Type == wire.RaftMessageType_RAFT_PROBE:
 		w.receiveProbe(r, message)
+	case isRecordMessage(message):
+		if r != nil {
+			r.receiveRecordMessage(message)
+		}
 	case message.IsCatchUp:
 		if r != nil && r.id == message.To {
 			r.receiveCatchUp(message)

@@ -119,9 +119,24 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 		}
 	})
 
-	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
+	state, found := s.restoreManifest()
 	if !found {
 		return nil
+	}
+	s.restoreDeferredItems()
+	var unpurged purgeBacklog
+	unpurged.addStoredLists(s.space, makeKey(purgePrefix))
+	s.cleanup.setPurgeBacklog(unpurged)
+	// Any write above the safe point may have been a deletion.
+	s.cleanup.lastDeletionTS, s.cleanup.cleanedTS = s.maxCommitTS, s.safePoint
+	return state
+}
+
+// restoreManifest returns the caller's state, or false if the space has no checkpoint.
+func (s *Store) restoreManifest() (state []byte, found bool) {
+	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
+	if !found {
+		return nil, false
 	}
 	input := decoder(manifest)
 	if version := input.readByte(); version != formatVersion {
@@ -132,32 +147,38 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 	s.undo.restoreManifest(&input)
 	s.primaryOutcomes.restoreManifest(&input)
 	s.secondaryOutcomes.restoreManifest(&input)
-	s.restoreDeferredItems()
-	var unpurged purgeBacklog
-	unpurged.addStoredLists(s.space, makeKey(purgePrefix))
-	s.cleanup.setPurgeBacklog(unpurged)
-	// Any write above the safe point may have been a deletion.
-	s.cleanup.lastDeletionTS, s.cleanup.cleanedTS = s.maxCommitTS, s.safePoint
-	return input
+	return input, true
 }
 
 func (s *Store) restoreDeferredItems() {
-	iterator := s.space.NewIterator(makeKey(deferredPrefix), makeKey(deferredPrefix+1))
+	readDeferredItems(s.space, func(deferred deferredItem) {
+		position := s.cache.ordered.seek(deferred.key)
+		s.cache.insert(&position, deferred.key, deferred.state, statusDirty, deferred.mayBeStored).blindWrite = deferred.blindWrite
+		if deferred.mayBeStored && !deferred.state.isLive {
+			s.cleanup.recordDeletion(s.maxCommitTS)
+		}
+	})
+}
+
+// deferredItem is a decoded item of a deferred block, which its slices alias.
+type deferredItem struct {
+	key         []byte
+	state       keyState
+	mayBeStored bool
+	blindWrite  undoAddress
+}
+
+func readDeferredItems(space engine.Space, visit func(deferredItem)) {
+	iterator := space.NewIterator(makeKey(deferredPrefix), makeKey(deferredPrefix+1))
 	defer iterator.Close()
 	for ok := iterator.Last(); ok; ok = iterator.Prev() {
 		for input := decoder(iterator.Value()); len(input) > 0; {
-			key, state, mayBeStored := input.readBytes(), input.readKeyState(), input.readByte() != 0
-			position := s.cache.ordered.seek(key)
-			restored := s.cache.insert(&position, key, state, statusDirty, mayBeStored)
-			restored.blindWrite = undoAddress(input.readUvarint())
-			if mayBeStored && !state.isLive {
-				s.cleanup.recordDeletion(s.maxCommitTS)
-			}
+			visit(deferredItem{input.readBytes(), input.readKeyState(), input.readByte() != 0, undoAddress(input.readUvarint())})
 		}
 	}
 }
 
-// appendDeferredItem encodes current for restoreDeferredItems.
+// appendDeferredItem encodes current for readDeferredItems.
 func appendDeferredItem(block []byte, current *item) []byte {
 	block = appendKeyState(appendBytes(block, current.key()), current.state())
 	return appendUvarints(append(block, encodeFlag(current.mayBeStored, 1)), uint64(current.blindWrite))

@@ -27,6 +27,7 @@ type outcomeTable struct {
 	deletedBelow Timestamp // droppedBelow at the last checkpoint.
 	storedBelow  Timestamp // No checkpoint has captured an outcome at or above it.
 	residentFrom Timestamp
+	changedFrom  Timestamp // The lowest StartTS that was put since Store.TakeChanges, or never.
 
 	blocks                   []*outcomeBlock // Ascending and disjoint. Immutable unless dirty.
 	blockBytes, dirtyBytes   int
@@ -38,7 +39,7 @@ type outcomeTable struct {
 }
 
 func newOutcomeTable(space engine.Space, prefix byte, blockSize int) outcomeTable {
-	return outcomeTable{space: space, prefix: prefix, blockLength: blockSize / blockBytesPerOutcome}
+	return outcomeTable{space: space, prefix: prefix, blockLength: blockSize / blockBytesPerOutcome, changedFrom: never}
 }
 
 func (t *outcomeTable) getUsage() int { return t.blockBytes + t.lateBytes }
@@ -95,6 +96,7 @@ func (t *outcomeTable) findEvicted(startTS Timestamp) []byte {
 
 func (t *outcomeTable) put(outcome *Outcome) {
 	t.recordBuffer = appendOutcome(t.recordBuffer[:0], outcome)
+	t.changedFrom = min(t.changedFrom, outcome.StartTS)
 	switch startTS := outcome.StartTS; {
 	case startTS < t.droppedBelow:
 	case startTS < t.residentFrom:

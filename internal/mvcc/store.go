@@ -40,6 +40,8 @@ type Store struct {
 	// Invariant: no key that is absent from the cache has changed above maxUncachedTS.
 	maxUncachedTS Timestamp
 
+	changedKeys keyspace.ChangeMap // The keys that were written since TakeChanges have version 1.
+
 	blindWriteCount      uint64
 	checkpointCount      uint64
 	endedCheckpointCount uint64 // Since Open.
@@ -61,7 +63,17 @@ type Store struct {
 // Open returns the store that the last checkpoint left in space and the state that was passed to
 // that checkpoint. If there was none, the store is empty and state is nil.
 func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
-	store = &Store{
+	store = newStore(space, budget)
+	state = store.restoreCheckpoint()
+	budget.storeCount.Add(1)
+	store.reportUsage()
+	return store, state
+}
+
+// newStore reads nothing from space.
+func newStore(space engine.Space, budget *Budget) *Store {
+	return &Store{
+		changedKeys:       keyspace.NewChangeMap(0),
 		space:             space,
 		budget:            budget,
 		cleanup:           cleanupSchedule{cachedTS: never, storedTS: never},
@@ -70,10 +82,6 @@ func Open(space engine.Space, budget *Budget) (store *Store, state []byte) {
 		primaryOutcomes:   newOutcomeTable(space, primaryOutcomePrefix, budget.blockSize),
 		secondaryOutcomes: newOutcomeTable(space, secondaryOutcomePrefix, budget.blockSize),
 	}
-	state = store.restoreCheckpoint()
-	budget.storeCount.Add(1)
-	store.reportUsage()
-	return store, state
 }
 
 // Close returns the store's memory to the budget. The write function of a checkpoint in progress
@@ -166,6 +174,7 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 
 func (s *Store) finishWrite(key []byte, next keyState) {
 	s.maxCommitTS = max(s.maxCommitTS, next.commitTS)
+	s.changedKeys.MarkKey(key, 1)
 	s.addReclaimCredit(len(key) + len(next.value))
 	s.reclaimMemory()
 }

@@ -1,0 +1,264 @@
+package multiraft
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/recovery"
+)
+
+// A damaged leader that finds no successor assembles a checkpoint from the readable records of all members. Its target is
+// their latest checkpoint. A member with an earlier one first advances it, and if it cannot, supplies only the ranges that
+// have not changed since. See journal/bug-damage-beside-lost-disk.md.
+
+const (
+	// assemblyElectionTimeouts is how long a damaged leader waits before each attempt.
+	assemblyElectionTimeouts = 3
+	// A source is skipped if it does not respond for silentSourceElectionTimeouts, or sends no data for pageTimeout.
+	silentSourceElectionTimeouts = 2
+	pageTimeout                  = time.Minute
+)
+
+// assembly lasts for one leadership.
+type assembly struct {
+	leadership *leadership
+	target     *wire.ReplicaState
+	cursor     []byte // The lowest key that importer lacks.
+
+	// transfer is nil unless records are being copied. After a failure, the assembly holds no space, and only
+	// probes the sources at cursor. It copies again from the start once one of them can supply that key.
+	transfer   *incomingSnapshot
+	importer   RecordImporter
+	isProbing  bool
+	delayTicks int // Until the next attempt, or 0 during one.
+
+	sourceIDs    []uint64 // The replicas that may yet supply cursor, starting with the current one.
+	lastSourceID uint64   // The last peer that has supplied records.
+	download     *pageDownload
+}
+
+// pageDownload has one request in flight.
+type pageDownload struct {
+	id          uint64
+	data        []byte
+	silentTicks int // Since the last response.
+	waitTicks   int // Since the last data.
+}
+
+// tickAssembly starts, continues or ends the assembly.
+func (r *replica) tickAssembly() {
+	if a := r.damage.assembly; a != nil && !r.isAssembling(a) {
+		r.discardAssembledSpace()
+		r.damage.assembly = nil
+	}
+	a, electionTicks := r.damage.assembly, r.worker.host.electionTicks
+	switch {
+	case a == nil:
+		if r.leadership != nil && r.needsRepair() && r.getRecordFormat() != nil && len(r.leadership.peers) > 0 {
+			r.damage.assembly = &assembly{leadership: r.leadership, target: r.store.checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks}
+		}
+	case a.delayTicks > 1:
+		a.delayTicks--
+	case a.delayTicks == 1 && a.isProbing:
+		a.delayTicks = 0
+		r.requestFromAllSources()
+	case a.delayTicks == 1:
+		r.startCopy()
+	case a.download != nil:
+		r.tickDownload()
+	}
+}
+
+// isAssembling reports whether a may continue. A snapshot from a later leader may have aborted its transfer.
+func (r *replica) isAssembling(a *assembly) bool {
+	return a != nil && a.leadership == r.leadership && r.needsRepair() && (a.transfer == nil || a.transfer == r.incoming)
+}
+
+func (r *replica) discardAssembledSpace() {
+	a := r.damage.assembly
+	if a.transfer != nil && a.transfer == r.incoming {
+		r.abortIncomingSnapshot()
+	}
+	a.transfer, a.importer, a.download = nil, nil, nil
+}
+
+// startCopy copies from the first key, or retries at the next tick.
+func (r *replica) startCopy() {
+	a, w := r.damage.assembly, r.worker
+	r.discardAssembledSpace()
+	if a.isProbing, a.delayTicks = false, 1; r.incoming != nil || !w.host.incomingSnapshots.tryAcquire() {
+		return
+	}
+	r.logger.Info("assembling a checkpoint from the readable records of all replicas", "index", a.target.AppliedIndex)
+	r.incoming = &incomingSnapshot{space: w.host.allocateSpace()}
+	a.transfer, a.importer = r.incoming, r.getRecordFormat().NewImporter(w.config.Engine.Space(r.incoming.space))
+	a.cursor, a.delayTicks = []byte(recordsStart), 0
+	r.requestFromAllSources()
+}
+
+// requestFromAllSources asks for the page at the cursor: first this replica, then the peer that was last useful.
+func (r *replica) requestFromAllSources() {
+	a := r.damage.assembly
+	a.sourceIDs = []uint64{r.id}
+	for _, p := range r.leadership.peers {
+		if p.id == a.lastSourceID {
+			a.sourceIDs = slices.Insert(a.sourceIDs, 1, p.id)
+		} else {
+			a.sourceIDs = append(a.sourceIDs, p.id)
+		}
+	}
+	r.startDownload()
+}
+
+func (r *replica) requestFromNextSource() {
+	a := r.damage.assembly
+	if a.sourceIDs = a.sourceIDs[1:]; len(a.sourceIDs) > 0 {
+		r.startDownload()
+		return
+	}
+	if !a.isProbing {
+		r.logger.Error("no reachable replica has a readable, current copy of a key range", "index", a.target.AppliedIndex)
+	}
+	r.postponeAssembly()
+}
+
+func (r *replica) postponeAssembly() {
+	r.discardAssembledSpace()
+	r.damage.assembly.isProbing, r.damage.assembly.delayTicks = true, assemblyElectionTimeouts*r.worker.host.electionTicks
+}
+
+func (r *replica) startDownload() {
+	r.damage.assembly.download = &pageDownload{id: r.worker.loop.Rand().Uint64()}
+	r.sendRecordRequest()
+}
+
+func (r *replica) sendRecordRequest() {
+	a := r.damage.assembly
+	r.sendRecordMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_RECORD_REQUEST, To: a.sourceIDs[0], RecordRequest: &wire.RecordRequest{
+		PageId: a.download.id, Start: a.cursor, Offset: uint64(len(a.download.data)), Index: a.target.AppliedIndex, Term: a.target.AppliedTerm,
+	}})
+}
+
+func (r *replica) tickDownload() {
+	a := r.damage.assembly
+	download := a.download
+	if a.transfer != nil {
+		a.transfer.idleTicks = 0
+	}
+	download.silentTicks++
+	download.waitTicks++
+	// The link of a peer that answers heartbeats may be slow. Its response then follows the earlier ones.
+	p, timeoutTicks := r.leadership.getPeer(a.sourceIDs[0]), silentSourceElectionTimeouts*r.worker.host.electionTicks
+	isSilent := download.silentTicks > timeoutTicks && a.sourceIDs[0] != r.id && (p == nil || p.ticksSinceResponse > timeoutTicks)
+	switch {
+	case isSilent || download.waitTicks > r.worker.config.Timing.countTicks(pageTimeout):
+		r.requestFromNextSource()
+	case download.waitTicks%snapshotProbeTicks == 0:
+		r.sendRecordRequest()
+	}
+}
+
+func (r *replica) receiveRecords(response *wire.RecordResponse) {
+	a := r.damage.assembly
+	if !r.isAssembling(a) || a.download == nil || response.PageId != a.download.id || response.Offset != uint64(len(a.download.data)) {
+		return
+	}
+	download := a.download
+	if download.silentTicks = 0; response.PageSize == 0 {
+		return
+	}
+	download.data, download.waitTicks = append(download.data, response.Data...), 0
+	switch {
+	case uint64(len(download.data)) < response.PageSize:
+		r.sendRecordRequest()
+	case xxh3.Hash(download.data) != response.Checksum: // The source has restarted, and read the page again.
+		r.startDownload()
+	default:
+		a.download = nil
+		r.handlePage(download.data)
+	}
+}
+
+func (r *replica) handlePage(encoded []byte) {
+	a, page := r.damage.assembly, new(wire.RecordPage)
+	if page.UnmarshalVTUnsafe(encoded) != nil || page.State.GetFormatVersion() != formatVersion {
+		r.requestFromNextSource()
+		return
+	}
+	if index := page.State.AppliedIndex; index > a.target.AppliedIndex && r.store.termAt(index) == page.State.AppliedTerm {
+		a.target = page.State.CloneVT()
+		r.startCopy()
+		return
+	}
+	end := r.findCurrentEnd(page)
+	records, remainder, err := decodeKeyValues(page.Records)
+	switch {
+	case bytes.Compare(end, a.cursor) <= 0 || err != nil || len(remainder) > 0:
+		r.requestFromNextSource()
+	case a.isProbing:
+		r.startCopy()
+	default:
+		if a.sourceIDs[0] != r.id {
+			a.lastSourceID = a.sourceIDs[0]
+		}
+		r.importRecords(slices.DeleteFunc(records, func(record keyValue) bool { return bytes.Compare(record.key, end) >= 0 }), end)
+	}
+}
+
+// findCurrentEnd returns the key below which page, which starts at the cursor, equals the target.
+func (r *replica) findCurrentEnd(page *wire.RecordPage) []byte {
+	a, state := r.damage.assembly, page.State
+	// A forced election may have discarded the committed entries of an earlier epoch.
+	isAncestor := r.store.termAt(state.AppliedIndex) == state.AppliedTerm ||
+		state.AppliedIndex < r.store.baseIndex && recovery.GetEpoch(state.AppliedTerm) == recovery.GetEpoch(a.target.AppliedTerm)
+	if !isAncestor || state.AppliedIndex > a.target.AppliedIndex {
+		return a.cursor
+	}
+	if changed, found := decodeChanges(a.target).FindChange(a.cursor, state.AppliedIndex); found && bytes.Compare(changed, page.End) < 0 {
+		return changed
+	}
+	return page.End
+}
+
+// importRecords takes all records from the cursor to end.
+func (r *replica) importRecords(records []keyValue, end []byte) {
+	a := r.damage.assembly
+	importer, isLast := a.importer, string(end) >= recordsEnd
+	var damage error
+	r.writeIncomingSpace(func(engine.Space) {
+		damage = engine.CatchDamage(func() {
+			for _, record := range records {
+				importer.Import(record.key, record.value)
+			}
+			if isLast {
+				importer.Finish()
+			}
+		})
+	}, func() {
+		switch {
+		case !r.isAssembling(a):
+		case damage != nil:
+			r.logger.Error("cannot write the assembled checkpoint", "error", damage)
+			r.postponeAssembly()
+		case isLast:
+			r.installAssembly()
+		default:
+			a.cursor = bytes.Clone(end)
+			r.requestFromAllSources()
+		}
+	})
+}
+
+// installAssembly first ends the leadership, because the log must not change during an installation.
+func (r *replica) installAssembly() {
+	state := r.damage.assembly.target.CloneVT()
+	r.damage.assembly = nil
+	r.stepDown()
+	r.updateStore()
+	r.installIncomingSpace(state, true, (*replica).campaign)
+}

@@ -1,0 +1,209 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The engine keys of a checkpoint depend on the timing of the earlier ones. Its exported records do not, so an Importer
+// can combine ranges of the records of several replicas. The first byte of a key is one of these sections, or the prefix
+// of an outcome table, which a StartTS follows.
+const (
+	headerSection  = 'a'        // The bounds of the store, and the caller's state.
+	historySection = dataPrefix // + key: a keyState at the safe point, and the later writes, newest first.
+)
+
+// The kinds of write in a record of historySection.
+const (
+	writeDelete = iota
+	writePut
+	writeDelta
+)
+
+// privateBudgetBytes is the memory of the store of an Exporter or an Importer.
+const privateBudgetBytes = 16 << 20
+
+// TakeChanges visits ranges that contain the key of each exported record that has changed since the previous call, or since Open.
+func (s *Store) TakeChanges(visit func(start, end []byte)) {
+	visit([]byte{headerSection}, []byte{headerSection + 1})
+	for index, step := range s.changedKeys {
+		end := []byte{historySection + 1}
+		if stepEnd := s.changedKeys.GetEnd(index); stepEnd != nil {
+			end = appendDataKey(nil, stepEnd)
+		}
+		if step.Version > 0 {
+			visit(appendDataKey(nil, step.Start), end)
+		}
+	}
+	s.changedKeys = keyspace.NewChangeMap(0)
+	for _, table := range []*outcomeTable{&s.primaryOutcomes, &s.secondaryOutcomes} {
+		if table.changedFrom != never {
+			visit(makeKey(table.prefix, table.changedFrom), []byte{table.prefix + 1})
+		}
+		table.changedFrom = never
+	}
+}
+
+// Exporter reads the records of a checkpoint, which must not change meanwhile. It is not safe for concurrent use.
+type Exporter struct {
+	space engine.Space
+
+	store  *Store // Has only the manifest. nil until that is read.
+	header []byte
+
+	deferredStates map[string]keyState // nil until they are read.
+	deferredKeys   []string            // In ascending order.
+}
+
+// NewExporter reads nothing yet.
+func NewExporter(space engine.Space) *Exporter { return &Exporter{space: space} }
+
+// Export visits all records in [start, end) in ascending order of key. It chooses an end that yields about maxSize bytes
+// and precedes any damage, so end equals start if nothing is readable there. After the last record, end is {0xff}.
+func (e *Exporter) Export(start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
+	end = start
+	_ = engine.CatchDamage(func() { // The engine records the damage.
+		for _, section := range []byte{headerSection, historySection, primaryOutcomePrefix, secondaryOutcomePrefix} {
+			switch {
+			case bytes.Compare(start, []byte{section + 1}) >= 0:
+				continue
+			case bytes.Compare(start, []byte{section}) < 0:
+				end = []byte{section}
+			case section == headerSection:
+				e.exportHeader(start, visit)
+				end = []byte{section + 1}
+			case section == historySection:
+				end = e.exportHistories(start, maxSize, visit)
+			default:
+				end = exportOutcomes(e.space, start, maxSize, visit)
+			}
+			return
+		}
+		end = []byte{0xff}
+	})
+	return end
+}
+
+func (e *Exporter) loadManifest() {
+	if e.store == nil {
+		s := newStore(e.space, NewBudget(privateBudgetBytes))
+		state, _ := s.restoreManifest()
+		e.store, e.header = s, append(appendUvarints(nil, s.safePoint, s.maxCommitTS, s.secondaryOutcomes.droppedBelow, s.primaryOutcomes.droppedBelow), state...)
+	}
+}
+
+func (e *Exporter) exportHeader(start []byte, visit func(key, value []byte)) {
+	if len(start) == 1 {
+		e.loadManifest()
+		visit(start, e.header)
+	}
+}
+
+func (e *Exporter) loadDeferredItems() {
+	if e.deferredStates == nil {
+		states := map[string]keyState{}
+		readDeferredItems(e.space, func(deferred deferredItem) {
+			deferred.state.value = bytes.Clone(deferred.state.value)
+			states[string(appendDataKey(nil, deferred.key))] = deferred.state
+		})
+		e.deferredStates, e.deferredKeys = states, slices.Sorted(maps.Keys(states))
+	}
+}
+
+// exportHistories merges the data keys with the deferred items, which override them.
+func (e *Exporter) exportHistories(start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
+	e.loadManifest()
+	e.loadDeferredItems()
+	var record []byte
+	tryExport := func(key []byte, state keyState) bool {
+		if maxSize <= 0 || engine.CatchDamage(func() { record = e.appendHistory(record[:0], key[1:], state) }) != nil {
+			end = bytes.Clone(key)
+			return false
+		}
+		maxSize -= len(key) + len(record)
+		visit(key, record)
+		return true
+	}
+	nextDeferred, _ := slices.BinarySearch(e.deferredKeys, string(start))
+	tryExportDeferred := func(below []byte) bool {
+		for ; nextDeferred < len(e.deferredKeys) && e.deferredKeys[nextDeferred] < string(below); nextDeferred++ {
+			if key := e.deferredKeys[nextDeferred]; !tryExport([]byte(key), e.deferredStates[key]) {
+				return false
+			}
+		}
+		return true
+	}
+	scanEnd := engine.ScanIntact(e.space, start, []byte{historySection + 1}, func(key, value []byte) bool {
+		_, isDeferred := e.deferredStates[string(key)]
+		return tryExportDeferred(key) && (isDeferred || tryExport(key, decodeKeyState(value)))
+	})
+	if end == nil && tryExportDeferred(scanEnd) {
+		end = scanEnd
+	}
+	return end
+}
+
+// appendHistory encodes the record of key, whose latest state is state.
+func (e *Exporter) appendHistory(buffer, key []byte, state keyState) []byte {
+	var writes []byte
+	for state.commitTS > e.store.safePoint {
+		record := e.store.undo.read(state.undo)
+		writes = binary.AppendUvarint(writes, record.commitTS)
+		switch {
+		case record.isDelta:
+			writes = binary.LittleEndian.AppendUint64(append(writes, writeDelta), record.delta)
+		case state.isLive:
+			writes = appendBytes(append(writes, writePut), state.value)
+		default:
+			writes = append(writes, writeDelete)
+		}
+		if record.isBlind {
+			state = readBlindBase(e.space, key, state.undo)
+		} else {
+			state = record.previous
+		}
+	}
+	return append(appendKeyState(buffer, state.trim(e.store.safePoint)), writes...)
+}
+
+// exportOutcomes merges the blocks of the table with the prefix start[0] with its late outcomes. It includes dropped outcomes.
+func exportOutcomes(space engine.Space, start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
+	prefix, recordsByKey := start[0], map[string][]byte{}
+	addRecord := func(key, record []byte) {
+		if bytes.Compare(key, start) >= 0 {
+			recordsByKey[string(key)], maxSize = bytes.Clone(record), maxSize-len(key)-len(record)
+		}
+	}
+	end = start
+	// A block holds outcomes below its key, so the range before an unreadable block is unreadable too.
+	if bytes.Equal(engine.ScanIntact(space, start, []byte{prefix + 1}, func(key, value []byte) bool {
+		if maxSize <= 0 {
+			return false
+		}
+		for block, startTS := decoder(value), Timestamp(0); len(block) > 0; {
+			startTS += block.readUvarint()
+			addRecord(makeKey(prefix, startTS), block.readBytes())
+		}
+		end = keyspace.Successor(key)
+		return true
+	}), []byte{prefix + 1}) {
+		end = []byte{prefix + 1}
+	}
+	// shiftPrefix converts between the keys of the records and those of the late outcomes.
+	shiftPrefix := func(key []byte, offset int) []byte { return slices.Concat([]byte{byte(int(key[0]) + offset)}, key[1:]) }
+	end = shiftPrefix(engine.ScanIntact(space, shiftPrefix(start, 1), shiftPrefix(end, 1), func(key, value []byte) bool {
+		addRecord(shiftPrefix(key, -1), value)
+		return true
+	}), -1)
+	for _, key := range slices.Sorted(maps.Keys(recordsByKey)) {
+		if key < string(end) {
+			visit([]byte(key), recordsByKey[key])
+		}
+	}
+	return end
+}
