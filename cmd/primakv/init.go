@@ -10,6 +10,9 @@ import (
 	"github.com/primakv/primakv/internal/admin"
 )
 
+// initTimeoutPerShard raises the default --timeout of a large cluster, whose nodes create and elect many replicas.
+const initTimeoutPerShard = 75 * time.Millisecond
+
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --nodes N --shards S",
@@ -22,7 +25,7 @@ three replicas, or two until a third node joins.
 
 It refuses nodes that already belong to a cluster, so every address in --endpoints and in the
 --join lists must answer. It completes an interrupted init with the same N and S. Concurrent
-commands create one cluster.`,
+commands create one cluster. Above 400 shards, the default --timeout is 75ms per shard.`,
 		Example: "  primakv init --nodes 3 --shards 128 --endpoints 10.0.0.1:7400",
 		Args:    requireArguments(),
 	}
@@ -31,6 +34,9 @@ commands create one cluster.`,
 	addSizeFlags(command, &nodeCount, &shardCount)
 	markFlagsRequired(command, "nodes", "shards")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !command.Flags().Changed("timeout") {
+			flags.timeout = max(flags.timeout, time.Duration(shardCount)*initTimeoutPerShard)
+		}
 		return flags.withAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			if err := client.Init(ctx, nodeCount, shardCount); err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/server"
 )
 
 const (
@@ -46,6 +47,9 @@ count, shard count and ports. The directory contains:
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort, "first of the nodes' consecutive `port`s; 0 takes any free ports")
 	settings := addNodeSettings(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err = server.CheckMemoryLimit(int64(settings.memoryLimit)); err != nil {
+			return usageError{err}
+		}
 		if localcluster.Exists(config.DataDirectory) {
 			// Only an explicit value has to agree with the stored cluster.
 			for name, value := range map[string]*int{"nodes": &config.NodeCount, "shards": &config.ShardCount, "base-port": &config.BasePort} {

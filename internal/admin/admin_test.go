@@ -38,6 +38,10 @@ func (n *testNode) ReceiveDisconnect(address string, cause error) {
 }
 
 func startNode(t *testing.T, join ...string) *testNode {
+	return startNodeOn(t, engine.NewMemory(), join...)
+}
+
+func startNodeOn(t *testing.T, storage engine.Engine, join ...string) *testNode {
 	mux := http.NewServeMux()
 	listener := httptest.NewUnstartedServer(mux)
 	n, loop := &testNode{address: listener.Listener.Addr().String()}, eventloop.StartRunner()
@@ -46,7 +50,7 @@ func startNode(t *testing.T, join ...string) *testNode {
 	loop.Post(func() { <-isStarted })
 	pool := transport.NewPool(transport.PoolConfig{Receiver: n})
 	core, err := node.Start(node.Config{
-		Address: n.address, Join: join, Loops: []eventloop.Loop{loop}, Log: wal.NewMemory(loop.Post), Engine: engine.NewMemory(),
+		Address: n.address, Join: join, Loops: []eventloop.Loop{loop}, Log: wal.NewMemory(loop.Post), Engine: storage,
 		Sender: pool, MemoryLimit: 64 << 20, VersionMemoryLimit: 48 << 20, ReportInterval: 100 * time.Millisecond,
 	})
 	require.NoError(t, err)
@@ -160,6 +164,11 @@ func TestRemoveNodeAfterAddingAnother(t *testing.T) {
 	status, err := client.GetStatus(ctx)
 	require.NoError(t, err)
 	require.Len(t, status.Nodes, 3)
+
+	// The first command may have been interrupted before it printed its result.
+	require.NoError(t, client.RemoveNode(ctx, nodes[2].address))
+	require.ErrorContains(t, client.DrainNode(ctx, nodes[2].address), "no node")
+	require.ErrorContains(t, client.RemoveNode(ctx, "9"), "no node")
 }
 
 func TestErrorNamesTheNodeOnce(t *testing.T) {

@@ -21,6 +21,9 @@ const (
 	maxBackoffDoublings = 4
 )
 
+// activationTimeout leaves the limit to the caller's context. An activation writes two tables for each replica of the node.
+const activationTimeout = 24 * time.Hour
+
 // Init creates a cluster of shardCount shards on nodeCount uninitialized nodes. It finds them
 // through the endpoints, and waits until there are enough, and until all endpoints and all nodes in
 // their join lists have answered. Further nodes join afterward, unless nodeCount is 1.
@@ -74,7 +77,7 @@ func (c *Client) createCluster(ctx context.Context, found []*wire.ProbeResponse,
 	}
 	prepare := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}
 	for _, part := range [][]string{addresses[:1], addresses[1:]} {
-		if err := c.updateNodes(ctx, part, &wire.AdminRequest{Body: prepare}); err != nil {
+		if err := c.updateNodes(ctx, part, &wire.AdminRequest{Body: prepare}, updateTimeout); err != nil {
 			return fmt.Errorf("prepare the nodes: %w", err)
 		}
 	}
@@ -100,16 +103,16 @@ func listPreparedNodes(found []*wire.ProbeResponse, clusterID string, nodeCount,
 
 func (c *Client) activateNodes(ctx context.Context, addresses []string, clusterID string) error {
 	activate := &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterID}}
-	if err := c.updateNodes(ctx, addresses, &wire.AdminRequest{Body: activate}); err != nil {
+	if err := c.updateNodes(ctx, addresses, &wire.AdminRequest{Body: activate}, activationTimeout); err != nil {
 		return fmt.Errorf("activate cluster %s: %w", clusterID, err)
 	}
 	return nil
 }
 
 // updateNodes sends request to each address and returns the first error.
-func (c *Client) updateNodes(ctx context.Context, addresses []string, request *wire.AdminRequest) error {
+func (c *Client) updateNodes(ctx context.Context, addresses []string, request *wire.AdminRequest, timeout time.Duration) error {
 	return cmp.Or(runConcurrently(len(addresses), func(index int) error {
-		_, err := c.callNode(ctx, addresses[index], wrapRequest(request), updateTimeout)
+		_, err := c.callNode(ctx, addresses[index], wrapRequest(request), timeout)
 		return err
 	})...)
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 )
+
+var errUnknownNode = errors.New("no node with address or ID")
 
 // DrainNode moves all replicas off node, which is an advertised address or a node ID, and waits
 // until it has none. The moves continue if ctx ends first.
@@ -18,9 +21,18 @@ func (c *Client) DrainNode(ctx context.Context, node string) error {
 	return err
 }
 
-// RemoveNode drains node, which may be down, and then retires its node ID.
+// RemoveNode drains node, which may be down, and then retires its node ID. It succeeds if node has been removed before.
 func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	nodeID, err := c.drainNode(ctx, node)
+	if errors.Is(err, errUnknownNode) {
+		// A status omits the removed nodes. The client's map may be outdated, so the leader confirms the state.
+		for _, known := range slices.Backward(c.getNewestMap().GetNodes()) {
+			if known.Address != "" && isNamedBy(known.Address, known.Id, node) {
+				_, err = c.setNodeState(ctx, known.Id, wire.NodeState_REMOVED)
+				return err
+			}
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -50,7 +62,7 @@ func (c *Client) drainNode(ctx context.Context, node string) (nodeID uint32, err
 	}
 	target := findNode(status, node)
 	if target == nil {
-		return 0, fmt.Errorf("cluster %s has no node with address or ID %q", status.ClusterId, node)
+		return 0, fmt.Errorf("cluster %s has %w %q", status.ClusterId, errUnknownNode, node)
 	}
 	drainMap, err := c.setNodeState(ctx, target.Id, wire.NodeState_DRAINING)
 	if err != nil {
@@ -78,9 +90,13 @@ func (c *Client) setNodeState(ctx context.Context, nodeID uint32, state wire.Nod
 
 func findNode(status *wire.ClusterStatus, addressOrID string) *wire.NodeStatus {
 	for _, node := range status.Nodes {
-		if node.Address == addressOrID || strconv.FormatUint(uint64(node.Id), 10) == addressOrID {
+		if isNamedBy(node.Address, node.Id, addressOrID) {
 			return node
 		}
 	}
 	return nil
+}
+
+func isNamedBy(address string, nodeID uint32, addressOrID string) bool {
+	return address == addressOrID || strconv.FormatUint(uint64(nodeID), 10) == addressOrID
 }

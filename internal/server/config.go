@@ -50,8 +50,14 @@ func (c *Config) complete() error {
 		return errors.New("no data directory is set")
 	case c.RuntimeDirectory != "" && isWithin(c.RuntimeDirectory, c.DataDirectory):
 		return fmt.Errorf("runtime directory %s is within data directory %s, so it could not reveal a stale copy", c.RuntimeDirectory, c.DataDirectory)
-	case c.MemoryLimit < MinMemoryLimit:
-		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d MiB", c.MemoryLimit, MinMemoryLimit>>20)
+	}
+	return CheckMemoryLimit(c.MemoryLimit)
+}
+
+// CheckMemoryLimit returns an error if no node can start with a limit of byteCount.
+func CheckMemoryLimit(byteCount int64) error {
+	if byteCount < MinMemoryLimit {
+		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d MiB", byteCount, MinMemoryLimit>>20)
 	}
 	return nil
 }

@@ -66,12 +66,14 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 		{"server --memory-limit lots --data-dir " + directory, "", "positive size"},
 		{"server --listen 7400 --data-dir " + directory, "", "host:port"},
 		{"local --nodes 0 --data-dir " + directory, "", "integer from 1"},
+		{"local --memory-limit 1MiB --base-port 0 --data-dir " + directory + "/cluster", "", "below the minimum"},
 		{"local --base-port 65535 --data-dir " + directory, "", "exceed port 65535"},
 	} {
 		result := cli.withInput(test.input).requireFailure(exitUsage, test.message, strings.Fields(test.commandLine)...)
 		require.Empty(t, result.stdout)
 	}
 	require.NoFileExists(t, directory+"/result")
+	require.NoDirExists(t, directory+"/cluster")
 	cli.withVariable("PRIMAKV_TIMEOUT", "soon").requireFailure(exitUsage, "PRIMAKV_TIMEOUT", "get", "key")
 	require.NotContains(t, cli.requireFailure(exitUsage, `\x1b`, "get", "--\x1b[2J").stderr, "\x1b")
 }
