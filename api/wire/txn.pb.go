@@ -140,8 +140,10 @@ type TxnStatus struct {
 	AbortReason *AbortReason `protobuf:"bytes,6,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	// Set by the primary's shard if state is terminal. See FinalizeRequest.decision_proof.
 	DecisionProof uint64 `protobuf:"fixed64,7,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// InspectLock only: state is NONE, but the shard may have dropped a decided record.
+	IsBelowHorizon bool `protobuf:"varint,30,opt,name=is_below_horizon,json=isBelowHorizon,proto3" json:"is_below_horizon,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TxnStatus) Reset() {
@@ -221,6 +223,13 @@ func (x *TxnStatus) GetDecisionProof() uint64 {
 		return x.DecisionProof
 	}
 	return 0
+}
+
+func (x *TxnStatus) GetIsBelowHorizon() bool {
+	if x != nil {
+		return x.IsBelowHorizon
+	}
+	return false
 }
 
 // AbortReason is a failure that a rerun of the transaction would not overcome.
@@ -2060,7 +2069,7 @@ var File_wire_txn_proto protoreflect.FileDescriptor
 
 const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xa6\x02\n" +
+	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xd0\x02\n" +
 	"\tTxnStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
@@ -2068,7 +2077,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\rmin_commit_ts\x18\x04 \x01(\x04R\vminCommitTs\x12!\n" +
 	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\x12<\n" +
 	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
-	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\"N\n" +
+	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12(\n" +
+	"\x10is_below_horizon\x18\x1e \x01(\bR\x0eisBelowHorizon\"N\n" +
 	"\vAbortReason\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
