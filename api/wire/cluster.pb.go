@@ -639,7 +639,10 @@ type RestoreState struct {
 	// Identifies the backup.
 	Checksum uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Identifies the run that stored this state. No other run may write keys.
-	RunId         string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The restore fence with which RESTORE_LOADING began. A shard's Watermarks.restore_end above it shows
+	// that the load is complete, whatever the phase.
+	LoadStartTs   uint64 `protobuf:"varint,6,opt,name=load_start_ts,json=loadStartTs,proto3" json:"load_start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,12 +712,21 @@ func (x *RestoreState) GetRunId() string {
 	return ""
 }
 
+func (x *RestoreState) GetLoadStartTs() uint64 {
+	if x != nil {
+		return x.LoadStartTs
+	}
+	return 0
+}
+
 // FenceRequest raises Watermarks.restore_fence of one shard to ts, and is answered once that is applied.
 type FenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Raises Watermarks.recovery_fence instead. The metadata group also accepts it, and passes it to every shard.
 	IsRecovery bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// Raises Watermarks.restore_end to this value.
+	RestoreEnd uint64 `protobuf:"varint,3,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	// For the metadata group: the sender's epoch. Leaders of that shard in earlier epochs then get no timestamp.
 	SenderEpoch   *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -765,6 +777,13 @@ func (x *FenceRequest) GetIsRecovery() bool {
 	return false
 }
 
+func (x *FenceRequest) GetRestoreEnd() uint64 {
+	if x != nil {
+		return x.RestoreEnd
+	}
+	return 0
+}
+
 func (x *FenceRequest) GetSenderEpoch() *ShardEpoch {
 	if x != nil {
 		return x.SenderEpoch
@@ -787,8 +806,10 @@ type Watermarks struct {
 	RecoveryFence uint64 `protobuf:"varint,5,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// The latest epoch of this shard for which every shard has raised its recovery_fence.
 	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// RestoreState.load_start_ts plus 1, once that restore has written all keys on all shards. Only a shard has it.
+	RestoreEnd    uint64 `protobuf:"varint,7,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -859,6 +880,13 @@ func (x *Watermarks) GetRecoveryFence() uint64 {
 func (x *Watermarks) GetAnnouncedEpoch() uint64 {
 	if x != nil {
 		return x.AnnouncedEpoch
+	}
+	return 0
+}
+
+func (x *Watermarks) GetRestoreEnd() uint64 {
+	if x != nil {
+		return x.RestoreEnd
 	}
 	return 0
 }
@@ -3698,18 +3726,21 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rReplicatedPin\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12&\n" +
-	"\x0fexpiry_clock_ns\x18\x03 \x01(\x03R\rexpiryClockNs\"\xb2\x01\n" +
+	"\x0fexpiry_clock_ns\x18\x03 \x01(\x03R\rexpiryClockNs\"\xd6\x01\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1a.primakv.wire.RestorePhaseR\x05phase\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\tR\x05runId\"|\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\"\n" +
+	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\x9d\x01\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\x12;\n" +
-	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\"\xe3\x01\n" +
+	"isRecovery\x12\x1f\n" +
+	"\vrestore_end\x18\x03 \x01(\x04R\n" +
+	"restoreEnd\x12;\n" +
+	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\"\x84\x02\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -3718,7 +3749,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x12#\n" +
 	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\x12%\n" +
 	"\x0erecovery_fence\x18\x05 \x01(\x04R\rrecoveryFence\x12'\n" +
-	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\"@\n" +
+	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\x12\x1f\n" +
+	"\vrestore_end\x18\a \x01(\x04R\n" +
+	"restoreEnd\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
 	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\x88\x02\n" +
 	"\n" +

@@ -181,6 +181,7 @@ func (m *RestoreState) CloneVT() *RestoreState {
 	r.Phase = m.Phase
 	r.Checksum = m.Checksum
 	r.RunId = m.RunId
+	r.LoadStartTs = m.LoadStartTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -199,6 +200,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	r := new(FenceRequest)
 	r.Ts = m.Ts
 	r.IsRecovery = m.IsRecovery
+	r.RestoreEnd = m.RestoreEnd
 	r.SenderEpoch = m.SenderEpoch.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -222,6 +224,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.RestoreFence = m.RestoreFence
 	r.RecoveryFence = m.RecoveryFence
 	r.AnnouncedEpoch = m.AnnouncedEpoch
+	r.RestoreEnd = m.RestoreEnd
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1682,6 +1685,11 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoadStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadStartTs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.RunId) > 0 {
 		i -= len(m.RunId)
 		copy(dAtA[i:], m.RunId)
@@ -1760,6 +1768,11 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.RestoreEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreEnd))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsRecovery {
 		i--
 		if m.IsRecovery {
@@ -1807,6 +1820,11 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreEnd))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AnnouncedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedEpoch))
@@ -4632,6 +4650,9 @@ func (m *RestoreState) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LoadStartTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadStartTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4647,6 +4668,9 @@ func (m *FenceRequest) SizeVT() (n int) {
 	}
 	if m.IsRecovery {
 		n += 2
+	}
+	if m.RestoreEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreEnd))
 	}
 	if m.SenderEpoch != nil {
 		l = m.SenderEpoch.SizeVT()
@@ -4679,6 +4703,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.AnnouncedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnnouncedEpoch))
+	}
+	if m.RestoreEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6778,6 +6805,25 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RunId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadStartTs", wireType)
+			}
+			m.LoadStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6868,6 +6914,25 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			m.RestoreEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SenderEpoch", wireType)
@@ -7065,6 +7130,25 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			m.RestoreEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14317,6 +14401,25 @@ func (m *RestoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RunId = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadStartTs", wireType)
+			}
+			m.LoadStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14407,6 +14510,25 @@ func (m *FenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			m.RestoreEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SenderEpoch", wireType)
@@ -14604,6 +14726,25 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			m.RestoreEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

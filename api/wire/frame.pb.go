@@ -798,6 +798,7 @@ type Response struct {
 	//	*Response_Term
 	//	*Response_Watch
 	//	*Response_RestoreState
+	//	*Response_RestoreEnd
 	//	*Response_DelegateCommit
 	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -960,6 +961,15 @@ func (x *Response) GetRestoreState() *RestoreState {
 	return nil
 }
 
+func (x *Response) GetRestoreEnd() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Response_RestoreEnd); ok {
+			return x.RestoreEnd
+		}
+	}
+	return 0
+}
+
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_DelegateCommit); ok {
@@ -1022,6 +1032,11 @@ type Response_RestoreState struct {
 	RestoreState *RestoreState `protobuf:"bytes,30,opt,name=restore_state,json=restoreState,proto3,oneof"`
 }
 
+type Response_RestoreEnd struct {
+	// To a FenceRequest: the shard's Watermarks.restore_end.
+	RestoreEnd uint64 `protobuf:"varint,31,opt,name=restore_end,json=restoreEnd,proto3,oneof"`
+}
+
 type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -1050,6 +1065,8 @@ func (*Response_Term) isResponse_Body() {}
 func (*Response_Watch) isResponse_Body() {}
 
 func (*Response_RestoreState) isResponse_Body() {}
+
+func (*Response_RestoreEnd) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1316,7 +1333,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xbf\x06\n" +
+	"\vPingRequest\"\xe2\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1335,7 +1352,9 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
 	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12A\n" +
-	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x12O\n" +
+	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x12!\n" +
+	"\vrestore_end\x18\x1f \x01(\x04H\x00R\n" +
+	"restoreEnd\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
 	"\x04body\"l\n" +
@@ -1541,6 +1560,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Term)(nil),
 		(*Response_Watch)(nil),
 		(*Response_RestoreState)(nil),
+		(*Response_RestoreEnd)(nil),
 		(*Response_DelegateCommit)(nil),
 		(*Response_Forwarded)(nil),
 	}

@@ -460,6 +460,15 @@ func (m *Response_RestoreState) CloneVT() isResponse_Body {
 	return r
 }
 
+func (m *Response_RestoreEnd) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_RestoreEnd)(nil)
+	}
+	r := new(Response_RestoreEnd)
+	r.RestoreEnd = m.RestoreEnd
+	return r
+}
+
 func (m *Response_DelegateCommit) CloneVT() isResponse_Body {
 	if m == nil {
 		return (*Response_DelegateCommit)(nil)
@@ -1518,6 +1527,20 @@ func (m *Response_RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_RestoreEnd) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_RestoreEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreEnd))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *Response_DelegateCommit) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2268,6 +2291,15 @@ func (m *Response_RestoreState) SizeVT() (n int) {
 		l = m.RestoreState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Response_RestoreEnd) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreEnd))
 	return n
 }
 func (m *Response_DelegateCommit) SizeVT() (n int) {
@@ -4338,6 +4370,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Response_RestoreState{RestoreState: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Response_RestoreEnd{RestoreEnd: v}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegateCommit", wireType)
@@ -6928,6 +6980,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Response_RestoreState{RestoreState: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Response_RestoreEnd{RestoreEnd: v}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegateCommit", wireType)

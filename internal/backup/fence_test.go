@@ -197,3 +197,34 @@ func TestUnfinishedRestoreWithMarkerKeyIsMigrated(t *testing.T) {
 	require.NoError(t, file.Restore(t.Context(), restorer, options))
 	require.Equal(t, newEntries("restored"), backUpEntries(t, restorer, options))
 }
+
+// A forced election of the metadata group can return the state to any earlier one.
+func TestRerunAfterLossOfTheFinalStateKeepsApplicationWrites(t *testing.T) {
+	endpoints := startNodes(t)
+	restorer, application := openClient(t, endpoints), openClient(t, endpoints)
+	file := openEntries(t, map[string]string{"changed": "restored", "deleted": "restored"})
+	var loading *wire.RestoreState
+	var loadingErr error
+	require.NoError(t, file.Restore(t.Context(), restorer, newOptions(func() { loading, loadingErr = restorer.GetRestoreState(t.Context()) })))
+	require.NoError(t, loadingErr)
+	require.Equal(t, wire.RestorePhase_RESTORE_LOADING, loading.Phase)
+	expected := map[string]string{"changed": "application"}
+	require.NoError(t, writeEntries(t.Context(), application, expected))
+	deleteKey(t, application, "deleted")
+
+	final, err := restorer.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	loading.Version = final.Version + 1
+	_, err = restorer.SetRestoreState(t.Context(), loading)
+	require.NoError(t, err)
+
+	options, reportsEarlierRun := newOptions(func() {}), false
+	options.OnRestored = func(isAlreadyRestored bool) error {
+		reportsEarlierRun = isAlreadyRestored
+		return nil
+	}
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Equal(t, expected, backUpEntries(t, restorer, options))
+	require.True(t, reportsEarlierRun)
+	require.True(t, tryPut(t, application, "changed", "again"))
+}

@@ -60,20 +60,32 @@ func (f *File) Restore(ctx context.Context, cluster *client.Client, options Opti
 // loadFile runs the steps that follow acquire. The oracle refuses new transactions, and the fence stops
 // those that have a start timestamp: of applications, and of earlier runs.
 func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
-	if err := retryTransient(ctx, r.options.Timeout, r.cluster.FenceShards); err != nil {
-		return err
+	fence, err := r.fenceShards(ctx, 0)
+	switch {
+	case err != nil:
+	case r.state.Phase != wire.RestorePhase_RESTORE_LOADING:
+		err = r.startLoading(ctx, fence.TS)
+	case fence.RestoreEnd > r.state.LoadStartTs:
+		// Applications may have written since, if a forced election has discarded the later states.
+		return cmp.Or(r.finishLoading(ctx), errAlreadyRestored)
+	default:
+		err = r.deleteMarker(ctx)
 	}
-	prepare := r.startLoading
-	if r.state.Phase == wire.RestorePhase_RESTORE_LOADING {
-		prepare = r.deleteMarker
-	}
-	if err := prepare(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := r.loadEntries(ctx, file); err != nil {
 		return err
 	}
-	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)
+	return r.finishLoading(ctx)
+}
+
+func (r *restoreRun) fenceShards(ctx context.Context, restoreEnd keyspace.Timestamp) (fence coordinator.Fence, err error) {
+	err = retryTransient(ctx, r.options.Timeout, func(ctx context.Context) (err error) {
+		fence, err = r.cluster.FenceShards(ctx, restoreEnd)
+		return err
+	})
+	return fence, err
 }
 
 func (r *restoreRun) runTxn(ctx context.Context, body func(context.Context, *client.Txn) error) error {

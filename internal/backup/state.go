@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // This file moves a restore through the phases of wire.RestoreState. The metadata group holds that
@@ -28,7 +31,7 @@ var (
 // setPhase replaces r.state, or returns errSuperseded if another run has done so.
 func (r *restoreRun) setPhase(ctx context.Context, phase wire.RestorePhase) error {
 	next := &wire.RestoreState{
-		Version: r.state.Version + 1, Phase: phase, Checksum: r.checksum, RunId: r.id,
+		Version: r.state.Version + 1, Phase: phase, Checksum: r.checksum, RunId: r.id, LoadStartTs: r.state.LoadStartTs,
 		IsIncomplete: phase == wire.RestorePhase_RESTORE_CHECKING || phase == wire.RestorePhase_RESTORE_LOADING,
 	}
 	err := retryTransient(ctx, r.options.Timeout, func(ctx context.Context) error {
@@ -106,10 +109,12 @@ func (r *restoreRun) checkEmpty(ctx context.Context) error {
 
 // startLoading ends RESTORE_CHECKING, after the shards are fenced. If an application has committed
 // since acquire, it admits the applications again and returns ErrNotEmpty.
-func (r *restoreRun) startLoading(ctx context.Context) error {
+func (r *restoreRun) startLoading(ctx context.Context, fenceTS keyspace.Timestamp) error {
 	err := r.checkEmpty(ctx)
 	switch {
 	case err == nil:
+		r.state = proto.CloneOf(r.state)
+		r.state.LoadStartTs = fenceTS
 		return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADING)
 	case errors.Is(err, ErrNotEmpty):
 		if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE); err != nil {
@@ -117,6 +122,15 @@ func (r *restoreRun) startLoading(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// finishLoading admits the applications. Each shard first records the end of the load, so one that has an
+// application's write also has that record.
+func (r *restoreRun) finishLoading(ctx context.Context) error {
+	if _, err := r.fenceShards(ctx, r.state.LoadStartTs+1); err != nil {
+		return err
+	}
+	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)
 }
 
 // checkCurrent keeps txn from writing after a later run has fenced the shards: that run takes over

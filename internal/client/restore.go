@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // IgnoreRestore lets the later transactions of c run while a restore is unfinished.
@@ -48,7 +50,17 @@ func (c *Client) SetPin(ctx context.Context, pin *wire.PinRequest) error {
 	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().SetPin(pin, done) }))
 }
 
-// FenceShards returns once no transaction that began before the call can take another lock.
-func (c *Client) FenceShards(ctx context.Context) error {
-	return c.fetch(ctx, fetchFunc(c.chooseCoordinator().FenceShards))
+// FenceShards is the blocking form of coordinator.Coordinator.FenceShards.
+func (c *Client) FenceShards(ctx context.Context, restoreEnd keyspace.Timestamp) (coordinator.Fence, error) {
+	var result coordinator.Fence
+	err := c.fetch(ctx, fetchFunc(func(done func(error)) {
+		c.chooseCoordinator().FenceShards(restoreEnd, func(fence coordinator.Fence, err error) {
+			result = fence
+			done(err)
+		})
+	}))
+	if err != nil {
+		return coordinator.Fence{}, err
+	}
+	return result, nil
 }

@@ -35,21 +35,30 @@ func (c *Coordinator) SetPin(pin *wire.PinRequest, done func(error)) {
 	})
 }
 
-// FenceShards calls done(nil) once no transaction that began before the call can take another lock.
-func (c *Coordinator) FenceShards(done func(error)) {
+// Fence is the result of FenceShards.
+type Fence struct {
+	TS         keyspace.Timestamp
+	RestoreEnd keyspace.Timestamp // The highest wire.Watermarks.RestoreEnd of any shard.
+}
+
+// FenceShards calls done without an error once no transaction that began before the call can take another
+// lock. Each shard also raises its wire.Watermarks.RestoreEnd to restoreEnd.
+func (c *Coordinator) FenceShards(restoreEnd keyspace.Timestamp, done func(Fence, error)) {
 	c.loop.Post(func() {
 		c.getTimestamp(func(ts keyspace.Timestamp, firstErr error) {
 			if firstErr != nil {
-				done(firstErr)
+				done(Fence{}, firstErr)
 				return
 			}
-			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: ts}}
+			fence := Fence{TS: ts}
+			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: ts, RestoreEnd: restoreEnd}}
 			for index := range c.shardCount {
 				shard := keyspace.GroupID(index + 1)
 				c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {
 					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
+					fence.RestoreEnd = max(fence.RestoreEnd, response.GetRestoreEnd())
 					if pendingCount--; pendingCount == 0 {
-						done(firstErr)
+						done(fence, firstErr)
 					}
 				})
 			}

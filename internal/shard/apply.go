@@ -82,7 +82,7 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 	case command.Watermarks != nil:
 		s.applyWatermarks(command.Watermarks)
 		if origin != nil {
-			origin.Reply(new(wire.Response))
+			origin.Reply(s.newFenceResponse())
 		}
 	case command.LeaseEnd != 0:
 		s.leaseEnd = max(s.leaseEnd, command.LeaseEnd)

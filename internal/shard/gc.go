@@ -25,6 +25,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
 	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
 	current.RestoreFence = max(current.RestoreFence, watermarks.GetRestoreFence())
+	current.RestoreEnd = max(current.RestoreEnd, watermarks.GetRestoreEnd())
 	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())

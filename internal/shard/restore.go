@@ -8,11 +8,19 @@ import (
 
 // handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.
 func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
-	watermarks := &wire.Watermarks{RestoreFence: fence.Ts}
+	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreEnd: fence.RestoreEnd}
 	if fence.IsRecovery {
 		watermarks = &wire.Watermarks{RecoveryFence: fence.Ts}
 	}
 	l.propose(&wire.ShardCommand{Watermarks: watermarks}, r)
+}
+
+func (s *Shard) newFenceResponse() *wire.Response {
+	response := new(wire.Response)
+	if end := s.watermarks.RestoreEnd; end != 0 {
+		response.Body = &wire.Response_RestoreEnd{RestoreEnd: end}
+	}
+	return response
 }
 
 // decidePrewrite is txnstate.DecidePrewrite, but creates no record below the restore fence.
