@@ -89,8 +89,8 @@ type WatchRequest struct {
 	Added []*Watch `protobuf:"bytes,4,rep,name=added,proto3" json:"added,omitempty"`
 	// The leader also passes the entry of a removed watch that has fired to another watch.
 	RemovedIds []uint64 `protobuf:"varint,5,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
-	// Unless it is 0, the leader confirms its leadership with a quorum, and then returns this as confirmed_id.
-	IdToConfirm   uint64 `protobuf:"varint,6,opt,name=id_to_confirm,json=idToConfirm,proto3" json:"id_to_confirm,omitempty"`
+	// The leader confirms its leadership with a quorum, and then returns those that do not fire as confirmed_ids.
+	IdsToConfirm  []uint64 `protobuf:"varint,6,rep,packed,name=ids_to_confirm,json=idsToConfirm,proto3" json:"ids_to_confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,11 +160,11 @@ func (x *WatchRequest) GetRemovedIds() []uint64 {
 	return nil
 }
 
-func (x *WatchRequest) GetIdToConfirm() uint64 {
+func (x *WatchRequest) GetIdsToConfirm() []uint64 {
 	if x != nil {
-		return x.IdToConfirm
+		return x.IdsToConfirm
 	}
-	return 0
+	return nil
 }
 
 // Watch fires at most once.
@@ -250,8 +250,8 @@ type WatchResponse struct {
 	FiredIds []uint64               `protobuf:"varint,1,rep,packed,name=fired_ids,json=firedIds,proto3" json:"fired_ids,omitempty"`
 	// The added watches for which the leader has no room.
 	RefusedIds []uint64 `protobuf:"varint,2,rep,packed,name=refused_ids,json=refusedIds,proto3" json:"refused_ids,omitempty"`
-	// The watches up to this ID that have not fired are held by the current leader.
-	ConfirmedId   uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
+	// The current leader holds these watches, and no commit that preceded the request for their confirmation fires them.
+	ConfirmedIds  []uint64 `protobuf:"varint,3,rep,packed,name=confirmed_ids,json=confirmedIds,proto3" json:"confirmed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,18 +300,18 @@ func (x *WatchResponse) GetRefusedIds() []uint64 {
 	return nil
 }
 
-func (x *WatchResponse) GetConfirmedId() uint64 {
+func (x *WatchResponse) GetConfirmedIds() []uint64 {
 	if x != nil {
-		return x.ConfirmedId
+		return x.ConfirmedIds
 	}
-	return 0
+	return nil
 }
 
 var File_wire_watch_proto protoreflect.FileDescriptor
 
 const file_wire_watch_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/watch.proto\x12\fprimakv.wire\x1a\x0ewire/txn.proto\"\xcf\x01\n" +
+	"\x10wire/watch.proto\x12\fprimakv.wire\x1a\x0ewire/txn.proto\"\xd1\x01\n" +
 	"\fWatchRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
@@ -319,19 +319,19 @@ const file_wire_watch_proto_rawDesc = "" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12)\n" +
 	"\x05added\x18\x04 \x03(\v2\x13.primakv.wire.WatchR\x05added\x12\x1f\n" +
 	"\vremoved_ids\x18\x05 \x03(\x04R\n" +
-	"removedIds\x12\"\n" +
-	"\rid_to_confirm\x18\x06 \x01(\x04R\vidToConfirm\"\xb0\x01\n" +
+	"removedIds\x12$\n" +
+	"\x0eids_to_confirm\x18\x06 \x03(\x04R\fidsToConfirm\"\xb0\x01\n" +
 	"\x05Watch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.primakv.wire.WatchKindR\x04kind\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x19\n" +
 	"\bafter_ts\x18\x04 \x01(\x04R\aafterTs\x12!\n" +
-	"\fclock_origin\x18\x05 \x01(\x03R\vclockOrigin\"p\n" +
+	"\fclock_origin\x18\x05 \x01(\x03R\vclockOrigin\"r\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfired_ids\x18\x01 \x03(\x04R\bfiredIds\x12\x1f\n" +
 	"\vrefused_ids\x18\x02 \x03(\x04R\n" +
-	"refusedIds\x12!\n" +
-	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId*C\n" +
+	"refusedIds\x12#\n" +
+	"\rconfirmed_ids\x18\x03 \x03(\x04R\fconfirmedIds*C\n" +
 	"\tWatchKind\x12\x10\n" +
 	"\fWATCH_CHANGE\x10\x00\x12\x0f\n" +
 	"\vWATCH_ENTRY\x10\x01\x12\x13\n" +

@@ -81,11 +81,11 @@ func (s *watchSession) requestConfirmation(w *shardWatch) {
 	s.deferSend()
 }
 
-// confirmWatches confirms the watches up to lastID.
-func (s *watchSession) confirmWatches(lastID uint64) {
-	for id, w, exists := s.unconfirmed.Min(); exists && id <= lastID; id, w, exists = s.unconfirmed.Min() {
-		s.unconfirmed.Delete(id)
-		w.task.confirmWatch()
+func (s *watchSession) confirmWatches(ids []uint64) {
+	for _, id := range ids {
+		if w, exists := s.unconfirmed.Delete(id); exists {
+			w.task.confirmWatch()
+		}
 	}
 }
 
@@ -116,9 +116,9 @@ func (s *watchSession) send() {
 			return len(body.Added) < maxRequestKeyCount
 		})
 		if lastID, _, exists := s.unconfirmed.Max(); exists && lastID <= remote.sentID && !remote.isConfirmationSent {
-			body.IdToConfirm, remote.isConfirmationSent = lastID, true
+			body.IdsToConfirm, remote.isConfirmationSent = s.unconfirmed.Keys(), true
 		}
-		switch hasChanges := len(body.Added)+len(body.RemovedIds) > 0 || body.IdToConfirm != 0; {
+		switch hasChanges := len(body.Added)+len(body.RemovedIds)+len(body.IdsToConfirm) > 0; {
 		case !hasChanges && remote.pendingCount > 0:
 			return
 		case !hasChanges && s.watches.Len() == 0:
@@ -145,7 +145,7 @@ func (s *watchSession) poll(body *wire.WatchRequest) {
 			if refusedIDs := response.GetWatch().GetRefusedIds(); len(refusedIDs) > 0 {
 				s.finishWatches(refusedIDs, fmt.Errorf("%w: shard %d has too many watches", ErrOverloaded, s.shard))
 			}
-			s.confirmWatches(response.GetWatch().GetConfirmedId())
+			s.confirmWatches(response.GetWatch().GetConfirmedIds())
 			s.deferSend()
 		case response.Error.Code == wire.ErrorCode_NOT_LEADER || response.Error.Code == wire.ErrorCode_UNAVAILABLE:
 			s.reopen()

@@ -25,13 +25,13 @@ var (
 	sampleRequests = []*wire.Request{
 		{Id: 1 << 60, Group: 1, Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: 1, Keys: [][]byte{[]byte("a")}}}},
 		{Id: 2, Group: 2, Body: &wire.Request_Prewrite{Prewrite: samplePrewrite}},
-		{Id: 3, Group: 3, Body: &wire.Request_Commit{Commit: sampleCommit}},
+		{Id: 3, Group: 3, TimestampProof: []byte("proof"), Body: &wire.Request_Commit{Commit: sampleCommit}},
 		{Group: 4, Body: &wire.Request_Finalize{Finalize: sampleFinalize}},
 	}
 	sampleResponses = []*wire.Response{
-		{Id: 1 << 60, Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: 7}}},
+		{Id: 1 << 60, TimestampProof: []byte("proof"), Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: 7}}},
 		{Id: 2, QueueDelayUs: 300, Body: &wire.Response_Read{Read: &wire.ReadResponse{Values: []*wire.Value{{Found: true, Value: []byte("value")}, {}}}}},
-		{Id: 3, Body: &wire.Response_Read{Read: &wire.ReadResponse{}}},
+		{Id: 3, TimestampProof: []byte("proof"), Body: &wire.Response_Read{Read: &wire.ReadResponse{}}},
 	}
 	sampleCommands = []*wire.ShardCommand{{Prewrite: samplePrewrite, OnePhaseCommitTs: 301}, {Commit: sampleCommit}, {Finalize: sampleFinalize}}
 )

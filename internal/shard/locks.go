@@ -50,6 +50,9 @@ type leaderTxnState struct {
 	// checkedFence is the recovery fence at the start of the last successful checkLocks.
 	checkedFence    keyspace.Timestamp
 	isCheckingLocks bool
+	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
+	undecidedAt       time.Duration
+	isQueriedForWatch bool
 	// release is the outcome, once known. Invariant: its Finalize is queued or proposed, so it
 	// precedes in the log every command that is proposed later.
 	release *wire.FinalizeRequest

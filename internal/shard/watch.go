@@ -53,6 +53,7 @@ type watchedRange struct {
 	waiting         [wire.WatchKind_WATCH_DUE_ENTRY + 1]list.List // Of *watch, per kind and oldest first.
 	waitingCount    int
 	isOfferDeferred bool
+	scannedOrder    uint64        // A search for entries that began after the watches up to this order has ended.
 	repeatedKey     string        // That of the latest offer that repeatOffer has passed on.
 	nextDueCheckAt  time.Duration // 0 unless the range is in watchTable.dueChecks.
 }
@@ -70,6 +71,8 @@ type watch struct {
 	offeredKey  string
 	// isRepeatable means that another entry had an offer too, so the worker of this one may take that entry.
 	isRepeatable bool
+
+	isChangeScanComplete, isConfirming bool
 }
 
 func checkWatches(added []*wire.Watch) *wire.Error {
@@ -138,6 +141,8 @@ func (l *leader) fireIfChanged(w *watch, start []byte) {
 					l.fireIfChanged(w, pause.GetResume(start))
 				}
 			})
+		} else {
+			w.isChangeScanComplete = true
 		}
 		if key == nil {
 			return

@@ -25,7 +25,7 @@ func (l *leader) deferOffers(watched *watchedRange) {
 	watched.isOfferDeferred = true
 	l.config.Loop.Defer(func() {
 		if watched.isOfferDeferred = false; l.isCurrent() && watched.awaitsEntry() {
-			l.offerEntries(watched, []byte(watched.start))
+			l.offerEntries(watched, []byte(watched.start), l.watches.addedCount)
 		}
 	})
 }
@@ -34,17 +34,18 @@ func (r *watchedRange) awaitsEntry() bool {
 	return r.waitingCount > r.waiting[wire.WatchKind_WATCH_CHANGE].Len()
 }
 
-// offerEntries offers the free entries of watched from start onward.
-func (l *leader) offerEntries(watched *watchedRange, start []byte) {
+// offerEntries offers the free entries of watched from start onward. lastOrder is that of the newest watch when the search began.
+func (l *leader) offerEntries(watched *watchedRange, start []byte, lastOrder uint64) {
 	options := mvcc.ScanOptions{Start: start, End: []byte(watched.end), TS: math.MaxUint64}
 	if pause := l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0, 0) || l.offerEntry(watched, key) }); pause.IsPaused() {
 		l.runAfterPause(pause, func() {
 			if l.isCurrent() && watched.awaitsEntry() {
-				l.offerEntries(watched, pause.GetResume(start))
+				l.offerEntries(watched, pause.GetResume(start), lastOrder)
 			}
 		})
 		return
 	}
+	watched.scannedOrder = max(watched.scannedOrder, lastOrder)
 	for held := range l.locks.iterateReleasedPuts([]byte(watched.start), options.End) {
 		if l.isFreeReleasedPut(held, math.MaxUint64, 0) && !l.offerEntry(watched, held.mutation.Key) {
 			return

@@ -61,16 +61,11 @@ func (l *leader) handleWatch(r request, received *wire.WatchRequest) {
 	if session.hasEvents() {
 		l.deferEvents(session)
 	}
-	if id := received.IdToConfirm; id != 0 {
-		l.config.Replica.ConfirmLeadership(func() {
-			session.events.ConfirmedId = max(session.events.ConfirmedId, id)
-			l.deferEvents(session)
-		})
-	}
+	l.startConfirmation(session, received.IdsToConfirm)
 }
 
 func (s *watchSession) hasEvents() bool {
-	return len(s.events.FiredIds)+len(s.events.RefusedIds) > 0 || s.events.ConfirmedId != 0
+	return len(s.events.FiredIds)+len(s.events.RefusedIds)+len(s.events.ConfirmedIds) > 0
 }
 
 // deferEvents answers the poll of session with all events of the current batch.

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The delay between two checks of the watches that cannot be confirmed yet doubles in this range.
+const (
+	minConfirmationDelay = 5 * time.Millisecond
+	maxConfirmationDelay = 250 * time.Millisecond
+)
+
+// startConfirmation serves wire.WatchRequest.IdsToConfirm.
+func (l *leader) startConfirmation(session *watchSession, ids []uint64) {
+	var watches []*watch
+	for _, id := range ids {
+		if w := session.watches[id]; w != nil && !w.isConfirming {
+			w.isConfirming, watches = true, append(watches, w)
+		}
+	}
+	if requestedAt := l.config.Loop.Now(); len(watches) > 0 {
+		l.config.Replica.ConfirmLeadership(func() { l.confirmWatches(watches, requestedAt, minConfirmationDelay) })
+	}
+}
+
+// confirmWatches confirms those of watches that no commit from before requestedAt can still fire, and
+// checks the others again after delay, unless they have fired or ended.
+func (l *leader) confirmWatches(watches []*watch, requestedAt, delay time.Duration) {
+	watches = slices.DeleteFunc(watches, func(w *watch) bool {
+		if w.element == nil {
+			return true
+		}
+		if !w.isFirstScanComplete() || w.kind == wire.WatchKind_WATCH_CHANGE && l.queryLockHolders(w.watched, requestedAt) {
+			return false
+		}
+		if !w.session.hasEvents() {
+			l.deferEvents(w.session)
+		}
+		w.isConfirming, w.session.events.ConfirmedIds = false, append(w.session.events.ConfirmedIds, w.id)
+		return true
+	})
+	if len(watches) > 0 {
+		l.config.Loop.After(delay, func() {
+			if l.isCurrent() {
+				l.confirmWatches(watches, requestedAt, min(2*delay, maxConfirmationDelay))
+			}
+		})
+	}
+}
+
+func (w *watch) isFirstScanComplete() bool {
+	if w.kind == wire.WatchKind_WATCH_CHANGE {
+		return w.isChangeScanComplete
+	}
+	return w.order <= w.watched.scannedOrder
+}
+
+// queryLockHolders reports whether watched has a lock whose transaction may have committed on another shard
+// by requestedAt. It asks the primaries of those transactions.
+func (l *leader) queryLockHolders(watched *watchedRange, requestedAt time.Duration) (hasLock bool) {
+	for held := range l.locks.iterateRange([]byte(watched.start), []byte(watched.end)) {
+		if txn := held.txn; txn.createdAt <= requestedAt && txn.undecidedAt <= requestedAt && !l.holdsKey(txn.prewrite.Primary) {
+			if hasLock = true; !txn.isDeciding && !txn.isQueriedForWatch {
+				l.queryPrimary(txn)
+			}
+		}
+	}
+	return hasLock
+}
+
+func (l *leader) queryPrimary(txn *preparedTxn) {
+	id, sentAt := txn.getID(), l.config.Loop.Now()
+	txn.isQueriedForWatch = true
+	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
+	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, resolveTimeout, func(response *wire.Response) {
+		if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
+			return
+		}
+		txn.isQueriedForWatch = false
+		if state := response.GetStatus().GetState(); response.Error == nil && (state == wire.TxnState_NONE || state == wire.TxnState_PREPARED) {
+			txn.undecidedAt = sentAt
+		} else {
+			l.completeResolution(txn, response)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// confirmingClient is one session that always has a poll pending.
+type confirmingClient struct {
+	*harness
+	sequence, answeredSequence uint64
+	firedIDs, confirmedIDs     []uint64
+}
+
+func (c *confirmingClient) Respond(response *wire.Response) {
+	require.Nil(c.t, response.Error)
+	c.answeredSequence, c.firedIDs = response.Id, append(c.firedIDs, response.GetWatch().FiredIds...)
+	c.confirmedIDs = append(c.confirmedIDs, response.GetWatch().ConfirmedIds...)
+}
+
+func (c *confirmingClient) poll(request *wire.WatchRequest) {
+	c.sequence++
+	request.SessionId, request.Sequence = 1, c.sequence
+	c.leader.HandleCall(rpc.Call{Request: &wire.Request{Id: c.sequence, Body: &wire.Request_Watch{Watch: request}}, Responder: c})
+}
+
+// addAndConfirm adds watch, with a range of prefix, and requests its confirmation.
+func (c *confirmingClient) addAndConfirm(watch *wire.Watch, prefix string) {
+	start := []byte(localTag + prefix)
+	watch.Range = &wire.KeyRange{Start: start, End: keyspace.PrefixEnd(start)}
+	c.poll(&wire.WatchRequest{Added: []*wire.Watch{watch}, IdsToConfirm: []uint64{watch.Id}})
+	c.replicate()
+}
+
+func (c *confirmingClient) advanceTime(duration time.Duration) {
+	for range duration / time.Millisecond {
+		c.loop.Advance(time.Millisecond)
+		if c.replicate(); c.answeredSequence == c.sequence {
+			c.poll(new(wire.WatchRequest))
+		}
+	}
+}
+
+func (c *confirmingClient) answerPrimaryCalls(response *wire.Response) {
+	calls := c.primaryCalls
+	c.primaryCalls = nil
+	for _, done := range calls {
+		done(response)
+	}
+}
+
+func TestWatchIsNotConfirmedDuringItsFirstScan(t *testing.T) {
+	const keyCount, afterTS = 50_000, 10
+	for _, watch := range []*wire.Watch{{Id: 1, AfterTs: afterTS}, {Id: 1, Kind: wire.WatchKind_WATCH_ENTRY}} {
+		h, _ := newSlowDiskHarness(t, 20*time.Millisecond, func(s *Shard) {
+			for index := range keyCount {
+				s.store.Put(formatNumberedKey(index), []byte("value"), afterTS-2)
+				s.store.Delete(formatNumberedKey(index), afterTS-1)
+			}
+			s.store.Put(formatNumberedKey(keyCount), []byte("value"), afterTS+1)
+		})
+		c := &confirmingClient{harness: h}
+		c.addAndConfirm(watch, "k")
+		c.advanceTime(10 * time.Second)
+		require.Equal(t, []uint64{1}, c.firedIDs, "kind %v", watch.Kind)
+		require.Empty(t, c.confirmedIDs, "kind %v", watch.Kind)
+	}
+}
+
+func TestWatchBehindALockIsConfirmedOnlyIfItsPrimaryHasNotCommitted(t *testing.T) {
+	for name, test := range map[string]struct {
+		primaryStatus                    *wire.TxnStatus
+		expectedFired, expectedConfirmed []uint64
+	}{
+		"committed": {&wire.TxnStatus{State: wire.TxnState_COMMITTED, CommitTs: 21, Participants: []uint32{1, 2}}, []uint64{1}, []uint64{2}},
+		"aborted":   {&wire.TxnStatus{State: wire.TxnState_ABORTED}, nil, []uint64{2, 1}},
+		"pending":   {&wire.TxnStatus{State: wire.TxnState_PREPARED}, nil, []uint64{2, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &confirmingClient{harness: newHarness(t)}
+			datadriven.RunTestFromString(t, "prewrite txn=20 put=(k:v) secondary ttl=60000\n----\nprewrite 20: prepared min-commit=21\n", c.runCommand)
+			c.addAndConfirm(&wire.Watch{Id: 1, AfterTs: 10}, "k")
+			c.addAndConfirm(&wire.Watch{Id: 2, AfterTs: 10}, "unlocked")
+			for _, response := range []*wire.Response{{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}, {Body: &wire.Response_Status{Status: test.primaryStatus}}} {
+				c.advanceTime(time.Second)
+				require.Equal(t, []uint64{2}, c.confirmedIDs)
+				c.answerPrimaryCalls(response)
+			}
+			c.advanceTime(time.Second)
+			require.Equal(t, test.expectedFired, c.firedIDs)
+			require.Equal(t, test.expectedConfirmed, c.confirmedIDs)
+		})
+	}
+}
