@@ -109,10 +109,10 @@ func addOutcomeRunner(method outcomeMethod, command *cobra.Command) *cobra.Comma
 
 func writeOutcome(output io.Writer, asJSON bool, id primakv.TxnID, outcome primakv.Outcome) error {
 	result := struct {
-		TxnID    primakv.TxnID     `json:"txn_id"`
-		State    string            `json:"state"`
-		CommitTS primakv.Timestamp `json:"commit_ts,omitempty"`
-	}{id, outcome.State.String(), outcome.CommitTS}
+		TxnID    primakv.TxnID `json:"txn_id"`
+		State    string        `json:"state"`
+		CommitTS timestampJSON `json:"commit_ts,omitempty"`
+	}{id, outcome.State.String(), timestampJSON(outcome.CommitTS)}
 	text := result.State
 	if outcome.State == primakv.Committed {
 		text += fmt.Sprintf(" at timestamp %d", outcome.CommitTS)

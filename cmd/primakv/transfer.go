@@ -67,15 +67,15 @@ func (t *transferFlags) connectWithinTimeout(ctx context.Context, diagnostics io
 
 func (t *transferFlags) printSummary(output io.Writer, verb, path string, summary backup.Summary, duration time.Duration) error {
 	result := struct {
-		Path       string  `json:"path"`
-		KeyCount   int64   `json:"keys"`
-		FileSize   int64   `json:"bytes"`
-		SnapshotTS uint64  `json:"snapshot_ts"`
-		CreatedAt  string  `json:"created_at"`
-		Checksum   string  `json:"checksum"`
-		Seconds    float64 `json:"seconds"`
+		Path       string        `json:"path"`
+		KeyCount   int64         `json:"keys"`
+		FileSize   int64         `json:"bytes"`
+		SnapshotTS timestampJSON `json:"snapshot_ts"`
+		CreatedAt  string        `json:"created_at"`
+		Checksum   string        `json:"checksum"`
+		Seconds    float64       `json:"seconds"`
 	}{
-		path, summary.KeyCount, summary.FileSize, summary.SnapshotTS,
+		path, summary.KeyCount, summary.FileSize, timestampJSON(summary.SnapshotTS),
 		summary.CreatedAt.UTC().Format(time.RFC3339), fmt.Sprintf("%016x", summary.Checksum), duration.Seconds(),
 	}
 	text := fmt.Sprintf("%s %s: keys=%d bytes=%d created_at=%s checksum=%s seconds=%.1f",
