@@ -17,3 +17,8 @@ Raising the new oracle to the backup's timestamp was rejected, because the sourc
 
 **Tests.** `TestRestoredClusterGivesNoOutcomeForTransactionsOfItsSource` in `internal/backup`, `TestIDsAndTokensOfAnotherClusterAreRefused` in
 `internal/gateway` and `TestTextForms` in `internal/coordinator`.
+
+**An ID without a cluster could still match an unrelated record** with the same start timestamp and primary key, which a reader of the code (a model) suspected.
+`TestUntaggedIDOfTheSourceMatchesNoRecordOfARestoredCluster` got `outcome {State:2 CommitTS:0}`, aborted, for a transaction that had committed on the source.
+A restore now moves the oracle ahead by a random 2^44 to 2^46, and such an ID from below that point is refused. Above it, a match needs a source that has reached the
+same timestamps by chance. Refusing all such IDs was not built: programs build them from the exported fields. A cluster that an earlier version restored has not skipped.

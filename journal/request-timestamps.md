@@ -23,7 +23,7 @@ A shard cannot tell a timestamp that is slightly ahead from one that the oracle 
 | --- | --- | --- | --- |
 | ask the oracle for each request above the last known position | everything | a round trip for nearly every read | not built |
 | ask the oracle during each prewrite's Raft round | everything | an oracle request per prewrite batch on each node, and latency where the oracle is farther than a quorum | not built |
-| authenticate timestamps | everything | a key, a new wire format and a MAC per request | not built |
+| authenticate timestamps | everything | a key, a new wire format and a MAC per request | [built later](bug-wire-client-splits-outcome.md) |
 | derive leases only from the oracle's timestamps, and check requests above the lease | timestamps more than 2^32 ahead | one comparison per request; after a jump of the oracle, one round trip | built |
 | move the oracle past `maxTS` once a second | limits the remainder to a second | one oracle request per active shard and second | built |
 

@@ -640,6 +640,8 @@ type RestoreState struct {
 	Checksum uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Identifies the run that stored this state. No other run may write keys.
 	RunId string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Set by the metadata group: the random timestamp to which the oracle skipped at the first RESTORE_LOADING, or 0.
+	FirstTs uint64 `protobuf:"varint,20,opt,name=first_ts,json=firstTs,proto3" json:"first_ts,omitempty"`
 	// The restore fence with which RESTORE_LOADING began. A shard's Watermarks.restore_end above it shows
 	// that the load is complete, whatever the phase.
 	LoadStartTs   uint64 `protobuf:"varint,6,opt,name=load_start_ts,json=loadStartTs,proto3" json:"load_start_ts,omitempty"`
@@ -710,6 +712,13 @@ func (x *RestoreState) GetRunId() string {
 		return x.RunId
 	}
 	return ""
+}
+
+func (x *RestoreState) GetFirstTs() uint64 {
+	if x != nil {
+		return x.FirstTs
+	}
+	return 0
 }
 
 func (x *RestoreState) GetLoadStartTs() uint64 {
@@ -3726,13 +3735,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rReplicatedPin\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12&\n" +
-	"\x0fexpiry_clock_ns\x18\x03 \x01(\x03R\rexpiryClockNs\"\xd6\x01\n" +
+	"\x0fexpiry_clock_ns\x18\x03 \x01(\x03R\rexpiryClockNs\"\xf1\x01\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x120\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1a.primakv.wire.RestorePhaseR\x05phase\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\"\n" +
+	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\x19\n" +
+	"\bfirst_ts\x18\x14 \x01(\x04R\afirstTs\x12\"\n" +
 	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\x9d\x01\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +

@@ -181,6 +181,7 @@ func (m *RestoreState) CloneVT() *RestoreState {
 	r.Phase = m.Phase
 	r.Checksum = m.Checksum
 	r.RunId = m.RunId
+	r.FirstTs = m.FirstTs
 	r.LoadStartTs = m.LoadStartTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1684,6 +1685,13 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LoadStartTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadStartTs))
@@ -4653,6 +4661,9 @@ func (m *RestoreState) SizeVT() (n int) {
 	if m.LoadStartTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadStartTs))
 	}
+	if m.FirstTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6820,6 +6831,25 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoadStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTs", wireType)
+			}
+			m.FirstTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14416,6 +14446,25 @@ func (m *RestoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoadStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTs", wireType)
+			}
+			m.FirstTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

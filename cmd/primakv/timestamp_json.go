@@ -1,7 +1,8 @@
 package main
 
 import (
-	"fmt"
+	"encoding/json"
+	"strconv"
 
 	"github.com/primakv/primakv"
 )
@@ -15,7 +16,7 @@ type timestampJSON primakv.Timestamp
 // MarshalJSON implements json.Marshaler.
 func (t timestampJSON) MarshalJSON() ([]byte, error) {
 	if t > maxExactInteger {
-		return fmt.Appendf(nil, `"%d"`, t), nil
+		return json.Marshal(strconv.FormatUint(uint64(t), 10))
 	}
-	return fmt.Appendf(nil, "%d", t), nil
+	return json.Marshal(uint64(t))
 }

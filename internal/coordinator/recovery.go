@@ -145,23 +145,24 @@ func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstS
 // checkID calls nextStep unless r.id may be damaged, or may come from the source of a restore. Such an
 // ID usually has no record, so its transaction would be reported as pending, and then as aborted.
 func (r *recovery) checkID(nextStep func()) {
-	switch {
-	case r.id.LacksChecksum:
-		r.requireRecord("has no checksum and no record, so it may be damaged", nextStep)
-	case r.id.Cluster == r.clusterTag:
+	if r.id.Cluster == r.clusterTag && !r.id.LacksChecksum {
 		nextStep()
-	default:
-		r.SetRestoreState(new(wire.RestoreState), func(state *wire.RestoreState, err error) {
-			switch {
-			case err != nil:
-				r.fail(err)
-			case state.Version != 0:
-				r.requireRecord("names no cluster and has no record in this restored one, so it may belong to another cluster", nextStep)
-			case r.done != nil:
-				nextStep()
-			}
-		})
+		return
 	}
+	r.SetRestoreState(new(wire.RestoreState), func(state *wire.RestoreState, err error) {
+		switch {
+		case err != nil:
+			r.fail(err)
+		case r.id.StartTS < state.FirstTs:
+			r.fail(fmt.Errorf("%w: transaction ID %v names no cluster and precedes the restore of this one, so it may belong to another cluster", ErrInvalidArgument, r.id))
+		case r.id.LacksChecksum:
+			r.requireRecord("has no checksum and no record, so it may be damaged", nextStep)
+		case state.Version != 0:
+			r.requireRecord("names no cluster and has no record in this restored one, so it may belong to another cluster", nextStep)
+		case r.done != nil:
+			nextStep()
+		}
+	})
 }
 
 // requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id with reason.

@@ -7,9 +7,14 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
+// A restore skips from 1 to 4 times minRestoreSkip timestamps, so that the cluster's transactions do not share their
+// start timestamps with those of the source, whose older IDs name no cluster.
+const minRestoreSkip = 1 << 44
+
 // restoreUpdates is the unreplicated part of the restore state during one term.
 type restoreUpdates struct {
 	proposedVersion uint64     // 0 until the term's first proposal.
+	proposedFirstTS uint64     // That of proposedVersion.
 	calls           []rpc.Call // Each waits until the leadership is confirmed and proposedVersion is committed.
 	confirmedCount  int        // The first calls, which need no further confirmation.
 }
@@ -23,7 +28,12 @@ func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) 
 		return
 	}
 	if state.GetVersion() == max(updates.proposedVersion, l.state.Restore.GetVersion())+1 {
-		updates.proposedVersion, l.editProposal().Restore = state.Version, state
+		state = state.CloneVT()
+		state.FirstTs = max(updates.proposedFirstTS, l.state.Restore.GetFirstTs())
+		if state.FirstTs == 0 && state.Phase == wire.RestorePhase_RESTORE_LOADING {
+			state.FirstTs = l.oracle.SkipTimestamps(minRestoreSkip + l.config.Loop.Rand().Uint64N(3*minRestoreSkip))
+		}
+		updates.proposedVersion, updates.proposedFirstTS, l.editProposal().Restore = state.Version, state.FirstTs, state
 	}
 	updates.calls = append(updates.calls, call)
 	l.ConfirmLeadership(func() {

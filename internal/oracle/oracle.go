@@ -89,6 +89,14 @@ func (o *Oracle) SetDurableLimit(limit keyspace.Timestamp) {
 	}
 }
 
+// SkipTimestamps leaves the next distance timestamps unused, and returns the one that follows them. That holds
+// for later terms too once the limit that it proposes is committed.
+func (o *Oracle) SkipTimestamps(distance keyspace.Timestamp) keyspace.Timestamp {
+	o.next = getFirstAbove(o.next + distance)
+	o.reserveBeyond(o.next)
+	return o.next
+}
+
 // SetRestoreIncomplete makes the oracle refuse applications, or serve them again. Without a timestamp,
 // they can neither read nor commit.
 func (o *Oracle) SetRestoreIncomplete(isIncomplete bool) { o.isRestoreIncomplete = isIncomplete }

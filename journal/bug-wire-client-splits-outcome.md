@@ -1,0 +1,24 @@
+# A wire client could split an outcome or hide commits (partly open)
+
+**Found by** the developers, who had [documented it](request-timestamps.md).
+
+**Cause.** A secondary applied any `Finalize`, and a leader served any timestamp within its lease.
+
+**Fix.** The nodes share a key, which the metadata leader sends with its replies to their reports. The oracle and prewrite responses authenticate a timestamp with it, and
+the primary its decision. Routers and coordinators pass these proofs on. Without a valid one, a leader asks the oracle or the primary, so no answer depends on the key, which
+is not stored. A coordinator that aborts before `Commit` sends its digest instead, so that an unreachable primary keeps no locks on other shards.
+
+Two designs were considered and not built. Asking the primary about every `Finalize` holds each lock for another round trip. Letting the primary's leader send it
+needs a router that learns of leader changes without responses.
+
+**Cost.** 19 bytes in each request with a timestamp and in most prewrite responses, 9 in each decision and `Finalize`, and a SHA-256 block per proof.
+
+**What stays open.** The primary commits without knowing that the other prewrites and the validations have succeeded (`TestWireClientCannotCommitAnIncompletePrewrite`).
+
+- Validations and early reads cannot be checked. No server knows what a transaction has read or what its writes depend on, so one that skips them sends the requests of a correct blind write.
+- Prewrites and their bounds could be, if the primary had every participant confirm and keep its locks before each commit. That was not attempted. It adds a round trip to each commit,
+  and `CommitPrepared` would fail while a secondary is down. It would not stop a client from leaving that shard out of `participants`, which has the same effect on the data.
+- Without TLS, every peer has a node's rights, and can obtain the key.
+
+**Tests.** Before the fix, `TestWireClientCannotSplitAnOutcome` found keys missing and logged `invariant violation`, `TestWireClientCannotCommitOnlyTheSecondaries` failed with
+`Should be empty, but was [[84 101 ...`, and `TestWireClientCannotHideCommitsWithAFutureTimestamp` read nil after an acknowledged put. The script `proofs` in `internal/shard` covers the fallbacks.
