@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,7 @@ type commit struct {
 
 	node            listNode[commit]
 	ttl             time.Duration
+	prewrittenAt    time.Duration // When the first prewrite was sent, or 0.
 	nextHeartbeatAt time.Duration
 	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
 }
@@ -163,7 +165,9 @@ func (m *commit) findPrimary() int {
 func (m *commit) sendPrewrite(p *participant) {
 	id, body := m.prepared.ID, p.body.Prewrite
 	body.StartTs, body.Primary, body.Participants, body.TtlMs = id.StartTS, id.Primary, m.prepared.Participants, countMilliseconds(m.ttl)
-	p.isSent = true
+	if p.isSent = true; m.sentCount == 0 {
+		m.prewrittenAt = m.loop.Now()
+	}
 	m.scheduleHeartbeats()
 	m.sentCount++
 	m.pendingCount++
@@ -306,7 +310,7 @@ func (m *commit) report(state txnState, err error) {
 	m.txn.leaveClientWindow()
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
-		m.txn.requestOpenTurns(err)
+		m.txn.requestOpenTurns(err, m.loop.Now()-cmp.Or(m.prewrittenAt, m.loop.Now()))
 		m.txn.canRecycleWrites = state == stateCommitted && m.pendingCount == 0
 		done(err)
 	}

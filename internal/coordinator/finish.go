@@ -101,7 +101,7 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 	}
 	if err != nil {
 		if t.state == stateOpen {
-			t.requestOpenTurns(err)
+			t.requestOpenTurns(err, 0)
 		}
 		t.Discard(err)
 		done(err)

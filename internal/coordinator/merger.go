@@ -43,10 +43,7 @@ type shardCursor struct {
 
 // locateRange returns the lowest and the highest of the shards that can hold keys of keyRange.
 func (c *Coordinator) locateRange(keyRange KeyRange) (first, last keyspace.GroupID) {
-	if shard, ok := keyspace.LocateRange(keyRange.Start, keyRange.End, c.shardCount); ok {
-		return shard, shard
-	}
-	return 1, keyspace.GroupID(c.shardCount)
+	return keyspace.LocateShards(keyRange.Start, keyRange.End, c.shardCount)
 }
 
 func (m *shardMerger) open(txn *Txn, keyRange KeyRange, options ScanOptions) {

@@ -33,6 +33,8 @@ type RetryState struct {
 	// Queues are those that the attempt joins, one after another. They are in ascending order of key,
 	// so the waits of attempts that hold turns form no cycle.
 	Queues []RetryQueue
+	// Ranges are the scanned ranges on which the attempt takes turns, after those of Queues. They require a queue.
+	Ranges []KeyRange
 	// TurnDuration is how long the latest attempt with turns held them.
 	TurnDuration time.Duration
 	// MayKeepTurns means that the attempt may end without releasing its turns, which therefore get a shorter timeout.
@@ -80,7 +82,8 @@ func (t *Txn) Retry(done func(error)) *Txn {
 func (t *Txn) GetNextRetryState() RetryState {
 	next := RetryState{Attempt: t.options.Retry.Attempt + 1, Ticket: cmp.Or(t.options.Retry.Ticket, t.startTS.Load())}
 	if key := getConflictKey(t.failure); key != nil {
-		next.Queues = t.chooseRetryQueues(key)
+		next.Ranges = t.chooseRetryRanges(key)
+		next.Queues = t.chooseRetryQueues(key, next.Ranges)
 	}
 	return next
 }
@@ -107,35 +110,39 @@ func (t *Txn) startWhenDue(done func(error)) {
 
 // chooseRetryQueues returns RetryState.Queues after a conflict on conflictKey. One turn suffices for most
 // transactions. One that has failed despite a turn keeps its queues, and adds those of all its contended keys.
-func (t *Txn) chooseRetryQueues(conflictKey []byte) []RetryQueue {
+// Those that write in one of their ranges would refuse each other, so they also queue at its start.
+func (t *Txn) chooseRetryQueues(conflictKey []byte, ranges []KeyRange) []RetryQueue {
 	queues := []RetryQueue{t.chooseRetryQueue(conflictKey)}
 	previous := t.options.Retry
-	if len(previous.Queues) == 0 || t.isResumed && previous.Attempt < minResumedMultiQueueAttempt {
+	if !t.needsAllTurns() {
 		return queues
 	}
 	if scanned := t.findDeletedHead(); scanned != nil && previous.hasQueue(scanned.getQueueKey()) {
 		queues = append(queues, RetryQueue{Key: scanned.getQueueKey()})
 	}
+	isWritten := make([]bool, len(ranges))
 	t.keys.iterate(func(key string, use keyUse) bool {
 		if t.isContended(use) || previous.hasQueue(aliasBytes(key)) {
 			queues = append(queues, RetryQueue{Key: []byte(key), IsShared: use.isOnlyAdded()})
 		}
+		if index := slices.IndexFunc(ranges, func(r KeyRange) bool { return use.mutation != nil && r.contains(key) }); index >= 0 {
+			isWritten[index] = true
+		}
 		return true
 	})
-	for _, queue := range previous.Queues {
-		if t.hasScanned(queue.Key) {
-			queues = append(queues, RetryQueue{Key: queue.Key})
+	for index, keyRange := range ranges {
+		if key := keyspace.GetLowestKey(keyRange.Start); isWritten[index] && len(key) <= keyspace.MaxKeySize {
+			queues = append(queues, RetryQueue{Key: key})
 		}
 	}
 	slices.SortStableFunc(queues, func(a, b RetryQueue) int { return bytes.Compare(a.Key, b.Key) })
 	return slices.CompactFunc(queues, func(a, b RetryQueue) bool { return bytes.Equal(a.Key, b.Key) })
 }
 
-// hasScanned reports whether a write of key can make t fail because of a plain scan.
-func (t *Txn) hasScanned(key []byte) bool {
-	return !t.options.SnapshotIsolation && slices.ContainsFunc(t.ranges, func(scanned *scannedRange) bool {
-		return scanned.getConsumed().contains(string(key))
-	})
+// needsAllTurns reports whether the attempt after the conflict of t takes more than one turn.
+func (t *Txn) needsAllTurns() bool {
+	previous := t.options.Retry
+	return len(previous.Queues) > 0 && (!t.isResumed || previous.Attempt >= minResumedMultiQueueAttempt)
 }
 
 // isContended reports whether a read of a key has shown other writers, which can make t fail.

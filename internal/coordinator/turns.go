@@ -18,8 +18,9 @@ const attemptsPerTimeoutStep = 4
 
 // turn is the permission to run that the retry queues grant to an attempt. It belongs to the loop.
 type turn struct {
-	isGranted bool     // By all queues.
-	heldKeys  [][]byte // The keys whose other writers wait for the release. A shared turn has none.
+	isGranted   bool     // By all queues.
+	heldKeys    [][]byte // The keys whose other writers wait for the release. A shared turn has none.
+	holdsRanges bool     // The attempt has requested the turns of RetryState.Ranges.
 	// waitingKey is that of the unanswered AcquireTurn, or nil.
 	waitingKey []byte
 	// isOutOfTime means that the attempt has left its queue because callDeadline is near.
@@ -35,7 +36,7 @@ type turn struct {
 
 // getTurn returns the turn of an attempt that has left its queues.
 func (s RetryState) getTurn() turn {
-	granted := turn{isGranted: len(s.Queues) > 0}
+	granted := turn{isGranted: len(s.Queues) > 0, holdsRanges: len(s.Ranges) > 0}
 	for _, queue := range s.Queues {
 		if !queue.IsShared {
 			granted.heldKeys = append(granted.heldKeys, queue.Key)
@@ -62,7 +63,10 @@ func (t *Txn) GetTurnAge() time.Duration { return t.turn.ageAtLastGrant }
 
 // ReleaseTurns ends the turns that a Begin with retry obtained, on any coordinator.
 func (c *Coordinator) ReleaseTurns(retry RetryState) {
-	c.loop.Post(func() { c.sendTurnReleases(retry, retry.getTurn().heldKeys) })
+	c.loop.Post(func() {
+		c.sendTurnReleases(retry, retry.getTurn().heldKeys)
+		c.sendRangeReleases(retry)
+	})
 }
 
 // startInTurn takes the StartTS only after the turns are granted, so that the snapshot includes the
@@ -104,8 +108,11 @@ func (t *Txn) scheduleQueueExit(leaveAt time.Duration) {
 // acquireTurns cancels no request: its response tells whether a turn was granted despite a release.
 func (t *Txn) acquireTurns(queues []RetryQueue, done func(error)) {
 	if len(queues) == 0 {
-		t.turn.isGranted = true
-		t.start(done)
+		if t.turn.isGranted = true; len(t.options.Retry.Ranges) > 0 {
+			t.acquireRangeTurns(done)
+		} else {
+			t.start(done)
+		}
 		return
 	}
 	c, queue, retry := t.coordinator, queues[0], t.options.Retry
@@ -150,8 +157,12 @@ func (t *Txn) failStart(err error, done func(error)) {
 // releaseTurn ends the attempt's turns, and its wait for one. It may be repeated.
 func (t *Txn) releaseTurn() {
 	keys := t.turn.heldKeys
-	if len(keys) > 0 {
+	if len(keys) > 0 || t.turn.holdsRanges {
 		t.turn.duration = t.coordinator.loop.Now() - t.turn.firstGrantAt
+	}
+	if t.turn.holdsRanges {
+		t.turn.holdsRanges = false
+		t.coordinator.sendRangeReleases(t.options.Retry)
 	}
 	if t.turn.waitingKey != nil {
 		keys = append(keys, t.turn.waitingKey)
@@ -169,9 +180,9 @@ func (c *Coordinator) sendTurnReleases(retry RetryState, keys [][]byte) {
 	}
 }
 
-// requestOpenTurns follows an attempt that failed with err. After a conflict, it lets a caller that may
+// requestOpenTurns follows an attempt that failed with err, commitDuration after its first prewrite. After a conflict, it lets a caller that may
 // rerun it without a RetryState pass the retry queues. It reads the caller's fields of t.
-func (t *Txn) requestOpenTurns(err error) {
+func (t *Txn) requestOpenTurns(err error, commitDuration time.Duration) {
 	if t.options.UsesRetry || t.options.Retry.Attempt > 0 {
 		return
 	}
@@ -180,6 +191,7 @@ func (t *Txn) requestOpenTurns(err error) {
 		return
 	}
 	body, unprovenCount := &wire.AcquireTurnRequest{Key: bytes.Clone(conflictKey), Ticket: t.startTS.Load(), Open: true}, 0
+	body.Ranges, body.CommitDurationUs = t.listOpenTurnRanges(conflictKey), uint32(min(commitDuration, time.Hour).Microseconds())
 	t.keys.iterate(func(key string, use keyUse) bool {
 		if key == string(conflictKey) || !t.needsUnchangedKey(use) {
 			return true

@@ -95,7 +95,7 @@ func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 // then uses only ID, with which any coordinator may Resume the transaction and its turn.
 func (t *Txn) Release() {
 	t.coordinator.loop.Post(func() {
-		t.turn.heldKeys = nil
+		t.turn.heldKeys, t.turn.holdsRanges = nil, false
 		t.releaseAll()
 	})
 }

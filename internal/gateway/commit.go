@@ -193,5 +193,9 @@ func explainCommitError(err error, retry coordinator.RetryState) error {
 		tokenSize += len(encodeAttemptSegment(attemptHeader{}, queue.Key))
 		return tokenSize > maxRetryTokenSize
 	})
+	retry.Ranges = slices.DeleteFunc(retry.Ranges, func(keyRange coordinator.KeyRange) bool {
+		tokenSize += len(encodeRangeSegment(keyRange))
+		return len(retry.Queues) == 0 || tokenSize > maxRetryTokenSize
+	})
 	return &retryError{fmt.Errorf("%w; %w", err, errRestart), attemptState{retry: retry}.encode()}
 }

@@ -9,8 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 const (
@@ -85,7 +87,7 @@ func (h txnHandle) checkSnapshot() error {
 	return nil
 }
 
-// encode returns one segment per retry queue, and at least one, followed by the turnTime.
+// encode returns one segment per retry queue, and at least one, followed by one per range and the turnTime.
 func (s attemptState) encode() string {
 	header := attemptHeader{Ticket: s.retry.Ticket, Attempt: uint8(min(s.retry.Attempt, math.MaxUint8)), IsWriteOnly: s.isWriteOnly}
 	var segments []string
@@ -95,6 +97,9 @@ func (s attemptState) encode() string {
 	for _, queue := range s.retry.Queues {
 		header.IsShared = queue.IsShared
 		segments = append(segments, encodeAttemptSegment(header, queue.Key))
+	}
+	for _, keyRange := range s.retry.Ranges {
+		segments = append(segments, encodeRangeSegment(keyRange))
 	}
 	timing := turnTime{DurationMs: uint16(s.retry.TurnDuration.Milliseconds())}
 	if !s.turnStartedAt.IsZero() {
@@ -110,6 +115,21 @@ func (s attemptState) encode() string {
 func encodeAttemptSegment(header attemptHeader, queueKey []byte) string {
 	payload, _ := binary.Append(nil, binary.LittleEndian, header) // It fails only for a type without a fixed size.
 	return base64.RawURLEncoding.EncodeToString(attemptFormat.encode(append(payload, queueKey...)))
+}
+
+func encodeRangeSegment(keyRange coordinator.KeyRange) string {
+	payload, _ := (&wire.KeyRange{Start: keyRange.Start, End: keyRange.End}).MarshalVT() // The generated encoder never fails.
+	return base64.RawURLEncoding.EncodeToString(turnRangeFormat.encode(payload))
+}
+
+// decodeRange changes s only if token is a range, and reports whether it is.
+func (s *attemptState) decodeRange(token []byte) bool {
+	var decoded wire.KeyRange
+	if payload, ok := turnRangeFormat.decode(token); !ok || decoded.UnmarshalVT(payload) != nil || len(s.retry.Ranges) == rpc.MaxOtherKeyCount {
+		return false
+	}
+	s.retry.Ranges = append(s.retry.Ranges, coordinator.KeyRange{Start: decoded.Start, End: decoded.End})
+	return true
 }
 
 // decodeTurnTime changes s only if token is a turnTime, and reports whether it is.
@@ -130,7 +150,7 @@ func decodeAttemptState(fieldName, text string) (state attemptState, err error) 
 	var previousKey []byte
 	for segment := range strings.SplitSeq(text, segmentSeparator) {
 		token, textErr := base64.RawURLEncoding.Strict().DecodeString(segment)
-		if textErr == nil && state.retry.Attempt > 0 && state.decodeTurnTime(token) {
+		if textErr == nil && state.retry.Attempt > 0 && (state.decodeTurnTime(token) || len(state.retry.Queues) > 0 && state.decodeRange(token)) {
 			continue
 		}
 		payload, ok := attemptFormat.decode(token)

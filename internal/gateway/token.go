@@ -19,6 +19,7 @@ const (
 	attemptFormat   tokenFormat = 4 // The payload is an attemptHeader and a queue key.
 	readTokenFormat tokenFormat = 5 // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
 	turnTimeFormat  tokenFormat = 6 // The payload is a turnTime.
+	turnRangeFormat tokenFormat = 7 // The payload is a wire.KeyRange.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {

@@ -57,6 +57,14 @@ func LocateRange(start, end []byte, shardCount int) (shard GroupID, ok bool) {
 	return LocateKey(start, shardCount), true
 }
 
+// LocateShards returns the closed interval of the shards that can hold keys in [start, end).
+func LocateShards(start, end []byte, shardCount int) (first, last GroupID) {
+	if shard, ok := LocateRange(start, end, shardCount); ok {
+		return shard, shard
+	}
+	return 1, GroupID(shardCount)
+}
+
 // GetLowestKey returns the lowest valid key that is not below start.
 func GetLowestKey(start []byte) []byte {
 	if len(start) == 0 {

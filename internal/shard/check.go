@@ -34,16 +34,31 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 	case *wire.Request_Finalize:
 		return checkFinalize(body.Finalize)
 	case *wire.Request_AcquireTurn:
-		if count := len(body.AcquireTurn.OtherKeys); count > rpc.MaxOtherKeyCount {
-			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "other_keys has %d keys, the limit is %d", count, rpc.MaxOtherKeyCount)
-		}
-		return s.checkKeys(body.AcquireTurn.Key)
+		return s.checkAcquireTurn(body.AcquireTurn)
 	case *wire.Request_Fence:
 		return checkTimestamp(body.Fence.Ts)
 	case *wire.Request_Watch:
 		return checkWatches(body.Watch.Added)
 	}
 	return nil
+}
+
+func (s *Shard) checkAcquireTurn(acquire *wire.AcquireTurnRequest) *wire.Error {
+	if keyCount, rangeCount := len(acquire.OtherKeys), len(acquire.Ranges); max(keyCount, rangeCount) > rpc.MaxOtherKeyCount {
+		return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "other_keys has %d keys and ranges has %d ranges, the limit is %d each", keyCount, rangeCount, rpc.MaxOtherKeyCount)
+	}
+	for _, keyRange := range acquire.Ranges {
+		if size := max(len(keyRange.GetStart()), len(keyRange.GetEnd())); size > keyspace.MaxKeySize+1 {
+			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "range bound has %d bytes, the limit is %d", size, keyspace.MaxKeySize+1)
+		}
+	}
+	switch {
+	case acquire.Inferred != nil:
+		return s.checkKeys(acquire.OtherKeys...)
+	case len(acquire.Ranges) > 0 && !acquire.Open:
+		return nil
+	}
+	return s.checkKeys(acquire.Key)
 }
 
 func checkTimestamp(ts keyspace.Timestamp) *wire.Error {

@@ -38,7 +38,10 @@ type leader struct {
 	announcement announcement
 	intents      intentTable
 	turns        turnTable
-	openTurns    openTurnTable
+	openTurns    recentKeyTable[openTurn]
+	rangeTurns   []*rangeTurn // In ascending order of ticket.
+	retrySeries  seriesTable
+	timestamps   timestampHistory
 	reservations reservationTable
 	watches      watchTable
 	contention   contentionSummary
@@ -60,7 +63,7 @@ type leader struct {
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
 	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable(), activeWaiters: map[*request]struct{}{}}
-	l.openTurns.byKeyHash, l.intents.conditionKeys = map[uint64]*openTurn{}, map[string]bool{}
+	l.intents.conditionKeys = map[string]bool{}
 	s.leader = l
 	for _, txn := range s.locks.txns {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
@@ -93,6 +96,9 @@ func (s *Shard) StopLeading() {
 	}
 	for _, queue := range l.turns.Values() {
 		unanswered = append(unanswered, queue.waiters...)
+	}
+	for _, turn := range l.rangeTurns {
+		unanswered = append(append(unanswered, turn.acquires...), turn.waiters...)
 	}
 	l.refundWatchMemory()
 	l.setWaiterUsages([waiterClassCount]int64{})

@@ -31,6 +31,7 @@ type lease struct {
 func (l *leader) observeTimestamp(ts keyspace.Timestamp) {
 	if ts > l.lease.maxTS {
 		l.lease.maxTS = ts
+		l.timestamps.recordTimestamp(ts, l.config.Loop.Now())
 		l.scheduleOracleSync()
 	}
 }

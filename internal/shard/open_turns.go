@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"maps"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -21,50 +18,15 @@ const (
 	openTurnPauseFactor = 3
 	// openTurnRetention is how long the leader remembers a key without a request.
 	openTurnRetention = 10 * time.Second
-	maxOpenTurnCount  = 1024
 )
 
 // openTurn is the state of the successive open turns of one key.
 type openTurn struct {
 	ticket      uint64 // Of the request that caused the latest turn.
 	timeout     time.Duration
-	requestedAt time.Duration
 	startedAt   time.Duration
 	nextStartAt time.Duration // The end of the pause that the earlier turns have caused.
 	isUsed      bool
-}
-
-// openTurnTable is indexed by the hash of the key. Keys with equal hashes share their timing.
-type openTurnTable struct {
-	byKeyHash   map[uint64]*openTurn
-	nextPurgeAt time.Duration
-}
-
-// recordRequest returns the state of key, and whether it has had another recent request.
-func (t *openTurnTable) recordRequest(key []byte, now time.Duration) (turn *openTurn, isRepeat bool) {
-	if now >= t.nextPurgeAt {
-		t.nextPurgeAt = now + time.Second
-		maps.DeleteFunc(t.byKeyHash, func(_ uint64, turn *openTurn) bool { return now-turn.requestedAt > openTurnRetention })
-	}
-	hash := xxh3.Hash(key)
-	if turn, isRepeat = t.byKeyHash[hash]; !isRepeat {
-		if len(t.byKeyHash) >= maxOpenTurnCount {
-			t.evictOldest()
-		}
-		turn = &openTurn{timeout: rpc.MinTurnTimeout}
-		t.byKeyHash[hash] = turn
-	}
-	turn.requestedAt = now
-	return turn, isRepeat
-}
-
-// evictOldest removes the entries in the older half of the range of request times.
-func (t *openTurnTable) evictOldest() {
-	oldest, latest := t.nextPurgeAt, time.Duration(0)
-	for _, turn := range t.byKeyHash {
-		oldest, latest = min(oldest, turn.requestedAt), max(latest, turn.requestedAt)
-	}
-	maps.DeleteFunc(t.byKeyHash, func(_ uint64, turn *openTurn) bool { return turn.requestedAt <= (oldest+latest)/2 })
 }
 
 // isRequestedBy accepts a nil receiver.
@@ -91,13 +53,17 @@ func (o *openTurn) admits(prewrite *wire.PrewriteRequest) bool {
 // time and the timeout. The others follow it, and may postpone one pause for that.
 func (l *leader) requestOpenTurn(acquire *wire.AcquireTurnRequest) {
 	now, isFromLeader := l.config.Loop.Now(), acquire.TimeoutMs != 0
-	turn, isRepeat := l.openTurns.recordRequest(acquire.Key, now)
+	if !isFromLeader {
+		l.recordFailedAttempt(acquire)
+	}
+	turn, isRepeat := l.openTurns.recordRequest(acquire.Key, now, openTurnRetention)
+	turn.timeout = max(turn.timeout, rpc.MinTurnTimeout)
 	queue, exists := l.turns.Get(aliasKey(acquire.Key))
 	switch {
 	case exists && (queue.open != nil || queue.nextOpen != nil):
 		return
 	case isFromLeader && turn.nextStartAt <= now+openTurnPauseFactor*maxOpenTurnTimeout:
-		turn.timeout = min(max(time.Duration(acquire.TimeoutMs)*time.Millisecond, rpc.MinTurnTimeout), maxOpenTurnTimeout)
+		turn.timeout = min(getTurnTimeout(acquire), maxOpenTurnTimeout)
 	case turn.nextStartAt > now || !exists && !isRepeat:
 		return
 	}

@@ -37,8 +37,13 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}
+	ticket := l.getTurnTicket(prewrite)
+	if key := l.findExcludedKey(prewrite, ticket); key != nil {
+		l.refuse(r, newConflictError(prewrite.StartTs, key, "is in a range on which an older transaction has a turn"))
+		return
+	}
 	for _, mutation := range prewrite.Mutations {
-		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(prewrite) {
+		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(prewrite, ticket) {
 			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))
 			return
 		}

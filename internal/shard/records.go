@@ -93,6 +93,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		}
 		if isCommitted {
 			s.leader.endOpenTurns(&txn.prewrite.PrewriteRequest)
+			s.leader.endInferredTurns(&txn.prewrite.PrewriteRequest)
 		}
 		s.leader.notifyDecision(txn, record.CommitTS)
 		s.leader.wakeWaiters(txn)

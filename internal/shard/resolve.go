@@ -66,6 +66,7 @@ func (l *leader) sweep() {
 	l.expireOracleWaiters(&l.oracle.arrived)
 	l.expireWaiters(&l.intents.waiters)
 	l.expireTurns()
+	l.sweepRangeTurns()
 	l.expireReservations()
 	l.sweepRepeats()
 	l.recountWaiters()
@@ -73,7 +74,7 @@ func (l *leader) sweep() {
 		l.config.Replica.RequestProposal()
 	}
 	l.isSweepScheduled = false
-	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.turns.Len()+len(l.reservations.byExpiry) > 0 {
+	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.turns.Len()+len(l.rangeTurns)+len(l.reservations.byExpiry) > 0 {
 		l.scheduleSweep()
 	}
 }

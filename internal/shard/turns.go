@@ -30,13 +30,13 @@ type turnTable = btree.Map[string, *turnQueue]
 // each did, every transaction that it excludes would exclude the next.
 const minExclusiveAttempt = 3
 
-// admits reports whether prewrite may write the key of q. A ticket that is older than the holder's
+// admits reports whether prewrite, which holds a turn with ticket unless that is 0, may write the key of q. A ticket that is older than the holder's
 // passes, so the oldest transaction is refused by no queue, and eventually overtaken in none.
-func (q *turnQueue) admits(prewrite *wire.PrewriteRequest) bool {
+func (q *turnQueue) admits(prewrite *wire.PrewriteRequest, ticket uint64) bool {
 	if q.open != nil {
 		return q.open.admits(prewrite)
 	}
-	return prewrite.TurnTicket != 0 && (prewrite.TurnTicket <= q.holder || q.attempt < minExclusiveAttempt)
+	return ticket != 0 && (ticket <= q.holder || q.attempt < minExclusiveAttempt)
 }
 
 func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
@@ -46,14 +46,29 @@ func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
 }
 
 func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
-	queue, exists := l.turns.Get(aliasKey(acquire.Key))
-	if exists && !acquire.Open && queue.nextOpen.isRequestedBy(acquire.Ticket) {
-		queue.nextOpen = nil
-	}
 	switch {
+	case acquire.Inferred != nil:
+		l.applyInferred(acquire)
+		r.Reply(new(wire.Response))
 	case acquire.Open:
 		l.requestOpenTurn(acquire)
 		r.Reply(new(wire.Response))
+	case len(acquire.Ranges) > 0:
+		l.acquireRangeTurn(r, acquire)
+	default:
+		l.retrySeries.removeAttempt(acquire.Ticket)
+		if !l.waitForRangeTurn(r, acquire) {
+			l.acquireKeyTurn(r, acquire)
+		}
+	}
+}
+
+func (l *leader) acquireKeyTurn(r request, acquire *wire.AcquireTurnRequest) {
+	queue, exists := l.turns.Get(aliasKey(acquire.Key))
+	if exists && queue.nextOpen.isRequestedBy(acquire.Ticket) {
+		queue.nextOpen = nil
+	}
+	switch {
 	case !exists && !acquire.Shared:
 		l.grantTurn(l.createTurnQueue(acquire.Key), r)
 	case exists && queue.open.isRequestedBy(acquire.Ticket):
@@ -89,27 +104,36 @@ func (l *leader) createTurnQueue(key []byte) *turnQueue {
 	return queue
 }
 
+func getTurnTimeout(acquire *wire.AcquireTurnRequest) time.Duration {
+	return min(max(time.Duration(acquire.TimeoutMs)*time.Millisecond, rpc.MinTurnTimeout), keyspace.MaxLockTTL)
+}
+
 func (l *leader) grantTurn(queue *turnQueue, r request) {
 	l.counters.Turns++
 	acquire := r.Request.GetAcquireTurn()
-	timeout := min(max(time.Duration(acquire.TimeoutMs)*time.Millisecond, rpc.MinTurnTimeout), keyspace.MaxLockTTL)
-	queue.holder, queue.attempt, queue.expiresAt = acquire.Ticket, acquire.Attempt, l.config.Loop.Now()+timeout
+	queue.holder, queue.attempt, queue.expiresAt = acquire.Ticket, acquire.Attempt, l.config.Loop.Now()+getTurnTimeout(acquire)
 	r.Reply(new(wire.Response))
 }
 
 func (l *leader) handleReleaseTurn(r request, release *wire.ReleaseTurnRequest) {
+	l.releaseRangeTurn(release)
 	if queue, exists := l.turns.Get(aliasKey(release.Key)); exists {
 		index, isWaiting := queue.findWaiter(release.Ticket)
 		if isWaiting && queue.waiters[index].Request.GetAcquireTurn().Attempt <= release.Attempt {
-			// The response ends the call in a delegate, which would otherwise repeat it.
-			queue.waiters[index].Fail(newConflictError(release.Ticket, release.Key, "has a retry queue that the transaction has left"))
+			l.withdrawWaiter(queue.waiters[index], release)
 			queue.waiters = slices.Delete(queue.waiters, index, index+1)
-			l.waiterCount--
 		} else if queue.open == nil && queue.holder == release.Ticket && queue.attempt <= release.Attempt {
 			l.endTurn(aliasKey(release.Key), queue)
 		}
 	}
 	r.Reply(new(wire.Response))
+}
+
+// withdrawWaiter answers a waiter that its caller then removes. The response ends the call in a delegate, which
+// would otherwise repeat it.
+func (l *leader) withdrawWaiter(waiter request, release *wire.ReleaseTurnRequest) {
+	waiter.Fail(newConflictError(release.Ticket, release.Key, "has a retry queue that the transaction has left"))
+	l.waiterCount--
 }
 
 // endTurn starts a requested open turn, or grants turns to the waiters up to and including the first exclusive

@@ -167,4 +167,9 @@ func (l *leader) iterateWaiterLists(yield func([]request) bool) {
 			return
 		}
 	}
+	for _, turn := range l.rangeTurns {
+		if !yield(turn.acquires) || !yield(turn.waiters) {
+			return
+		}
+	}
 }

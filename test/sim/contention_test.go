@@ -11,7 +11,6 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const contentionRoundTrip = time.Millisecond
@@ -273,24 +272,20 @@ func (s *simulation) checkProgress(c, workers *contender, duration time.Duration
 func TestVerySlowBeginCommitsBesideUpdates(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 2500 * time.Millisecond}
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 50 * time.Millisecond}, time.Minute))
+	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 50 * time.Millisecond}, time.Minute))
 }
 
 func TestSlowBeginCommitsBesideFastBegins(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 300 * time.Millisecond}
 	fast := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Millisecond}
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, fast, 20*time.Second))
+	require.NoError(t, startContentionCluster(t).checkProgress(slow, fast, 20*time.Second))
 }
 
 func TestUpdateThatScansARangeCommitsBesideInserts(t *testing.T) {
-	insertCount := 0
-	inserters := &contender{keys: [][]byte{[]byte("{log}")}, functionTime: 20 * time.Millisecond, write: func(txn *coordinator.Txn, prefix []byte) error {
-		insertCount++
-		return txn.Put(fmt.Appendf(nil, "%s%08d", prefix, insertCount), nil)
-	}}
+	inserters := newInserter(20*time.Millisecond, 0, "{log}")
 	scanner := &contender{keys: makeCounterKeys(1), scanPrefix: inserters.keys[0], functionTime: 100 * time.Millisecond}
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(scanner, inserters, 10*time.Second))
+	require.NoError(t, startContentionCluster(t).checkProgress(scanner, inserters, 10*time.Second))
 }
 
 func TestUpdateThatScansHotKeysCommits(t *testing.T) {

@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// This file chooses and acquires the turns on scanned ranges, in which each conflict may be on another key.
+
+// minHeadRangeAttempt is the RetryState.Attempt from which a failed deletion of a range's first entry takes a turn on
+// that range. The queues of its start and of the conflict's key suffice for most, and stop no producer.
+const minHeadRangeAttempt = 4
+
+// listScannedRanges returns the ranges in which a write can make t fail. They are ascending and not adjacent.
+func (t *Txn) listScannedRanges() (merged []KeyRange) {
+	if t.options.SnapshotIsolation {
+		return nil
+	}
+	ranges := make([]KeyRange, len(t.ranges))
+	for index, scanned := range t.ranges {
+		ranges[index] = scanned.getConsumed()
+	}
+	slices.SortFunc(ranges, func(a, b KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || !merged[last].touches(next) {
+			merged = append(merged, next)
+		} else if next.endsAfter(merged[last]) {
+			merged[last].End = next.End
+		}
+	}
+	return merged
+}
+
+// touches reports whether r and other overlap or are adjacent.
+func (r KeyRange) touches(other KeyRange) bool {
+	return (len(r.End) == 0 || bytes.Compare(other.Start, r.End) <= 0) && (len(other.End) == 0 || bytes.Compare(r.Start, other.End) <= 0)
+}
+
+// chooseRetryRanges returns RetryState.Ranges after a conflict on conflictKey: the scanned ranges that have conflicted so far.
+func (t *Txn) chooseRetryRanges(conflictKey []byte) (ranges []KeyRange) {
+	if !t.needsAllTurns() || t.findDeletedHead() != nil && t.options.Retry.Attempt < minHeadRangeAttempt {
+		return nil
+	}
+	for _, scanned := range t.listScannedRanges() {
+		if index := slices.IndexFunc(t.options.Retry.Ranges, scanned.touches); index >= 0 {
+			ranges = append(ranges, t.options.Retry.Ranges[index].extendTo(scanned).clone())
+		} else if scanned.contains(aliasString(conflictKey)) {
+			ranges = append(ranges, scanned.clone())
+		}
+	}
+	return ranges[:min(len(ranges), rpc.MaxOtherKeyCount)]
+}
+
+// extendTo returns a range that contains r and next. A bound that has moved outward, such as the current time or
+// the last key of a limited scan, will move again, so the result covers the common prefix of its two values.
+func (r KeyRange) extendTo(next KeyRange) KeyRange {
+	if bytes.Compare(next.Start, r.Start) < 0 {
+		if r.Start = getCommonPrefix(r.Start, next.Start); len(r.Start) == 0 {
+			r.Start = next.Start
+		}
+	}
+	if next.endsAfter(r) {
+		if r.End = keyspace.PrefixEnd(getCommonPrefix(r.End, next.End)); len(r.End) == 0 {
+			r.End = next.End
+		}
+	}
+	return r
+}
+
+func getCommonPrefix(a, b []byte) []byte {
+	size := 0
+	for size < min(len(a), len(b)) && a[size] == b[size] {
+		size++
+	}
+	return a[:size]
+}
+
+// groupRangesByShard returns the ranges that can hold keys of each shard.
+func (c *Coordinator) groupRangesByShard(ranges []KeyRange) map[keyspace.GroupID][]*wire.KeyRange {
+	byShard := map[keyspace.GroupID][]*wire.KeyRange{}
+	for _, keyRange := range ranges {
+		for shard, last := c.locateRange(keyRange); shard <= last; shard++ {
+			byShard[shard] = append(byShard[shard], &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
+		}
+	}
+	return byShard
+}
+
+// acquireRangeTurns follows the turns of keys, and asks all shards at once: it waits for no other turn. The attempt
+// also starts if a shard refuses.
+func (t *Txn) acquireRangeTurns(done func(error)) {
+	c, retry := t.coordinator, t.options.Retry
+	byShard := c.groupRangesByShard(retry.Ranges)
+	pendingCount := len(byShard)
+	if len(t.turn.heldKeys) == 0 {
+		t.turn.firstGrantAt = c.loop.Now()
+	}
+	t.turn.holdsRanges = true
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		body := &wire.AcquireTurnRequest{Ranges: byShard[shard], Ticket: retry.Ticket, Attempt: uint32(retry.Attempt), TimeoutMs: countMilliseconds(retry.getTurnTimeout())}
+		c.call(&wire.Request{Group: shard, Body: &wire.Request_AcquireTurn{AcquireTurn: body}}, func(*wire.Response) {
+			if pendingCount--; pendingCount > 0 {
+				return
+			}
+			// An earlier release may have overtaken these requests.
+			t.turn.holdsRanges, t.turn.ageAtLastGrant = true, c.loop.Now()-t.turn.firstGrantAt
+			if t.isReleased {
+				t.failStart(ErrClosed, done)
+			} else {
+				t.start(done)
+			}
+		})
+	}
+}
+
+func (c *Coordinator) sendRangeReleases(retry RetryState) {
+	for _, shard := range slices.Sorted(maps.Keys(c.groupRangesByShard(retry.Ranges))) {
+		body := &wire.ReleaseTurnRequest{Ticket: retry.Ticket, Attempt: uint32(retry.Attempt)}
+		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
+	}
+}
+
+// listOpenTurnRanges returns the Ranges of an open request: the one with conflictKey, and the first of the others.
+func (t *Txn) listOpenTurnRanges(conflictKey []byte) (ranges []*wire.KeyRange) {
+	for _, scanned := range t.listScannedRanges() {
+		if len(ranges) < maxUnprovenKeyCount || scanned.contains(aliasString(conflictKey)) {
+			ranges = append(ranges, &wire.KeyRange{Start: bytes.Clone(scanned.Start), End: bytes.Clone(scanned.End)})
+		}
+	}
+	return ranges
+}

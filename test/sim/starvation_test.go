@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// newInserter returns a contender that puts a new key under each of prefixes.
+func newInserter(functionTime, ownRetryDelay time.Duration, prefixes ...string) *contender {
+	insertCount := 0
+	c := &contender{functionTime: functionTime, ownRetryDelay: ownRetryDelay, write: func(txn *coordinator.Txn, prefix []byte) error {
+		insertCount++
+		return txn.Put(fmt.Appendf(nil, "%s%08d", prefix, insertCount), nil)
+	}}
+	for _, prefix := range prefixes {
+		c.keys = append(c.keys, []byte(prefix))
+	}
+	return c
+}
+
+// waitForCommits fails unless c commits commitCount more times within timeout.
+func (c *contender) waitForCommits(t *testing.T, commitCount int, timeout time.Duration) {
+	scheduler := c.sim.scheduler
+	for expected, deadline := c.commitCount+commitCount, scheduler.Now()+timeout; c.commitCount < expected; scheduler.Advance(time.Millisecond) {
+		require.Less(t, scheduler.Now(), deadline, "%d commits in %d attempts", c.commitCount, c.attemptCount)
+	}
+}
+
+// measureLongestPause returns the longest time without a commit of c during duration.
+func (c *contender) measureLongestPause(duration time.Duration) (longest time.Duration) {
+	scheduler := c.sim.scheduler
+	for committedAt, end := scheduler.Now(), scheduler.Now()+duration; scheduler.Now() < end; {
+		before := c.commitCount
+		if scheduler.Advance(10 * time.Millisecond); c.commitCount > before {
+			committedAt = scheduler.Now()
+		}
+		longest = max(longest, scheduler.Now()-committedAt)
+	}
+	return longest
+}
+
+func TestSlowCallersAndTheirContendersKeepCommitting(t *testing.T) {
+	const ms, immediately = time.Millisecond, time.Nanosecond
+	key, keys := makeCounterKeys(1), makeCounterKeys(6)
+	perKey := func(functionTime, ownRetryDelay time.Duration) (workers []*contender) {
+		for index := range keys {
+			workers = append(workers, &contender{keys: keys[index:][:1], functionTime: functionTime, ownRetryDelay: ownRetryDelay})
+		}
+		return workers
+	}
+	for name, test := range map[string]struct {
+		slow    contender
+		workers []*contender
+	}{
+		"Update that scans all shards":        {contender{keys: key, scanPrefix: []byte("log/"), functionTime: 100 * ms}, []*contender{newInserter(20*ms, 0, "log/")}},
+		"Update that scans beside two phases": {contender{keys: key, scanPrefix: []byte("{log}"), functionTime: 100 * ms}, []*contender{newInserter(5*ms, 0, "{log}", "other/")}},
+		"Update that scans beside Begins":     {contender{keys: key, scanPrefix: []byte("log/"), functionTime: 100 * ms}, []*contender{newInserter(20*ms, 5*ms, "log/")}},
+		"very slow Update that scans":         {contender{keys: key, scanPrefix: []byte("log/"), functionTime: 2500 * ms}, []*contender{newInserter(100*ms, 0, "log/")}},
+		"Begin that scans":                    {contender{keys: key, scanPrefix: []byte("{log}"), functionTime: 100 * ms, ownRetryDelay: 10 * ms}, []*contender{newInserter(20*ms, 0, "{log}")}},
+		"Begin that scans all shards":         {contender{keys: key, scanPrefix: []byte("log/"), functionTime: 300 * ms, ownRetryDelay: immediately}, []*contender{newInserter(20*ms, 0, "log/")}},
+		"Begin of 10 ms":                      {contender{keys: key, functionTime: 10 * ms, ownRetryDelay: ms}, []*contender{{keys: key, ownRetryDelay: ms}}},
+		"Begin without a delay":               {contender{keys: key, functionTime: 300 * ms, ownRetryDelay: immediately}, []*contender{{keys: key, functionTime: 5 * ms, ownRetryDelay: immediately}}},
+		"Begin with a long delay":             {contender{keys: key, functionTime: 600 * ms, ownRetryDelay: time.Second}, []*contender{{keys: key, functionTime: 50 * ms, ownRetryDelay: 10 * ms}}},
+		"Begin beside a slightly faster one":  {contender{keys: key, functionTime: 300 * ms, ownRetryDelay: 10 * ms}, []*contender{{keys: key, functionTime: 260 * ms, ownRetryDelay: 10 * ms}}},
+		"Begin of 9 s":                        {contender{keys: key, functionTime: 9000 * ms, ownRetryDelay: 10 * ms}, []*contender{{keys: key, functionTime: 200 * ms}}},
+		"Begin of 6 keys":                     {contender{keys: keys, functionTime: 300 * ms, ownRetryDelay: 10 * ms}, perKey(50*ms, 10*ms)},
+		"very slow Begin of 6 keys":           {contender{keys: keys, functionTime: 2500 * ms, ownRetryDelay: 10 * ms}, perKey(200*ms, 0)},
+		"very slow Update beside slow Begins": {contender{keys: key, functionTime: 12000 * ms}, []*contender{{keys: key, functionTime: 300 * ms, ownRetryDelay: 10 * ms}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, slow := startContentionCluster(t), &test.slow
+			slow.client = s.startClientWithShare(neverDelegate)
+			for _, workers := range test.workers {
+				workers.client = s.startClientWithShare(neverDelegate)
+				workers.startWorkers(2)
+			}
+			s.scheduler.Advance(300 * ms)
+			slow.startCall()
+			timeout := 5*time.Second + 40*(slow.functionTime+slow.ownRetryDelay)
+			for range 3 {
+				slow.waitForCommits(t, 1, timeout)
+			}
+			t.Logf("%d commits in %d attempts", slow.commitCount, slow.attemptCount)
+			for _, workers := range test.workers {
+				workers.waitForCommits(t, 10, timeout)
+			}
+		})
+	}
+}
+
+func TestAbandonedRetryLoopDelaysOthersByOneAttempt(t *testing.T) {
+	const functionTime = 2500 * time.Millisecond
+	s, keys := startContentionCluster(t), makeCounterKeys(1)
+	workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 50 * time.Millisecond}).startWorkers(2)
+	slow := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: functionTime, ownRetryDelay: 10 * time.Millisecond}
+	slow.startCall()
+	s.scheduler.Advance(time.Second)
+	// The loop ends after the sixth attempt, whose failure starts its turn.
+	for slow.attemptCount < 6 {
+		s.scheduler.Advance(time.Millisecond)
+	}
+	slow.isStopped = true
+	pause := workers.measureLongestPause(10 * time.Second)
+	require.Greater(t, pause, functionTime)
+	require.Less(t, pause, functionTime*3/2)
+}
+
+func TestStalledAttemptsStopNobody(t *testing.T) {
+	s, keys := startContentionCluster(t), makeCounterKeys(1)
+	workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 50 * time.Millisecond, ownRetryDelay: 10 * time.Millisecond}).startWorkers(2)
+	for range 10 {
+		stalled := &contender{client: workers.client, keys: keys, functionTime: 3 * time.Second, ownRetryDelay: 10 * time.Millisecond}
+		stalled.startCall()
+		stalled.isStopped = true
+		require.Less(t, workers.measureLongestPause(6*time.Second), 500*time.Millisecond)
+	}
+}
+
+func TestRangeTurnOfAStalledUpdateExpires(t *testing.T) {
+	s, inserters := startContentionCluster(t), newInserter(20*time.Millisecond, 0, "log/")
+	inserters.client = s.startClientWithShare(neverDelegate)
+	inserters.startWorkers(2)
+	scanner := &contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), scanPrefix: []byte("log/"), functionTime: 100 * time.Millisecond}
+	for scanner.startCall(); scanner.attemptCount < 2; {
+		s.scheduler.Advance(time.Millisecond)
+	}
+	scanner.functionTime = time.Hour
+	pause := inserters.measureLongestPause(3 * time.Second)
+	require.Greater(t, pause, 150*time.Millisecond)
+	require.Less(t, pause, 300*time.Millisecond)
+}
+
+func TestBeginOfOverTenSecondsCommitsBesideUpdates(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+}
