@@ -94,10 +94,9 @@ func (r *replica) adoptCommit(message *wire.RaftMessage) {
 }
 
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
-	if r.store.isEmpty() {
+	if r.expireLeader(); r.store.isEmpty() && r.leaderID == 0 {
 		r.timer.restart() // Its timeout could destroy it during the election.
 	}
-	r.expireLeader()
 	isCandidateBehind := recovery.Position{Term: request.LogTerm, Index: request.Index}.IsBefore(r.store.getLast())
 	switch {
 	case request.Type == wire.RaftMessageType_RAFT_VOTE:
