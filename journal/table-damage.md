@@ -54,12 +54,12 @@ flushes, so each batch writes these keys twice, under prefixes that fall into di
   With 300,000 keys, a repair ended 0.3 and 0.6 s after the damage was found.
 - A flipped bit in every third byte of a table, footer included, was found by the scrub and affected no other space.
 - The simulator damages tables in an eighth of its runs. In a trial of 1,000 seeds, 422 did, and 2 did not recover. Both also
-  rolled back another node's disk, which such runs now exclude.
+  rolled back another node's disk: see `bug-damage-beside-lost-disk.md`.
 
 ## What remains
 
 - A damaged leader sends no snapshot, so it needs one peer that can catch up from its log. If that peer had restarted, it at first waited for a commit
   that could not happen. Making the leader step down did not help, because its log is the longest and it won again. Since 8443103, it needs no commit.
-- If all three replicas of a shard are damaged, even in different blocks, it stops. Nothing merges their intact parts.
+- Replicas that are all damaged combine their readable parts, within the limits in `bug-damage-beside-lost-disk.md`.
 - A replica that cannot be repaired may block compactions of level 0. For its log, see `bug-damaged-replica-pins-log.md`.
 - The scrub reads through the page cache, so it does not see damage beneath a cached page.

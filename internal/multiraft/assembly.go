@@ -122,7 +122,7 @@ func (r *replica) requestFromNextSource() {
 		return
 	}
 	if !a.isProbing {
-		r.logger.Error("no reachable replica has a readable, current copy of a key range", "index", a.target.AppliedIndex)
+		r.logger.Error("a key range has no readable copy that is current and reachable", "index", a.target.AppliedIndex)
 	}
 	r.postponeAssembly()
 }

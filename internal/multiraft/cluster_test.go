@@ -32,6 +32,8 @@ type testCluster struct {
 
 	memoryLimit int     // The number of values after a checkpoint at which a machine is full.
 	lossRate    float64 // The probability of loss, of duplication, and of a long delay.
+	// readsOnlyLastValue lets a machine open beside a damaged value, as a shard does.
+	readsOnlyLastValue bool
 	// filter may modify a message, and reports whether it is delivered.
 	filter func(*wire.RaftMessage) bool
 

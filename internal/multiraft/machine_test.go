@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -34,8 +35,12 @@ func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.
 	m := &listMachine{cluster: cluster, group: group, replica: replica}
 	iterator := space.NewIterator([]byte{1}, nil)
 	defer iterator.Close()
-	for ok := iterator.First(); ok; ok = iterator.Next() {
-		m.appendValue(binary.BigEndian.Uint64(iterator.Value()))
+	if cluster.readsOnlyLastValue && iterator.Last() {
+		m.values = slices.Clone(cluster.histories[group][:binary.BigEndian.Uint64(iterator.Key()[1:])+1])
+	} else {
+		for ok := iterator.First(); ok; ok = iterator.Next() {
+			m.appendValue(binary.BigEndian.Uint64(iterator.Value()))
+		}
 	}
 	m.checkpointCount, m.reportedCount = len(m.values), len(m.values)
 	return m

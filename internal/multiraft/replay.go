@@ -9,9 +9,10 @@ type replay struct {
 	isStarted bool              // The state machine has been reopened for target.
 }
 
-// requestReplay reports whether a replay through target, a committed entry, is pending. Each target gets one attempt.
+// requestReplay reports whether a replay through target, a committed entry, is pending. It ignores a target that is not
+// above the previous one: a replay ends a leadership, whose successor would repeat the same requests forever.
 func (r *replica) requestReplay(target recovery.Position) bool {
-	if r.damage.replay.target != target {
+	if target.Index > max(r.damage.replay.target.Index, r.store.checkpoint.AppliedIndex) {
 		r.damage.replay = replay{target: target}
 	}
 	return r.isReplayPending()

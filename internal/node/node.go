@@ -139,7 +139,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
-		Logger: n.config.Logger, Timing: n.config.Timing,
+		GetRecordFormat: getRecordFormat, Logger: n.config.Logger, Timing: n.config.Timing,
 		Dependencies: health.Dependencies{
 			IsOracleReachable: func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:  n.config.CheckCertificate,
@@ -162,6 +162,14 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
 		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
+}
+
+// getRecordFormat returns nil for the metadata group, whose checkpoint is one value.
+func getRecordFormat(group keyspace.GroupID) multiraft.RecordFormat {
+	if group == keyspace.MetadataGroup {
+		return nil
+	}
+	return shard.RecordFormat{}
 }
 
 // hostedMetadata reports the start of its leadership.

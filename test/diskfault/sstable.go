@@ -40,6 +40,11 @@ func CorruptSSTables(directory string, random *rand.Rand) error {
 
 // CorruptLargestSSTable flips one bit in the largest table of an engine space, and returns the table's path.
 func CorruptLargestSSTable(directory string, space uint32) (damagedPath string, err error) {
+	return CorruptLargestSSTableAt(directory, space, 0.5)
+}
+
+// CorruptLargestSSTableAt is CorruptLargestSSTable for the byte at fraction of the table's size, from 0 to below 1.
+func CorruptLargestSSTableAt(directory string, space uint32, fraction float64) (damagedPath string, err error) {
 	var largest []byte
 	for _, path := range ListSSTables(directory) {
 		table, err := os.ReadFile(path)
@@ -60,7 +65,7 @@ func CorruptLargestSSTable(directory string, space uint32) (damagedPath string, 
 	if largest == nil {
 		return "", fmt.Errorf("%s has no table of space %d", directory, space)
 	}
-	largest[len(largest)/2] ^= 1
+	largest[int(fraction*float64(len(largest)))] ^= 1
 	return damagedPath, os.WriteFile(damagedPath, largest, 0o600)
 }
 

@@ -25,7 +25,11 @@ func (s *simulation) checkRecovery() error {
 			c.kill(true)
 		}
 	}
-	if err := s.waitForRecovery(); err != nil {
+	err := s.waitForRecovery()
+	if err != nil && s.restoreLastCopies() {
+		err = s.waitForRecovery()
+	}
+	if err != nil {
 		return fmt.Errorf("no recovery: %w\n%s", err, s.describeReplicas())
 	}
 	s.settleWriters()

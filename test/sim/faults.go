@@ -52,7 +52,7 @@ func (s *simulation) injectFaults() {
 		enabled[index] = drawOne(random, faults)
 	}
 	if random.IntN(8) == 0 {
-		enabled = replaceLossesWithDamage(enabled)
+		enabled = s.addTableDamage(enabled)
 	}
 	activeCount := 0
 	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {

@@ -98,6 +98,8 @@ type simulation struct {
 	// damaged is the last machine that was lost for good or got an empty or old disk, or nil.
 	damaged    *machine
 	isRepaired bool // The loss of damaged no longer counts against any group.
+	// hasDamagedSeveralReplicas means that tables of several replicas of one group were made unreadable.
+	hasDamagedSeveralReplicas bool
 }
 
 func newSimulation(seed uint64, logOutput io.Writer) *simulation {
