@@ -12,6 +12,6 @@
 
 **Failed attempt.** At first each key timed its own open turns. They could stay out of phase, and a gateway caller of 6 keys failed 1,500 attempts in one of three runs. The leader of the key that conflicted now starts them all; 5 commits took 18 to 22 attempts in 12 runs.
 
-**Open.** Such a caller has no age. It can still starve if one attempt takes over 2 s (`TestVerySlowBeginCommitsBesideUpdates`), or if faster callers of its kind use each open turn (`TestSlowBeginCommitsBesideFastBegins`). Longer open turns would let one interactive transaction stop a key for minutes. A complete fix needs a way to pass the failed attempt to `Begin`.
+Open turns alone left [slow callers](bug-slow-begin-starves.md) to starve.
 
 **Tests.** `TestNoContenderStarves`, `TestCallerWithoutRetryTokenCommitsAmongGoWorkers`, and the script `open_turns`.

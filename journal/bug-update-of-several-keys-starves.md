@@ -12,6 +12,6 @@
 
 **Failed attempt.** At first every holder excluded younger ones. Each excluded transaction then excluded the next: `bench claim --tenants 1` needed 2.33 attempts instead of 2.00, and lost 11% of its throughput. It is now equal (86 and 85 a second, side by side on a busy machine).
 
-**Open.** An `Update` that scans a range conflicts on another key each time if others keep inserting there, and no turn covers a range (`TestUpdateThatScansARangeCommitsBesideInserts`).
+A scan beside inserts [needed a turn on its range](bug-scan-beside-inserts-starves.md).
 
 **Tests.** `TestNoContenderStarves`, `TestRetryAfterAFailedTurnAcquiresAllContendedKeysInOrder`, `TestRetryTokenGivesTheTurnsOfSeveralKeys`.

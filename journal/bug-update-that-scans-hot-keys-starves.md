@@ -8,6 +8,6 @@
 
 **Fix.** It also keeps the queues of the keys in its scanned ranges. The call commits at its fifth attempt.
 
-**Cost.** It needs one attempt per hot key. A scan beside inserts, [which still starves](bug-update-of-several-keys-starves.md), takes one more turn with each attempt.
+**Cost.** It needed one attempt per hot key. [A turn on the whole range](bug-scan-beside-inserts-starves.md) has since replaced this fix.
 
 **Test.** `TestUpdateThatScansHotKeysCommits`.

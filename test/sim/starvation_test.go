@@ -112,15 +112,36 @@ func TestAbandonedRetryLoopDelaysOthersByOneAttempt(t *testing.T) {
 	require.Less(t, pause, functionTime*3/2)
 }
 
+// Each stalled attempt is another caller's only one. An open turn may last 2 s, on a clock that runs slower.
 func TestStalledAttemptsStopNobody(t *testing.T) {
-	s, keys := startContentionCluster(t), makeCounterKeys(1)
-	workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 50 * time.Millisecond, ownRetryDelay: 10 * time.Millisecond}).startWorkers(2)
-	for range 10 {
-		stalled := &contender{client: workers.client, keys: keys, functionTime: 3 * time.Second, ownRetryDelay: 10 * time.Millisecond}
-		stalled.startCall()
-		stalled.isStopped = true
-		require.Less(t, workers.measureLongestPause(6*time.Second), 500*time.Millisecond)
+	for _, meanInterval := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		t.Run(meanInterval.String(), func(t *testing.T) {
+			t.Parallel()
+			s, keys := startContentionCluster(t), makeCounterKeys(1)
+			workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 30 * time.Millisecond}).startWorkers(2)
+			stalledClient := s.startClientWithShare(neverDelegate)
+			var startStall func()
+			startStall = func() {
+				stalled := &contender{client: stalledClient, keys: keys, functionTime: 5 * time.Second, ownRetryDelay: 10 * time.Millisecond}
+				stalled.startCall()
+				stalled.isStopped = true
+				stalledClient.After(drawDuration(stalledClient.Rand(), 2*meanInterval), startStall)
+			}
+			startStall()
+			require.Less(t, workers.measureLongestPause(2*time.Minute), 3*time.Second)
+		})
 	}
+}
+
+func TestCommitReleasesARangeTurn(t *testing.T) {
+	s, inserters := startContentionCluster(t), newInserter(20*time.Millisecond, 0, "log/")
+	inserters.client = s.startClientWithShare(neverDelegate)
+	inserters.startWorkers(2)
+	scanner := &contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), scanPrefix: []byte("log/"), functionTime: 900 * time.Millisecond}
+	scanner.startCall()
+	scanner.isStopped = true
+	scanner.waitForCommits(t, 1, time.Minute) // Its last turn has a timeout of 1.6 s.
+	require.Less(t, inserters.measureLongestPause(time.Second), 100*time.Millisecond)
 }
 
 func TestRangeTurnOfAStalledUpdateExpires(t *testing.T) {
@@ -137,8 +158,15 @@ func TestRangeTurnOfAStalledUpdateExpires(t *testing.T) {
 	require.Less(t, pause, 300*time.Millisecond)
 }
 
-func TestBeginOfOverTenSecondsCommitsBesideUpdates(t *testing.T) {
+func TestRetryLoopOutsideTheInferredBoundsCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
-	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+	t.Run("long attempts", func(t *testing.T) {
+		slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
+		knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+	})
+	t.Run("long delays", func(t *testing.T) {
+		slow := &contender{keys: keys, ownRetryDelay: 4 * time.Second, functionTime: time.Second}
+		fast := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 100 * time.Millisecond}
+		knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, fast, 2*time.Minute))
+	})
 }
