@@ -161,6 +161,68 @@ func (x *ShardCommand) GetOnePhaseCommitTs() uint64 {
 	return 0
 }
 
+// StoredValues names the mutations of a transaction in ShardState.prepared whose values have their own keys in the engine.
+type StoredValues struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StartTs         uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	MutationIndexes []uint32               `protobuf:"varint,2,rep,packed,name=mutation_indexes,json=mutationIndexes,proto3" json:"mutation_indexes,omitempty"`
+	// The sum of the values' lengths.
+	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredValues) Reset() {
+	*x = StoredValues{}
+	mi := &file_wire_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredValues) ProtoMessage() {}
+
+func (x *StoredValues) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredValues.ProtoReflect.Descriptor instead.
+func (*StoredValues) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredValues) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *StoredValues) GetMutationIndexes() []uint32 {
+	if x != nil {
+		return x.MutationIndexes
+	}
+	return nil
+}
+
+func (x *StoredValues) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // ShardState is the replicated state of a shard apart from its versions and outcomes.
 type ShardState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -168,14 +230,15 @@ type ShardState struct {
 	LeaseEnd   uint64                 `protobuf:"varint,2,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
 	Watermarks *Watermarks            `protobuf:"bytes,3,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// In strictly ascending order of both fields.
-	LateAborts    []*LateAbort `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
+	LateAborts    []*LateAbort    `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
+	StoredValues  []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +250,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +263,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardState) GetPrepared() []*PrewriteRequest {
@@ -231,6 +294,13 @@ func (x *ShardState) GetLateAborts() []*LateAbort {
 	return nil
 }
 
+func (x *ShardState) GetStoredValues() []*StoredValues {
+	if x != nil {
+		return x.StoredValues
+	}
+	return nil
+}
+
 // LateAbort keeps the primary records from start_ts onward until the outcome horizon exceeds safe_point.
 type LateAbort struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +313,7 @@ type LateAbort struct {
 
 func (x *LateAbort) Reset() {
 	*x = LateAbort{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +325,7 @@ func (x *LateAbort) String() string {
 func (*LateAbort) ProtoMessage() {}
 
 func (x *LateAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +338,7 @@ func (x *LateAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAbort.ProtoReflect.Descriptor instead.
 func (*LateAbort) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LateAbort) GetStartTs() uint64 {
@@ -302,7 +372,11 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\x06 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x12-\n" +
-	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"\xd8\x01\n" +
+	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"h\n" +
+	"\fStoredValues\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
+	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\x99\x02\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -311,7 +385,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"watermarks\x18\x03 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x128\n" +
 	"\vlate_aborts\x18\x04 \x03(\v2\x17.primakv.wire.LateAbortR\n" +
-	"lateAborts\"E\n" +
+	"lateAborts\x12?\n" +
+	"\rstored_values\x18\n" +
+	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\"E\n" +
 	"\tLateAbort\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
 	"\n" +
@@ -329,33 +405,35 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 	return file_wire_shard_proto_rawDescData
 }
 
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_shard_proto_goTypes = []any{
 	(*ShardEntry)(nil),      // 0: primakv.wire.ShardEntry
 	(*ShardCommand)(nil),    // 1: primakv.wire.ShardCommand
-	(*ShardState)(nil),      // 2: primakv.wire.ShardState
-	(*LateAbort)(nil),       // 3: primakv.wire.LateAbort
-	(*PrewriteRequest)(nil), // 4: primakv.wire.PrewriteRequest
-	(*CommitRequest)(nil),   // 5: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil), // 6: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),    // 7: primakv.wire.AbortRequest
-	(*Watermarks)(nil),      // 8: primakv.wire.Watermarks
+	(*StoredValues)(nil),    // 2: primakv.wire.StoredValues
+	(*ShardState)(nil),      // 3: primakv.wire.ShardState
+	(*LateAbort)(nil),       // 4: primakv.wire.LateAbort
+	(*PrewriteRequest)(nil), // 5: primakv.wire.PrewriteRequest
+	(*CommitRequest)(nil),   // 6: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil), // 7: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),    // 8: primakv.wire.AbortRequest
+	(*Watermarks)(nil),      // 9: primakv.wire.Watermarks
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	1, // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
-	4, // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
-	5, // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
-	6, // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
-	7, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
-	8, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
-	4, // 6: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	8, // 7: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	3, // 8: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
+	5,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
+	6,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
+	7,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
+	8,  // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
+	9,  // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
+	5,  // 6: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	9,  // 7: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	4,  // 8: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	2,  // 9: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -371,7 +449,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

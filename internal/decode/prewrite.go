@@ -28,11 +28,15 @@ type Prewrite struct {
 }
 
 // CopyFrom sets p, which is empty, to source. They share no memory, so p does not retain the frame or the
-// log entry that source aliases. It omits the conditions, which are not replicated.
-func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
+// log entry that source aliases. It omits the conditions, which are not replicated, and the values of the
+// mutations at omittedIndexes, which are ascending.
+func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest, omittedIndexes ...uint32) {
 	size := len(source.Primary)
 	for _, m := range source.Mutations {
 		size += len(m.Key) + len(m.Value)
+	}
+	for _, index := range omittedIndexes {
+		size -= len(source.Mutations[index].Value)
 	}
 	buffer := make([]byte, 0, size)
 	copyBytes := func(data []byte) []byte {
@@ -45,7 +49,11 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest) {
 	}
 	p.allocateMutations(len(source.Mutations))
 	for index, m := range source.Mutations {
-		*p.Mutations[index] = wire.Mutation{Operation: m.Operation, Blind: m.Blind, ReadTs: m.ReadTs, Key: copyBytes(m.Key), Value: copyBytes(m.Value)}
+		value := m.Value
+		if len(omittedIndexes) > 0 && int(omittedIndexes[0]) == index {
+			value, omittedIndexes = nil, omittedIndexes[1:]
+		}
+		*p.Mutations[index] = wire.Mutation{Operation: m.Operation, Blind: m.Blind, ReadTs: m.ReadTs, Key: copyBytes(m.Key), Value: copyBytes(value)}
 	}
 }
 

@@ -34,15 +34,20 @@ type Budget struct {
 
 	mutex        sync.Mutex
 	largeUsage   int64
-	usageByTxn   map[keyspace.Timestamp]int64 // The parts of largeUsage, by start timestamp.
-	overdraftTS  keyspace.Timestamp           // The key of usageByTxn that may exceed limit, or 0.
-	waiters      []*Reservation               // Ordered by startTS.
+	storedUsage  int64              // The part of largeUsage that is on the disk.
+	usageByTxn   txnUsages          // The parts of largeUsage, by start timestamp.
+	overdraftTS  keyspace.Timestamp // The key of usageByTxn that may exceed limit, or 0.
+	waiters      []*Reservation     // Ordered by startTS.
 	releaseCount uint64
 	// These include what is granted from a Share, which largeUsage and usageByTxn do not.
 	smallUsageByShare, largeUsageByShare map[Share]int64
+	txnUsagesByShare                     map[Share]txnUsages // The parts of largeUsageByShare.
 	// shareGrants holds, by start timestamp, the latest reservation that Reserve has granted from a Share.
 	shareGrants map[keyspace.Timestamp]*Reservation
 }
+
+// txnUsages holds bytes by start timestamp.
+type txnUsages map[keyspace.Timestamp]int64
 
 // Share identifies the transactions whose primary key is on one shard. Its size is the limit divided by ShardCount.
 type Share struct {
@@ -59,12 +64,13 @@ type Reservation struct {
 	onGrant func()
 	// These are guarded by budget.mutex.
 	isGranted, isFromShare bool
+	storedSize             int64
 }
 
 // New returns a budget of limit bytes for small prewrites, and as many for large ones.
 func New(limit int64) *Budget {
 	return &Budget{
-		limit: limit, usageByTxn: map[keyspace.Timestamp]int64{},
+		limit: limit, usageByTxn: txnUsages{}, txnUsagesByShare: map[Share]txnUsages{},
 		smallUsageByShare: map[Share]int64{}, largeUsageByShare: map[Share]int64{},
 		shareGrants: map[keyspace.Timestamp]*Reservation{},
 	}
@@ -92,7 +98,7 @@ func (b *Budget) AdmitsSmall(share Share) bool {
 
 func (b *Budget) getShareSize(share Share) int64 { return b.limit / int64(share.ShardCount) }
 
-// IsOverfull reports that Charge has taken the large locks further above the limit than Reserve would.
+// IsOverfull reports that Charge has taken the memory of the large locks further above the limit than Reserve would.
 func (b *Budget) IsOverfull() bool { return b.isOverfull.Load() }
 
 // Reserve requests size bytes for the transaction that started at startTS. Unless isGranted, the reservation waits,
@@ -110,6 +116,7 @@ func (b *Budget) Reserve(share Share, startTS keyspace.Timestamp, size int, onGr
 		return r, true
 	}
 	b.waiters = slices.Insert(b.waiters, index, r)
+	b.grantWaitersBeyondStoredUsage()
 	return r, false
 }
 
@@ -144,11 +151,11 @@ func (r *Reservation) Release() {
 		if b.shareGrants[r.startTS] == r {
 			delete(b.shareGrants, r.startTS)
 		}
-		b.largeUsageByShare[r.share] -= r.size
+		b.addShareUsage(r, -r.size)
 	case r.isGranted:
-		b.largeUsageByShare[r.share] -= r.size
+		b.addShareUsage(r, -r.size)
 		b.releaseCount++
-		b.addLargeUsage(-r.size)
+		b.addLargeUsage(-r.size, -r.storedSize)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
 			b.removeTxn(r.startTS)
 		}
@@ -161,9 +168,9 @@ func (r *Reservation) Release() {
 
 // The remaining methods require b.mutex.
 
-func (b *Budget) addLargeUsage(delta int64) {
-	b.largeUsage += delta
-	b.isOverfull.Store(b.largeUsage > b.limit+maxExcessSize)
+func (b *Budget) addLargeUsage(delta, storedDelta int64) {
+	b.largeUsage, b.storedUsage = b.largeUsage+delta, b.storedUsage+storedDelta
+	b.isOverfull.Store(b.largeUsage-b.storedUsage > b.limit+maxExcessSize)
 }
 
 func (b *Budget) removeTxn(startTS keyspace.Timestamp) {
@@ -178,6 +185,7 @@ func (b *Budget) grantWaiters() {
 		b.waiters[0].onGrant()
 		b.waiters[0], b.waiters = nil, b.waiters[1:]
 	}
+	b.grantWaitersBeyondStoredUsage()
 }
 
 func (b *Budget) grantWaitersFromShare(share Share) {
@@ -213,13 +221,17 @@ func (b *Budget) tryGrantFromShare(r *Reservation) bool {
 
 func (b *Budget) grantFromShare(r *Reservation) {
 	r.isGranted, r.isFromShare = true, true
-	b.largeUsageByShare[r.share] += r.size
+	b.addShareUsage(r, r.size)
 }
 
 func (b *Budget) tryGrant(r *Reservation) bool {
+	usage := b.largeUsage
+	if usage+r.size > b.limit && b.ignoresStoredUsage(r) {
+		usage -= b.storedUsage
+	}
 	switch {
-	case b.largeUsage+r.size <= b.limit, r.startTS == b.overdraftTS:
-	case (b.overdraftTS == 0 || r.startTS < b.overdraftTS) && b.largeUsage < b.limit+maxOverdraftSize:
+	case usage+r.size <= b.limit, r.startTS == b.overdraftTS:
+	case (b.overdraftTS == 0 || r.startTS < b.overdraftTS) && usage < b.limit+maxOverdraftSize:
 		b.overdraftTS = r.startTS
 	default:
 		return false
@@ -230,7 +242,7 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 
 func (b *Budget) grant(r *Reservation) {
 	r.isGranted = true
-	b.addLargeUsage(r.size)
+	b.addLargeUsage(r.size, 0)
 	b.usageByTxn[r.startTS] += r.size
-	b.largeUsageByShare[r.share] += r.size
+	b.addShareUsage(r, r.size)
 }

@@ -52,7 +52,9 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.checkpointCount++
 	s.budget.checkpointCount.Add(1)
 	s.cleanup.beginCheckpoint(s.safePoint, s.maxCommitTS)
-	estimatedSize := s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
+	lockValues := s.lockValues
+	s.lockValues = lockValueChanges{}
+	estimatedSize := lockValues.addedBytes + s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
 	// extraBytes is at least the dirty bytes, so that a checkpoint that defers most items again makes progress in
 	// proportion to that cost. A large batch reserves minExtraBytes, because its buffer would otherwise double.
 	minExtraBytes := int(min(s.budget.limit/8+1, maxUnstoredBytes))
@@ -76,6 +78,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		batch.Reserve(estimatedSize)
 		items.write(batch)
 		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
+		lockValues.write(batch)
 		primary.write(batch)
 		secondary.write(batch)
 		undo.write(batch)
@@ -90,7 +93,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		s.undo.endCheckpoint()
 		s.primaryOutcomes.endCheckpoint()
 		s.secondaryOutcomes.endCheckpoint()
-		s.reclaimCredit += s.budget.blockSize
+		s.reclaimCredit += s.budget.blockSize + s.getUrgentReclaimCredit()
 		s.reclaimMemory()
 	}
 	return write, end

@@ -10,9 +10,10 @@ const formatVersion = 1
 
 // The first byte of each engine key. Integers in keys are big-endian.
 const (
-	deferredPrefix = 'c' // + index: a block of dirty items that the checkpoint did not write back.
-	dataPrefix     = 'd' // + key: a keyState.
-	manifestPrefix = 'm' // The counters of the store and the caller's state.
+	deferredPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
+	dataPrefix      = 'd' // + key: a keyState.
+	lockValuePrefix = 'l' // + start timestamp, index: a value of an undecided transaction.
+	manifestPrefix  = 'm' // The counters of the store and the caller's state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
 	primaryOutcomePrefix   = 'o'
 	secondaryOutcomePrefix = 'q'

@@ -46,6 +46,7 @@ type Store struct {
 	checkpointCount      uint64
 	endedCheckpointCount uint64 // Since Open.
 	cleanup              cleanupSchedule
+	lockValues           lockValueChanges
 	isCheckpointing      bool
 	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
 	unreadableBytes      int            // Likewise. See itemWriter.

@@ -233,7 +233,10 @@ func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
 func (s *Shard) chargeLocks(txn *preparedTxn) {
 	share := s.getShare(&txn.prewrite.PrewriteRequest)
 	s.txnCountByShare[share]++
-	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.size >= lockbudget.MinLargeSize {
+	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.values != nil && txn.values.element == nil {
+		txn.size += txn.values.size
+	}
+	if txn.size >= lockbudget.MinLargeSize {
 		txn.reservation = s.config.Budgets.locks.Charge(share, txn.prewrite.StartTs, txn.size)
 	} else {
 		s.unreportedLockBytes[share] += txn.size
@@ -244,6 +247,7 @@ func (s *Shard) chargeLocks(txn *preparedTxn) {
 func (s *Shard) refundLocks(txn *preparedTxn) {
 	share := s.getShare(&txn.prewrite.PrewriteRequest)
 	s.txnCountByShare[share]--
+	s.removeResidentValues(txn)
 	if txn.reservation != nil {
 		txn.reservation.Release()
 	} else {

@@ -58,6 +58,31 @@ func TestPrewriteAboveItsShareIsNotBlockedByTheLocksOfAnotherPrimaryShard(t *tes
 		require.Contains(t, h.exchangeRequest("remote", request)[0], "prepared")
 	}
 	h.sendPut(20, 2*largeValueSize)
+	for h.countResponses("20: error BLOCKED") == 0 {
+		h.loop.Advance(sweepInterval)
+		if h.leader.NeedsCheckpoint() { // As the replica does at each tick.
+			beginCheckpoint(h.leader)()
+		}
+		require.NotContains(t, h.output, "20: error OVERLOADED", "the shard of its primary key is available")
+	}
+	require.Contains(t, h.sendPut(20, 2*largeValueSize)[0], "prepared")
+
+	h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: newRemotePrimaryPrewrite(21, largeValueSize)}})
+	h.loop.Advance(rpc.MaxQueueTime)
+	require.Contains(t, h.output, "remote: error OVERLOADED", "stored locks still count for their own primary shard")
+}
+
+func TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues(t *testing.T) {
+	h := newBudgetHarness(t)
+	for startTS := keyspace.Timestamp(10); startTS <= 12; startTS++ {
+		prewrite := newRemotePrimaryPrewrite(startTS, 0)
+		for index := 0; measurePrewrite(prewrite) < largeValueSize; index++ {
+			prewrite.Mutations = append(prewrite.Mutations, &wire.Mutation{Operation: wire.Operation_PUT, Key: fmt.Appendf(nil, "%s%d/%05d", localTag, startTS, index)})
+		}
+		require.Contains(t, h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}})[0], "prepared")
+	}
+	h.sendPut(20, 2*largeValueSize)
+	beginCheckpoint(h.leader)()
 	h.loop.Advance(rpc.MaxQueueTime)
 	var violation error
 	if slices.Contains(h.output, "20: error OVERLOADED") {

@@ -11,15 +11,17 @@ const DefaultMemoryLimit = 256 << 20
 
 // Budgets limits what the shards of a node hold besides their versions. It is safe for concurrent use.
 type Budgets struct {
-	locks          *lockbudget.Budget
-	preloadSlots   preloadSemaphore
-	freeWatchBytes atomic.Int64 // Negative after an overdraft.
-	waiters        waiterBudget
+	limit              int64
+	residentValueBytes atomic.Int64 // The sum of residentValues.size.
+	locks              *lockbudget.Budget
+	preloadSlots       preloadSemaphore
+	freeWatchBytes     atomic.Int64 // Negative after an overdraft.
+	waiters            waiterBudget
 }
 
 // NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, and twice as many to watches.
 func NewBudgets(limit int64) *Budgets {
-	b := &Budgets{locks: lockbudget.New(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
+	b := &Budgets{limit: limit, locks: lockbudget.New(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
 	b.freeWatchBytes.Store(2 * limit)
 	b.waiters.limits = [waiterClassCount]int64{smallWaiters: limit / 2, largeLockWaiters: limit / 4, otherLargeWaiters: limit / 4}
 	return b

@@ -33,6 +33,7 @@ type preparedTxn struct {
 
 	size        int                     // The result of measurePrewrite.
 	reservation *lockbudget.Reservation // Nil unless the prewrite is large.
+	values      *lockValues             // Nil unless it is large and has values that a checkpoint stores. See getMutationValue.
 
 	leaderTxnState
 }

@@ -81,17 +81,18 @@ func (l *leader) readKey(key []byte, ts keyspace.Timestamp, value *wire.Value) *
 		case held.txn.release == nil:
 			return held
 		default:
-			overlayMutation(value, held.mutation)
+			l.overlayLock(value, held)
 		}
 	}
 	_, value.Queued = l.turns.Get(aliasKey(key))
 	return nil
 }
 
-func overlayMutation(value *wire.Value, mutation *wire.Mutation) {
+func (l *leader) overlayLock(value *wire.Value, held *lock) {
+	mutation := held.mutation
 	if mutation.Operation == wire.Operation_ADD && value.Found {
 		binary.LittleEndian.PutUint64(value.Value, binary.LittleEndian.Uint64(value.Value)+binary.LittleEndian.Uint64(mutation.Value))
 		return
 	}
-	value.Value, value.Found = append(value.Value[:0], mutation.Value...), mutation.Operation != wire.Operation_DELETE
+	value.Value, value.Found = append(value.Value[:0], l.getMutationValue(held.txn, mutation)...), mutation.Operation != wire.Operation_DELETE
 }

@@ -46,7 +46,7 @@ func decodeAbortReason(outcome mvcc.Outcome) *wire.AbortReason {
 
 func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
 	txn := takeFree(&s.locks.freeList)
-	txn.prewrite.CopyFrom(prewrite)
+	s.copyPrewrite(txn, prewrite)
 	record.Participants = txn.prewrite.Participants
 	txn.record, txn.createdAt = record, s.appliedAt
 	s.locks.add(txn)
@@ -83,10 +83,13 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		return
 	}
 	if isCommitted {
-		s.storeVersions(txn.prewrite.Mutations, record.CommitTS)
+		s.storeVersions(txn, record.CommitTS)
 	}
 	s.locks.remove(txn)
 	s.refundLocks(txn)
+	if txn.values != nil && txn.values.isCheckpointed {
+		s.store.DeleteLockValues(id.StartTS)
+	}
 	if s.leader != nil {
 		if isCommitted && isPrimary {
 			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)
@@ -100,12 +103,13 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	}
 }
 
-func (s *Shard) storeVersions(mutations []*wire.Mutation, commitTS keyspace.Timestamp) {
+func (s *Shard) storeVersions(txn *preparedTxn, commitTS keyspace.Timestamp) {
+	mutations := txn.prewrite.Mutations
 	for index, mutation := range mutations {
 		s.prefetchMutations(mutations, index)
 		switch mutation.Operation {
 		case wire.Operation_PUT:
-			s.store.Put(mutation.Key, mutation.Value, commitTS)
+			s.store.Put(mutation.Key, s.getMutationValue(txn, mutation), commitTS)
 		case wire.Operation_DELETE:
 			s.store.Delete(mutation.Key, commitTS)
 		case wire.Operation_ADD:

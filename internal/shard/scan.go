@@ -156,7 +156,7 @@ func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stor
 		if l.isFreeReleasedPut(held, scan.ts, scan.owner) {
 			entry := &wire.KeyValue{Key: held.mutation.Key}
 			if entries = append(entries, entry); !scan.KeysOnly {
-				entry.Value = held.mutation.Value
+				entry.Value = l.getMutationValue(held.txn, held.mutation)
 			}
 		}
 	}

@@ -59,6 +59,7 @@ type Shard struct {
 	backgroundMutex sync.Mutex
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
+	residentValues      residentValues
 	admissions          admissionTable
 	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
 	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
@@ -88,28 +89,35 @@ func Open(config Config) *Shard {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
 	s.lateAborts = state.LateAborts
+	for _, stored := range state.StoredValues {
+		s.restoreStoredValues(stored)
+	}
 	s.applyWatermarks(state.Watermarks)
 	s.reportSmallLocks()
 	return s
 }
 
 // NeedsCheckpoint implements multiraft.StateMachine.
-func (s *Shard) NeedsCheckpoint() bool { return s.store.NeedsCheckpoint() }
+func (s *Shard) NeedsCheckpoint() bool {
+	return s.store.NeedsCheckpoint() || s.hasExcessLockValues() || s.hasContendedLockValues()
+}
 
 // IsFull implements multiraft.StateMachine.
-func (s *Shard) IsFull() bool { return s.store.IsFull() }
+func (s *Shard) IsFull() bool { return s.store.IsFull() || s.hasExcessLockValues() }
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts}
-	for _, txn := range s.locks.txns {
-		state.Prepared = append(state.Prepared, &txn.prewrite.PrewriteRequest)
-	}
+	s.checkpointLocks(state)
 	encodedState, err := state.MarshalVT()
 	if err != nil {
 		panic(fmt.Errorf("shard %d: encode checkpoint: %w", s.config.Group, err))
 	}
-	return s.store.BeginCheckpoint(encodedState)
+	write, endStore := s.store.BeginCheckpoint(encodedState)
+	return write, func() {
+		endStore()
+		s.evictLockValues()
+	}
 }
 
 // Close implements multiraft.StateMachine.
