@@ -13,6 +13,9 @@ The cost is that a new node with a dead peer in `--join` joins 6 s later.
 **Rejected.** Joining the cluster that probes: a new node that reuses a dead member's address would then join the wrong one. Always waiting for silent peers:
 the replacement of a dead node usually has that node in its list.
 
-**Remains.** If the node's own cluster cannot reach it during those 6 s, it cannot be told from a new node.
+**Without a metadata leader**, only the wiped metadata voters were probed, so any other node still joined the foreign cluster.
+`TestWipedNonVoterJoinsNoOtherClusterWhileItsOwnHasNoMetadataLeader` failed with `Should not be: "other"`. After each failed report, a voter now probes all nodes.
+
+**Remains.** If no metadata voter of the node's own cluster can reach it during those 6 s, it cannot be told from a new node.
 
 **Test.** `TestWipedNodeWaitsForItsSilentJoinPeerBesideAnotherCluster`; `TestNewNodeJoinsBesideADeadJoinPeer`.

@@ -3,6 +3,7 @@ package client
 import (
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
@@ -26,9 +27,13 @@ type worker struct {
 func (c *Client) startWorkers(endpoints []string) {
 	c.workers = make([]worker, min((runtime.GOMAXPROCS(0)+1)/2, maxWorkerCount))
 	c.balancer = newBalancer(len(c.workers), c)
+	recoveredTimestamp := new(atomic.Uint64)
 	for index := range c.workers {
 		loop := eventloop.StartRunner(transport.ProcessFlusher)
-		config := router.Config{Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index), IsClient: true, UsesRelays: true}
+		config := router.Config{
+			Loop: loop, Sender: c.pool.BindLoop(loop), Seeds: slices.Clone(endpoints), IDPrefix: uint8(index), IsClient: true, UsesRelays: true,
+			RecoveredTimestamp: recoveredTimestamp,
+		}
 		c.workers[index] = worker{loop: loop, router: router.New(config)}
 	}
 }

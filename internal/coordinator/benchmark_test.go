@@ -40,6 +40,10 @@ func (*instantCluster) Poll(*wire.Request, time.Duration, func(*wire.Response)) 
 
 func (*instantCluster) CheckReplacement() *wire.Error { return nil }
 
+func (*instantCluster) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error) {
+	return response.GetTimestamps().GetFirst(), response.Error
+}
+
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
 var openWindow = loadcontrol.NewWindow(nil)

@@ -36,6 +36,8 @@ type Router interface {
 	IsUnreachable(group keyspace.GroupID) bool
 	// CheckReplacement returns a failure if another cluster has taken the place of the router's.
 	CheckReplacement() *wire.Error
+	// ReadTimestamp returns the timestamp in the response to a forwarded request, unless it is from an outdated oracle.
+	ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error)
 	// GetWindow returns the window that counts the calls to group.
 	GetWindow(group keyspace.GroupID) *loadcontrol.Window
 }

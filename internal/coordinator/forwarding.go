@@ -75,7 +75,7 @@ func (f *forwardingRouter) GetTimestamp(above keyspace.Timestamp, timeout time.D
 		return
 	}
 	request := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1}}}
-	f.forwardCall(request, timeout, func(response *wire.Response) { done(response.GetTimestamps().GetFirst(), response.Error) })
+	f.forwardCall(request, timeout, func(response *wire.Response) { done(f.ReadTimestamp(response)) })
 }
 
 // Cancel implements Router. The delegate may still deliver request.

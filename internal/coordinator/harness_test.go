@@ -90,6 +90,10 @@ func (h *harness) Poll(request *wire.Request, timeout time.Duration, done func(*
 
 func (*harness) CheckReplacement() *wire.Error { return nil }
 
+func (*harness) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error) {
+	return response.GetTimestamps().GetFirst(), response.Error
+}
+
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 
 func (h *harness) GetTimestamp(_ keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {

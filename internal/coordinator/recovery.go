@@ -31,7 +31,7 @@ type recovery struct {
 // primary answers or the task is cancelled.
 func (c *Coordinator) CommitPrepared(prepared PreparedTxn, done func(Outcome, error)) Task {
 	r := c.newRecovery(prepared.ID, prepared.Participants, done)
-	prepared.ID, r.isCommit = r.id, true
+	prepared.ID, prepared.Participants, r.isCommit = r.id, slices.Clone(r.shards), true
 	var err error
 	if prepared.CommitTS <= prepared.ID.StartTS || slices.ContainsFunc(r.shards, c.isUnknownShard) {
 		err = fmt.Errorf("%w: txn %v was not prepared on this cluster", ErrInvalidArgument, prepared.ID)

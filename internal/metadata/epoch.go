@@ -10,9 +10,7 @@ import (
 // A forced election may discard entries whose timestamps, map versions and node IDs are in use. The first
 // leader of an epoch skips a range of each.
 const (
-	// skippedTimestamps is 4 trillion timestamps of the oracle, or 262,144 read leases.
-	skippedTimestamps keyspace.Timestamp = 1 << 50
-	skippedVersions                      = 1 << 20
+	skippedVersions = 1 << 20
 	// versionsPerEpoch orders the maps of two recoveries that do not know of each other.
 	versionsPerEpoch = 1 << 12
 	// skippedNodeIDs covers the lost registrations that no reachable node knows of.
@@ -30,7 +28,7 @@ func (l *leader) beginEpoch() {
 	}
 	l.editMap(func(next *wire.ClusterMap) {
 		next.Epoch = epoch
-		next.OracleFloor = max(next.OracleFloor, l.state.OracleLimit) + skippedTimestamps
+		next.OracleFloor = max(next.OracleFloor, l.state.OracleLimit) + keyspace.RecoveryTimestampSkip
 		next.Version = max(next.Version+skippedVersions, epoch*versionsPerEpoch)
 		for range min(skippedNodeIDs, placement.MaxNodeCount-len(next.Nodes)) {
 			next.Nodes = append(next.Nodes, &wire.Node{Id: uint32(len(next.Nodes) + 1), State: wire.NodeState_REMOVED})

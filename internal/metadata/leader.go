@@ -102,13 +102,14 @@ func (l *leader) handleApplied() {
 	l.oracle.SetDurableLimit(l.state.OracleLimit)
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
 	l.applyRestoreState()
+	l.answerFenceCalls()
 	l.sendCommittedFence()
 }
 
 func (l *leader) handleCall(call rpc.Call) {
 	switch body := call.Request.Body.(type) {
 	case *wire.Request_GetTimestamps:
-		l.oracle.HandleCall(call)
+		l.handleGetTimestamps(call, body.GetTimestamps)
 	case *wire.Request_Ping:
 		call.Reply(new(wire.Response))
 	case *wire.Request_Pin:

@@ -9,41 +9,62 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// fenceTimeout limits the wait for one shard. One that misses the recovery fence gets it with the watermarks.
-const fenceTimeout = 2 * time.Second
+// fenceReportDelay exceeds the time in which the report of a node succeeds or fails.
+const fenceReportDelay = 2 * time.Second
+
+// getFenceTimeout returns how long a broadcast waits for a shard that does not apply the fence. By then, the node of its
+// leader has either received the fence with the watermarks, or has missed them, which makes the leader assume a fence.
+func (l *leader) getFenceTimeout() time.Duration {
+	return l.config.Settings.ReportInterval + fenceReportDelay
+}
 
 // fenceBroadcast combines the recovery fences of any number of shards. One broadcast runs at a time: it replicates
 // the highest fence, and then sends it once to each shard.
 type fenceBroadcast struct {
-	calls        []rpc.Call         // Each has a fence above completedTS.
+	calls        []rpc.Call         // Each has a fence above completedTS, or an epoch that is not committed.
 	ts           keyspace.Timestamp // The fence of the running broadcast, or 0.
 	completedTS  keyspace.Timestamp
 	pendingCount int // The requests in flight.
 }
 
-// handleFence replies once a recovery fence of at least fence.Ts is committed, and each shard has applied it or timed out.
+// handleFence replies once the sender's epoch and a recovery fence of at least fence.Ts are committed, and each shard
+// has applied that fence or timed out.
 func (l *leader) handleFence(call rpc.Call, fence *wire.FenceRequest) {
 	switch position := l.oracle.Position(); {
 	case !fence.GetIsRecovery() || fence.Ts > position:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "fence has is_recovery %t and ts %d, expected true and at most %d", fence.GetIsRecovery(), fence.GetTs(), position))
-	case fence.Ts <= l.broadcast.completedTS:
+	case int(fence.SenderEpoch.GetShard()) >= len(l.latestMap.Groups):
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "fence is from shard %d, expected at most %d", fence.SenderEpoch.Shard, len(l.latestMap.Groups)-1))
+	case l.isFenceComplete(fence):
 		call.Reply(new(wire.Response))
 	case len(l.broadcast.calls) >= maxWaitingCalls:
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d recovery fences are pending", maxWaitingCalls))
 	default:
+		if !l.hasShardEpoch(fence.SenderEpoch) {
+			l.editProposal().ShardEpochs = append(l.editProposal().ShardEpochs, fence.SenderEpoch)
+		}
 		l.broadcast.calls = append(l.broadcast.calls, call)
 		l.proposeFence()
 	}
 }
 
-// proposeFence starts a broadcast if a call waits and none is running.
+func (l *leader) isFenceComplete(fence *wire.FenceRequest) bool {
+	return fence.Ts <= l.broadcast.completedTS && l.hasShardEpoch(fence.SenderEpoch)
+}
+
+// proposeFence starts a broadcast if a call needs one and none is running.
 func (l *leader) proposeFence() {
 	b := &l.broadcast
-	if b.ts != 0 || len(b.calls) == 0 {
+	if b.ts != 0 {
 		return
 	}
 	for _, call := range b.calls {
-		b.ts = max(b.ts, call.Request.GetFence().Ts)
+		if ts := call.Request.GetFence().Ts; ts > b.completedTS {
+			b.ts = max(b.ts, ts)
+		}
+	}
+	if b.ts == 0 {
+		return
 	}
 	l.retention.recoveryFence = max(l.retention.recoveryFence, b.ts)
 	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
@@ -56,25 +77,32 @@ func (l *leader) sendCommittedFence() {
 		return
 	}
 	b.pendingCount = len(l.latestMap.Groups) - 1
+	deadline := l.config.Loop.Now() + l.getFenceTimeout()
+	finishShard := func() {
+		if b.pendingCount--; b.pendingCount == 0 && l.isCurrent() {
+			b.completedTS, b.ts = b.ts, 0
+			l.answerFenceCalls()
+			l.proposeFence()
+		}
+	}
 	for shard := keyspace.MetadataGroup + 1; int(shard) < len(l.latestMap.Groups); shard++ {
 		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: b.ts, IsRecovery: true}}
-		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, fenceTimeout, func(*wire.Response) {
-			if b.pendingCount--; b.pendingCount == 0 && l.isCurrent() {
-				l.completeBroadcast()
+		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, l.getFenceTimeout(), func(response *wire.Response) {
+			if response.Error == nil {
+				finishShard()
+			} else {
+				l.config.Loop.After(max(deadline-l.config.Loop.Now(), 0), finishShard)
 			}
 		})
 	}
 }
 
-func (l *leader) completeBroadcast() {
-	b := &l.broadcast
-	b.completedTS, b.ts = b.ts, 0
-	b.calls = slices.DeleteFunc(b.calls, func(call rpc.Call) bool {
-		isCovered := call.Request.GetFence().Ts <= b.completedTS
-		if isCovered {
+func (l *leader) answerFenceCalls() {
+	l.broadcast.calls = slices.DeleteFunc(l.broadcast.calls, func(call rpc.Call) bool {
+		isComplete := l.isFenceComplete(call.Request.GetFence())
+		if isComplete {
 			call.Reply(new(wire.Response))
 		}
-		return isCovered
+		return isComplete
 	})
-	l.proposeFence()
 }

@@ -59,6 +59,8 @@ func TestRecoveryFencesShareABroadcast(t *testing.T) {
 	require.Nil(t, results[0].response)
 
 	completeBroadcast(lastTS, &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}})
+	require.Nil(t, results[0].response, "the shards may not have missed a report yet")
+	h.run(3 * time.Second)
 	for _, r := range append(results, h.announceFence(lastTS)) {
 		require.Nil(t, r.response.Error)
 	}
@@ -83,4 +85,35 @@ func TestUncommittedRecoveryFenceIsNotAcknowledged(t *testing.T) {
 func TestRecoveryFenceAboveTheOracleIsRefused(t *testing.T) {
 	h, _ := startFenceHarness(t)
 	require.Equal(t, wire.ErrorCode_INVALID_REQUEST, h.announceFence(1<<61).response.Error.GetCode())
+}
+
+func TestAnnouncedShardEpochIsDurableAndRefusesEarlierLeaders(t *testing.T) {
+	h, recorder := startFenceHarness(t)
+	ts := h.getTimestamp()
+	announceEpoch := func(shard keyspace.GroupID, epoch uint64) *result {
+		fence := &wire.FenceRequest{Ts: ts, IsRecovery: true, SenderEpoch: &wire.ShardEpoch{Shard: shard, Epoch: epoch}}
+		return h.call(&wire.Request{Body: &wire.Request_Fence{Fence: fence}})
+	}
+	announceEpoch(3, 7)
+	for _, done := range recorder.callbacks {
+		done(new(wire.Response))
+	}
+	require.Nil(t, announceEpoch(2, 9).response.Error, "the completed broadcast covers the fence")
+	require.Nil(t, announceEpoch(2, 8).response.Error)
+	require.Equal(t, wire.ErrorCode_INVALID_REQUEST, announceEpoch(testShardCount+1, 1).response.Error.GetCode())
+	h.hasNoQuorum = true
+	require.Nil(t, announceEpoch(1, 5).response)
+	h.changeLeader()
+	h.hasNoQuorum = false
+	h.changeLeader()
+
+	requestTimestamp := func(leaders ...*wire.ShardEpoch) *wire.GetTimestampsResponse {
+		body := &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, LeaderEpochs: leaders}}
+		return h.call(&wire.Request{Body: body}).response.GetTimestamps()
+	}
+	require.NotZero(t, requestTimestamp(&wire.ShardEpoch{Shard: 2, Epoch: 9}, &wire.ShardEpoch{Shard: 3, Epoch: 8}, &wire.ShardEpoch{Shard: 4}).First)
+	refusal := requestTimestamp(&wire.ShardEpoch{Shard: 2, Epoch: 8}, &wire.ShardEpoch{Shard: 3, Epoch: 7})
+	require.Zero(t, refusal.First)
+	require.Len(t, refusal.LaterEpochs, 1)
+	require.Equal(t, [2]uint64{2, 9}, [2]uint64{uint64(refusal.LaterEpochs[0].Shard), refusal.LaterEpochs[0].Epoch})
 }

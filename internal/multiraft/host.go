@@ -152,6 +152,19 @@ func (h *Host) ForceTrust(minEpoch uint64, done func()) {
 	}, done)
 }
 
+// RaiseEpoch reports that group has had a leader in epoch. If the local replica's log ends in an earlier one, it
+// becomes recovering, and so does each peer that receives its messages.
+func (h *Host) RaiseEpoch(group keyspace.GroupID, epoch uint64) {
+	w := h.workerOf(group)
+	w.loop.Post(func() {
+		if r := w.replicasByGroup[group]; r != nil {
+			r.recovery.RaiseFence(recovery.Fence{Epoch: epoch})
+			r.saveFence()
+			w.markDirty(r)
+		}
+	})
+}
+
 // TransferLeaderships prepares a shutdown: the node stops campaigning and transfers each leadership
 // that another voter can take. It calls done after at most about one election timeout.
 func (h *Host) TransferLeaderships(done func()) {

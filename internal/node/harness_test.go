@@ -29,6 +29,8 @@ type cluster struct {
 	client    *router.Router
 	// requestCount counts the requests that nodes have sent.
 	requestCount int
+	// dropsRequest may be nil. It reports whether the request of a node is lost.
+	dropsRequest func(*wire.Request) bool
 }
 
 // process is one run of a node. It implements eventloop.Loop, and runs nothing once it is stopped.
@@ -72,7 +74,9 @@ type endpoint struct {
 
 func (e endpoint) SendRequest(address string, request *wire.Request) {
 	if e.source != nil {
-		e.requestCount++
+		if e.requestCount++; e.dropsRequest != nil && e.dropsRequest(request) {
+			return
+		}
 	}
 	e.sendFrame(address, &wire.Frame{Requests: []*wire.Request{request.CloneVT()}})
 }

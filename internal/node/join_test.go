@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -253,6 +254,29 @@ func TestWipedNodeWaitsForItsSilentJoinPeerBesideAnotherCluster(t *testing.T) {
 	require.NotEqual(t, "other", c.getNode(2).ClusterID())
 	c.restartNode(3)
 	c.waitUntilMember(2, "test")
+}
+
+// The metadata leader is the only node that misses the reports of one that is no metadata voter.
+func TestWipedNonVoterJoinsNoOtherClusterWhileItsOwnHasNoMetadataLeader(t *testing.T) {
+	c := startCluster(t, 8, 2, Config{})
+	c.removeNode(1)
+	c.startOtherCluster()
+	c.startEmptyNode(1, 11)
+	c.waitUntilMember(1, "other")
+	voters, wiped := c.getNode(2).ClusterMap().Groups[0].NodeIds, 2
+	for slices.Contains(voters, uint32(wiped)) {
+		wiped++
+	}
+	for _, voter := range voters[:3] {
+		c.stopNode(int(voter))
+	}
+	c.startEmptyNode(wiped, 1, int(voters[0]))
+	c.scheduler.Advance(time.Minute)
+	require.NotEqual(t, "other", c.getNode(wiped).ClusterID())
+	for _, voter := range voters[:3] {
+		c.restartNode(int(voter))
+	}
+	c.waitUntilMember(wiped, "test")
 }
 
 func TestNewNodeJoinsBesideADeadJoinPeer(t *testing.T) {

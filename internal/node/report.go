@@ -113,6 +113,7 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 		if result := response.GetAdmin().GetReport(); result != nil {
 			n.handleReportResponse(result)
 		} else {
+			n.visitShards((*hostedShard).ExpireWatermarks)
 			n.handleMissingLeader()
 		}
 		if latest := n.status.Load().Report; latest != report {
@@ -126,28 +127,31 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 		n.updateClusterMap(response.ClusterMap)
 		n.identity.isIDUnconfirmed = false
 		n.signer.SetKey(response.ProofKey)
-		n.setWatermarks(response.Watermarks)
+		n.visitShards(func(s *hostedShard) { s.SetWatermarks(response.Watermarks) })
 	}
 }
 
-func (n *Node) setWatermarks(watermarks *wire.Watermarks) {
+// visitShards calls visit for each open shard, on its loop.
+func (n *Node) visitShards(visit func(*hostedShard)) {
 	for _, w := range n.workers {
 		w.loop.Post(func() {
 			for _, s := range w.shards {
-				s.SetWatermarks(watermarks)
+				visit(s)
 			}
 		})
 	}
 }
 
 // handleMissingLeader does without the metadata leader what the next election may depend on: it
-// takes the map that the router got from other nodes, and announces the cluster to wiped voters.
+// takes the map that the router got from other nodes, and announces the cluster to wiped voters. A voter announces it to
+// all nodes, which could otherwise join another cluster.
 func (n *Node) handleMissingLeader() {
 	n.updateClusterMap(n.router.ClusterMap())
 	clusterMap := n.ClusterMap()
-	for _, nodeID := range clusterMap.Groups[keyspace.MetadataGroup].NodeIds {
-		if nodeID != n.identity.record.NodeId {
-			n.announceTo(placement.FindNode(clusterMap, nodeID).Address)
+	voterIDs, ownID := clusterMap.Groups[keyspace.MetadataGroup].NodeIds, n.identity.record.NodeId
+	for _, node := range clusterMap.Nodes {
+		if node.Id != ownID && node.State != wire.NodeState_REMOVED && (slices.Contains(voterIDs, node.Id) || slices.Contains(voterIDs, ownID)) {
+			n.announceTo(node.Address)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard"
@@ -39,7 +40,8 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 	w := n.getWorker(loop.Loop)
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
-		Caller: shardCaller{w.router, loop}, Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
+		Caller: leaderCaller{shardCaller{w.router, loop}, n, w.router, group, replica},
+		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
 	})}
 	w.shards = append(w.shards, s)
 	return s
@@ -57,6 +59,23 @@ func (c shardCaller) Call(request *wire.Request, timeout time.Duration, done fun
 
 func (c shardCaller) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
 	c.Caller.GetTimestamp(above, timeout, func(ts keyspace.Timestamp, failure *wire.Error) { c.loop.Run(func() { done(ts, failure) }) })
+}
+
+// leaderCaller names the shard's epoch in each request for a timestamp. A leader from before a recovery therefore
+// gets no read lease and accepts no prewrite.
+type leaderCaller struct {
+	shardCaller
+	node    *Node
+	router  *router.Router
+	group   keyspace.GroupID
+	replica multiraft.Replica
+}
+
+func (c leaderCaller) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	leader := &router.ShardLeader{Shard: c.group, Epoch: recovery.GetEpoch(c.replica.GetTerm().Term), Supersede: func(epoch uint64) {
+		c.node.host.Load().RaiseEpoch(c.group, epoch)
+	}}
+	c.router.GetLeaderTimestamp(leader, above, timeout, func(ts keyspace.Timestamp, failure *wire.Error) { c.loop.Run(func() { done(ts, failure) }) })
 }
 
 func (s *hostedShard) StartLeading() {

@@ -9,7 +9,9 @@
 package router
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -35,6 +37,8 @@ type Config struct {
 	UsesRelays bool
 	// IgnoresRestore obtains timestamps while a restore is unfinished, which applications must not.
 	IgnoresRestore bool
+	// RecoveredTimestamp may be nil. Routers that share one all refuse an oracle from before a recovery that one has seen.
+	RecoveredTimestamp *atomic.Uint64
 }
 
 // Router implements rpc.Caller.
@@ -73,7 +77,7 @@ func New(config Config) *Router {
 		usesRelays: config.UsesRelays,
 		isClient:   config.IsClient,
 		calls:      callTable{prefix: config.IDPrefix},
-		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore},
+		timestamps: timestampBatcher{ignoresRestore: config.IgnoresRestore, recoveredTS: cmp.Or(config.RecoveredTimestamp, new(atomic.Uint64))},
 
 		relays:           relayTable{origins: map[*wire.Request]rpc.Call{}},
 		relayRepingTimes: map[relayPath]time.Duration{},

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -27,6 +28,8 @@ type timestampBatcher struct {
 	// confirmationPauseEnd is the time until which the oracle is left to confirm its own leadership.
 	confirmationPauseEnd time.Duration
 	isOracleNear         bool // The oracle has once answered within minRoundTrip.
+	// recoveredTS is 0, or a timestamp from after the latest known recovery of the metadata group.
+	recoveredTS *atomic.Uint64
 }
 
 type timestampBatch struct {
@@ -37,6 +40,7 @@ type timestampWaiter struct {
 	above              keyspace.Timestamp
 	startedAt, timeout time.Duration
 	done               func(keyspace.Timestamp, *wire.Error)
+	leader             *ShardLeader // nil unless the caller is one.
 }
 
 // IgnoreRestore sets Config.IgnoresRestore for later requests.
@@ -44,12 +48,17 @@ func (r *Router) IgnoreRestore() { r.timestamps.ignoresRestore = true }
 
 // GetTimestamp implements rpc.Caller.
 func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	r.GetLeaderTimestamp(nil, above, timeout, done)
+}
+
+// GetLeaderTimestamp is GetTimestamp for leader, which may be nil. It fails if a recovery has superseded leader.
+func (r *Router) GetLeaderTimestamp(leader *ShardLeader, above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
 	if len(r.timestamps.queued) == maxCalls {
 		failure := rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d callers are already waiting for a timestamp", maxCalls)
 		r.loop.Defer(func() { done(0, failure) })
 		return
 	}
-	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done})
+	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done, leader})
 	r.deferTimestampFlush()
 }
 
@@ -81,17 +90,24 @@ func (r *Router) requestTimestamps(batch *timestampBatch) {
 	var timeout time.Duration
 	for _, waiter := range batch.waiters {
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
+		if leader := waiter.leader; leader != nil {
+			body.LeaderEpochs = append(body.LeaderEpochs, &wire.ShardEpoch{Shard: leader.Shard, Epoch: leader.Epoch})
+		}
 	}
 	r.callOracle(body, timeout, func(response *wire.Response) {
 		index := slices.Index(r.timestamps.inFlight, batch)
 		r.timestamps.inFlight = slices.Delete(r.timestamps.inFlight, index, index+1)
 		r.deferTimestampFlush()
-		batch.complete(response, body.Above)
+		if epochs := response.GetTimestamps().GetLaterEpochs(); len(epochs) > 0 {
+			batch.complete(0, batch.supersedeLeaders(epochs), body.Above)
+			return
+		}
+		first, failure := r.ReadTimestamp(response)
+		batch.complete(first, failure, body.Above)
 	})
 }
 
-func (b *timestampBatch) complete(response *wire.Response, above keyspace.Timestamp) {
-	first, failure := response.GetTimestamps().GetFirst(), response.Error
+func (b *timestampBatch) complete(first keyspace.Timestamp, failure *wire.Error, above keyspace.Timestamp) {
 	if failure == nil && first <= above {
 		failure = rpc.Errorf(wire.ErrorCode_INVARIANT_VIOLATION, "the oracle returned timestamp %d, which does not exceed %d", first, above)
 	}

@@ -42,6 +42,8 @@ func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 		l.replyToDecision(r, command, record, err)
 	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
+	} else if l.mayHaveLostPrimary(command) {
+		l.abortLostPrimary(r, command.Commit)
 	} else {
 		l.deciding[startTS] = nil
 		l.propose(command, r)

@@ -229,7 +229,7 @@ func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response
 		status.State = wire.TxnState_PREPARED
 	}
 	if arguments.data.HasArg("no-record") {
-		status.State = wire.TxnState_NONE
+		status.State, status.IsBelowHorizon = wire.TxnState_NONE, arguments.data.HasArg("below-horizon")
 	}
 	if !arguments.data.HasArg("not-participant") {
 		status.Participants = []uint32{1, 2}
@@ -323,6 +323,9 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, ReadTs: a.getNumber("read-at"), Keys: keys, Ranges: ranges}}
 	case "commit":
 		request.Body = &wire.Request_Commit{Commit: &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: commitTS}}
+		if a.data.HasArg("with-participants") {
+			request.GetCommit().Participants = []uint32{1, 2}
+		}
 	case "abort":
 		request.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: primary}}
 	case "finalize":

@@ -64,6 +64,7 @@ func (l *leader) answerQuery(r request) {
 	}
 	response := l.buildRecordResponse(id, record, nil)
 	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
+	response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id)
 	r.Reply(response)
 }
 

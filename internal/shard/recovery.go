@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/txnstate"
 )
 
 // A forced election may discard locks whose prewrite was acknowledged. The shard's leader therefore announces a
@@ -16,7 +17,7 @@ import (
 
 const (
 	// announceTimeout allows for two broadcasts that wait for an unreachable shard.
-	announceTimeout    = 5 * time.Second
+	announceTimeout    = 7 * time.Second
 	announceRetryDelay = 200 * time.Millisecond
 )
 
@@ -27,7 +28,7 @@ type announcement struct {
 	epoch uint64
 	fence keyspace.Timestamp // The leader's own: 0 if it has none, and math.MaxUint64 until the oracle has answered.
 	// reportedFence is the metadata group's. A shard without a leader misses its broadcast, so a new leader
-	// assumes one at its own first timestamp, as provisionalFence, until it gets the watermarks.
+	// assumes one at its own first timestamp, as provisionalFence, until it gets the watermarks. See also ExpireWatermarks.
 	reportedFence, provisionalFence keyspace.Timestamp
 }
 
@@ -50,7 +51,7 @@ func (l *leader) startAnnouncement(oracleTS keyspace.Timestamp) {
 // announceFence repeats the request until the metadata group has broadcast the fence.
 func (l *leader) announceFence() {
 	a := &l.announcement
-	body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: a.fence, IsRecovery: true}}
+	body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: a.fence, IsRecovery: true, SenderEpoch: &wire.ShardEpoch{Shard: l.config.Group, Epoch: a.epoch}}}
 	l.config.Caller.Call(&wire.Request{Group: keyspace.MetadataGroup, Body: body}, announceTimeout, func(response *wire.Response) {
 		switch {
 		case !l.isCurrent():
@@ -72,6 +73,14 @@ func (l *leader) announceFence() {
 func (l *leader) setReportedFence(fence keyspace.Timestamp) {
 	a := &l.announcement
 	a.reportedFence, a.provisionalFence = max(a.reportedFence, fence), 0
+}
+
+// ExpireWatermarks reports that the node has failed to get the watermarks. The leader may then miss a broadcast too,
+// so it checks the locks of every transaction until the next SetWatermarks.
+func (s *Shard) ExpireWatermarks() {
+	if s.leader != nil {
+		s.leader.announcement.provisionalFence = math.MaxUint64
+	}
 }
 
 func (l *leader) getRecoveryFence() keyspace.Timestamp {
@@ -97,12 +106,11 @@ func (l *leader) checkLocks(r request, txn *preparedTxn) {
 		return
 	}
 	id, fence := txn.getID(), l.getLockCheckFence()
-	shards := slices.DeleteFunc(slices.Clone(txn.prewrite.Participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
+	shards := l.listOtherShards(txn.prewrite.Participants)
 	pendingCount, confirmedCount := len(shards), 0
 	txn.isCheckingLocks = true
 	for _, shard := range shards {
-		body := &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}}
-		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolveTimeout, func(response *wire.Response) {
+		l.inspectLock(shard, id, func(response *wire.Response) {
 			if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
 				return
 			}
@@ -122,4 +130,13 @@ func (l *leader) checkLocks(r request, txn *preparedTxn) {
 			}
 		})
 	}
+}
+
+func (l *leader) listOtherShards(participants []keyspace.GroupID) []keyspace.GroupID {
+	return slices.DeleteFunc(slices.Clone(participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
+}
+
+func (l *leader) inspectLock(shard keyspace.GroupID, id txnstate.ID, done func(*wire.Response)) {
+	body := &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}}
+	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolveTimeout, done)
 }

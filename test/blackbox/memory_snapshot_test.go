@@ -1,12 +1,15 @@
 package blackbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
@@ -35,25 +38,72 @@ func TestFormerHostAndDeadNodeServeNoStateFromBeforeRecover(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
+	startStaleMajority := c.recoverBesideAFormerHost()
+	startStaleMajority()
+	knownbug.ExpectRace(t, c.checkNewValue())
+}
+
+func TestClientFromAfterRecoverRefusesTheFormerHostAndTheDeadNode(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	startStaleMajority := c.recoverBesideAFormerHost()
+	client := c.openClient()
+	readValue := func(timeout time.Duration) (value []byte, err error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		err = client.View(ctx, func(txn *primakv.Txn) (err error) {
+			value, err = txn.Get(ctx, []byte("key"))
+			return err
+		})
+		return value, err
+	}
+	_, err := readValue(100 * time.Second)
+	requireNoError(t, err)
+	startStaleMajority()
+	c.run("get", "key", "--timeout", "20s") // It waits for the stale leaders.
+	if value, err := readValue(5 * time.Second); err == nil {
+		t.Errorf("Get returned %q while the only node with the value %q was down", value, "new")
+	}
+
+	// Both nodes have committed entries of their own, so they count as lost disks.
+	for _, stale := range c.members[1:] {
+		stale.replaceDisk(t.TempDir())
+	}
+	c.startNodes(c.members)
+	waitUntil(t, "the client reads the new value", func() error {
+		c.run("recover", "--node", c.members[0].address, "--yes")
+		value, err := readValue(5 * time.Second)
+		if err == nil && string(value) != "new" {
+			t.Errorf("Get returned %q, expected %q", value, "new")
+		}
+		return err
+	})
+}
+
+// recoverBesideAFormerHost recovers the first node while the second is empty and the third is dead, and then writes a
+// new value. startStaleMajority kills the first node, and starts the others with their markers and earlier disks.
+func (c *cluster) recoverBesideAFormerHost() (startStaleMajority func()) {
 	recovered, moved, dead := c.members[0], c.members[1], c.members[2]
 	c.mustRun("put", "key", "old")
 	dead.stop(syscall.SIGKILL)
 	restoreHost := moved.copyHost()
-	moved.replaceDisk(t.TempDir())
+	moved.replaceDisk(c.t.TempDir())
 	moved.simulateReboot()
 	moved.start(c.getEndpoints())
-	waitUntil(t, "the shard is recovered", func() error {
+	waitUntil(c.t, "the shard is recovered", func() error {
 		c.run("recover", "--node", recovered.address, "--yes")
 		if result := c.run("put", "key", "new"); result.exitCode != 0 {
 			return errors.New(result.stderr)
 		}
 		return nil
 	})
-	recovered.stop(syscall.SIGKILL)
-	restoreHost()
-	moved.start(c.getEndpoints())
-	dead.start(c.getEndpoints())
-	knownbug.ExpectRace(t, c.checkNewValue())
+	return func() {
+		recovered.stop(syscall.SIGKILL)
+		restoreHost()
+		moved.start(c.getEndpoints())
+		dead.start(c.getEndpoints())
+	}
 }
 
 // copyHost copies the running node's marker and disk. restore kills the node and puts both back.
