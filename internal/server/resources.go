@@ -20,7 +20,11 @@ const MinMemoryLimit = 256 << 20
 
 // minRuntimeMargin covers the executable's 26 MiB, the blocks that Pebble's readers hold outside its cache,
 // and the garbage by which the Go runtime exceeds its soft limit.
-const minRuntimeMargin = 64 << 20
+const minRuntimeMargin = 96 << 20
+
+// cacheBaseOffset is the part of a small limit that sizes no cache. The copies of the largest transaction in the network
+// buffers, the log, the locks and a checkpoint do not shrink with the limit.
+const cacheBaseOffset = 128 << 20
 
 const maxDefaultMemoryLimit = 4 << 30
 
@@ -76,9 +80,10 @@ type memorySplit struct {
 // rest: a value there is read several times faster than one in the engine's block cache.
 func splitMemory(limit int64) memorySplit {
 	first := min(limit, 1<<30)
+	cacheBase := max(first-cacheBaseOffset, 0) / 7 * 8 // It equals first at 1 GiB.
 	split := memorySplit{
-		engine:    first/4 + (limit-first)/8,
-		versions:  first/16*3 + (limit-first)/2,
+		engine:    cacheBase/4 + (limit-first)/8,
+		versions:  cacheBase/16*3 + (limit-first)/2,
 		node:      limit / 4,
 		shards:    limit / 16,
 		network:   min(limit/16, 256<<20),
