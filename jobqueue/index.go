@@ -17,31 +17,41 @@ type indexedJob struct {
 }
 
 // takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
-// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job.
+// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job, and passes those on an unavailable shard.
 func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
 	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
-	start, end := prefix, binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
-	for {
+	end := binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
+	filter, start := q.startOutageFilter(txn, prefix)
+	defer filter.recordHead()
+	for filter.passedCount < maxPassedCount {
 		var entries []storedEntry
 		var lastKey []byte
-		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit, SkipLocked: !q.config.Plain}) {
+		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit + filter.passedCount, SkipLocked: !q.config.Plain}) {
 			if err != nil {
 				return nil, err
 			}
 			if entry, ok := decodeEntry(state, pair, len(prefix)); ok {
 				entry.Tenant = cmp.Or(tenant, entry.Tenant) // In the Ready index, the key decides.
-				entries = append(entries, entry)
+				if filter.acceptsEntry(entry) {
+					entries = append(entries, entry)
+				}
 			}
-			lastKey = pair.Key
+			if lastKey = pair.Key; len(entries) == limit {
+				break
+			}
 		}
 		if lastKey == nil {
-			return nil, ErrEmpty
+			break
+		}
+		if target := getClientTxn(txn); target != nil {
+			target.CheckShardsOnFailure(q.iterateNeededKeys(entries...))
 		}
 		if jobs, err := q.readBatch(ctx, txn, tenant, entries, latest); err != nil || len(jobs) > 0 {
 			return jobs, err
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.
 	}
+	return nil, ErrEmpty
 }
 
 // listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or

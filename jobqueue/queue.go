@@ -63,10 +63,11 @@ type Config struct {
 // Queue is safe for concurrent use. A program should create it once, since it caches the partition
 // counts of the queue's other users.
 type Queue struct {
-	config     Config
-	partitions *partitionCache
-	refresher  partitionRefresher
-	discovery  backgroundTask
+	config      Config
+	partitions  *partitionCache
+	refresher   partitionRefresher
+	discovery   backgroundTask
+	passedHeads passedHeadTable
 
 	recounts          sync.Map // From a clusterTenant to a *readyRecount.
 	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.

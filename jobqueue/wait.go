@@ -100,17 +100,37 @@ func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant s
 	for {
 		waitCtx, cancel := context.WithCancel(ctx)
 		unsubscribe := q.partitions.afterIncrease(cancel)
-		prefixes := make([][]byte, max(q.PartitionCount(tenant), q.partitions.getCount(tenant)))
-		for partition := range prefixes {
-			prefixes[partition] = q.appendIndexPrefix(nil, Ready, tenant, partition)
-		}
-		partition, err := client.WaitForDueEntry(waitCtx, prefixes...)
+		partition, err := q.watchPartitions(waitCtx, cancel, client, tenant)
 		unsubscribe()
 		cancel()
 		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
 			return partition, err
 		}
 	}
+}
+
+// watchPartitions omits the partitions that an outage blocks, and calls cancel when their pause has ended.
+func (q *Queue) watchPartitions(ctx context.Context, cancel func(), client *primakv.Client, tenant string) (int, error) {
+	var partitions []int
+	var prefixes [][]byte
+	partitionCount := max(q.PartitionCount(tenant), q.partitions.getCount(tenant))
+	for partition := range partitionCount {
+		if prefix := q.appendIndexPrefix(nil, Ready, tenant, partition); !time.Now().Before(q.passedHeads.getHead(prefix).blockedUntil) {
+			partitions, prefixes = append(partitions, partition), append(prefixes, prefix)
+		}
+	}
+	if len(partitions) < partitionCount {
+		defer time.AfterFunc(blockedPartitionPause, cancel).Stop()
+	}
+	if len(partitions) == 0 {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	index, err := client.WaitForDueEntry(ctx, prefixes...)
+	if err != nil {
+		return 0, err
+	}
+	return partitions[index], nil
 }
 
 // minRefreshDelay limits the rate of refreshes that fail at once.

@@ -33,6 +33,8 @@ type Client struct {
 	balancer *balancer
 	waiters  sync.Pool // Holds only waiters whose result was received, so no callback refers to them.
 
+	outages outageTable
+
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
 

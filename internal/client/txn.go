@@ -27,6 +27,8 @@ type Txn struct {
 	confirmationErr error
 	// fetchCount counts the finished reads. Guarded by mutex.
 	fetchCount int
+	// checkedKeys are those of CheckShardsOnFailure. Guarded by mutex.
+	checkedKeys []iter.Seq[[]byte]
 }
 
 // Begin implements primakv.Client.Begin.
@@ -87,6 +89,7 @@ func (t *Txn) confirmReads() {
 func (t *Txn) fetch(ctx context.Context, read fetcher) error {
 	err := t.client.fetch(ctx, read)
 	t.fetchCount++
+	t.checkShards(ctx, err)
 	if coordinator.IsRetryable(err) {
 		t.txn.Discard(err)
 	} else if err != nil && ctx.Err() != nil {
@@ -276,6 +279,7 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 	}
 	w := t.client.newWaiter()
 	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
+	t.checkShards(ctx, err)
 	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return t.txn.RecordInterruption(err)
 	}

@@ -15,9 +15,9 @@ import (
 	"github.com/primakv/primakv/test/slowtest"
 )
 
-// killMajorityOfAShard kills two of five nodes, but leaves a majority to the shard of sparedKey. It returns a
+// killMajorityOfAShard kills two of five nodes, but leaves a majority to the shards of sparedKeys. It returns a
 // predicate for the keys that are still available.
-func killMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKey string) (isAvailable func(key string) bool) {
+func killMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKeys ...string) (isAvailable func(key string) bool) {
 	client := cluster.DialAdmin()
 	defer client.Close()
 	status, err := client.GetStatus(newContext(t))
@@ -28,7 +28,7 @@ func killMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKey
 		return !slices.Contains(nodeIDs, victims[0]) || !slices.Contains(nodeIDs, victims[1])
 	}
 	for _, shard := range status.Shards {
-		if victims = shard.NodeIds[:2]; isAvailable(sparedKey) {
+		if victims = shard.NodeIds[:2]; !slices.ContainsFunc(sparedKeys, func(key string) bool { return !isAvailable(key) }) {
 			break
 		}
 	}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file tells a caller that can choose its keys, such as a job queue, which shards to avoid.
+
+// outageTimeout is how long after a failure a shard may leave its ping unanswered.
+const outageTimeout = 500 * time.Millisecond
+
+// outageTable holds the shards with an unanswered ping.
+type outageTable struct {
+	pings     sync.Map // From a keyspace.GroupID to an *outagePing.
+	pingCount atomic.Int64
+}
+
+type outagePing struct {
+	deadline   time.Time
+	isAnswered chan struct{}
+}
+
+// CheckShardsOnFailure makes the client ping the shards of keys if a read or the commit of t gets no answer.
+func (t *Txn) CheckShardsOnFailure(keys iter.Seq[[]byte]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.checkedKeys = append(t.checkedKeys, keys)
+}
+
+// checkShards follows a call that returned err. It requires t.mutex.
+func (t *Txn) checkShards(ctx context.Context, err error) {
+	if err == nil || ctx.Err() == nil && !errors.Is(err, coordinator.ErrUnavailable) {
+		return
+	}
+	for _, keys := range t.checkedKeys {
+		for key := range keys {
+			t.client.startOutagePing(keyspace.LocateKey(key, t.client.ShardCount()))
+		}
+	}
+	t.checkedKeys = nil
+}
+
+// startOutagePing pings shard until it answers or c is closed.
+func (c *Client) startOutagePing(shard keyspace.GroupID) {
+	ping := &outagePing{deadline: time.Now().Add(outageTimeout), isAnswered: make(chan struct{})}
+	if _, isPending := c.outages.pings.LoadOrStore(shard, ping); isPending {
+		return
+	}
+	c.outages.pingCount.Add(1)
+	go func() {
+		for errors.Is(c.PingShard(c.lifetime, shard), coordinator.ErrUnavailable) {
+			time.Sleep(outageTimeout)
+		}
+		c.outages.pings.Delete(shard)
+		c.outages.pingCount.Add(-1)
+		close(ping.isAnswered)
+	}()
+}
+
+// MayHaveOutage reports whether IsUnavailable can be true for any key.
+func (c *Client) MayHaveOutage() bool { return c.outages.pingCount.Load() > 0 }
+
+// IsUnavailable reports whether the shard of key has not answered since a failure. See Txn.CheckShardsOnFailure.
+// It waits until outageTimeout after that failure.
+func (c *Client) IsUnavailable(key []byte) bool {
+	stored, isPending := c.outages.pings.Load(keyspace.LocateKey(key, c.ShardCount()))
+	if !isPending {
+		return false
+	}
+	select {
+	case <-stored.(*outagePing).isAnswered:
+		return false
+	case <-time.After(time.Until(stored.(*outagePing).deadline)):
+		return true
+	}
+}

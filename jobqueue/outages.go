@@ -1,0 +1,134 @@
+package jobqueue
+
+import (
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// The keys of a job are on several shards, so an unavailable shard soon has a job at the head of every partition.
+// Once an operation has met that shard, later ones pass such jobs, as they pass locked ones.
+
+const (
+	// maxPassedCount bounds the entries that one operation passes. The next one continues after them.
+	maxPassedCount = 1000
+	// Operations start at the head again after minHeadRescanDelay, plus headRescanDelayPerEntry for each passed entry.
+	minHeadRescanDelay      = time.Second
+	headRescanDelayPerEntry = time.Millisecond
+	// blockedPartitionPause is how long workers do not watch a partition that had only such jobs, which keep a watch firing.
+	blockedPartitionPause = 250 * time.Millisecond
+)
+
+// passedHead is the start of an index partition in which operations have passed jobs.
+type passedHead struct {
+	resumeKey    []byte
+	passedCount  int
+	rescanAt     time.Time
+	blockedUntil time.Time
+}
+
+// passedHeadTable is indexed by the prefix of a partition. The zero value is empty.
+type passedHeadTable struct {
+	mutex       sync.Mutex
+	byPrefix    map[string]passedHead
+	nextPurgeAt time.Time
+}
+
+// getHead returns the zero value once an operation must start at the head again.
+func (t *passedHeadTable) getHead(prefix []byte) passedHead {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if head, exists := t.byPrefix[string(prefix)]; exists && time.Now().Before(head.rescanAt) {
+		return head
+	}
+	return passedHead{}
+}
+
+func (t *passedHeadTable) setHead(prefix []byte, head passedHead) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now := time.Now(); now.After(t.nextPurgeAt) {
+		current := map[string]passedHead{}
+		for prefix, head := range t.byPrefix {
+			if now.Before(head.rescanAt) {
+				current[prefix] = head
+			}
+		}
+		t.byPrefix, t.nextPurgeAt = current, now.Add(minHeadRescanDelay)
+	}
+	t.byPrefix[string(prefix)] = head
+}
+
+// outageFilter passes the entries of one head scan whose jobs need an unavailable shard.
+type outageFilter struct {
+	queue       *Queue
+	target      *client.Txn // Nil unless there may be an outage.
+	prefix      []byte
+	head        passedHead
+	passedCount int
+	hasAccepted bool
+}
+
+// startOutageFilter also returns the key at which the scan of the partition prefix starts.
+func (q *Queue) startOutageFilter(txn Txn, prefix []byte) (filter outageFilter, start []byte) {
+	target := getClientTxn(txn)
+	if target == nil || q.config.Plain || !target.GetClient().MayHaveOutage() {
+		return outageFilter{}, prefix
+	}
+	filter = outageFilter{queue: q, target: target, prefix: prefix, head: q.passedHeads.getHead(prefix)}
+	if filter.head.resumeKey == nil {
+		return filter, prefix
+	}
+	return filter, filter.head.resumeKey
+}
+
+func (f *outageFilter) acceptsEntry(entry storedEntry) bool {
+	if f.target == nil {
+		return true
+	}
+	for key := range f.queue.iterateNeededKeys(entry) {
+		if f.target.GetClient().IsUnavailable(key) {
+			if f.passedCount++; !f.hasAccepted { // The operation may leave an accepted entry in the index.
+				f.head.resumeKey, f.head.passedCount = keyspace.Successor(entry.key), f.head.passedCount+1
+			}
+			return false
+		}
+	}
+	f.hasAccepted = true
+	return true
+}
+
+// recordHead lets the next operations skip the passed entries.
+func (f *outageFilter) recordHead() {
+	if f.head.resumeKey == nil {
+		return
+	}
+	if f.head.rescanAt.IsZero() || f.passedCount >= maxPassedCount {
+		f.head.rescanAt = time.Now().Add(minHeadRescanDelay + time.Duration(f.head.passedCount)*headRescanDelayPerEntry)
+	}
+	if f.head.blockedUntil = (time.Time{}); !f.hasAccepted {
+		f.head.blockedUntil = time.Now().Add(blockedPartitionPause)
+	}
+	f.queue.passedHeads.setHead(f.prefix, f.head)
+}
+
+// iterateNeededKeys yields a key of each further shard that taking entries from their index writes, unless a job expires.
+func (q *Queue) iterateNeededKeys(entries ...storedEntry) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, entry := range entries {
+			keys := [][]byte{q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendEntryCounterKey(nil, entry.Entry)}
+			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
+				next := Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
+				keys = append(keys, q.appendRecordKey(nil, kindLease, entry.JobID[:]), q.appendIndexPrefix(nil, nextState, next.Tenant, q.LocateEntry(next)))
+			}
+			for _, key := range keys {
+				if !yield(key) {
+					return
+				}
+			}
+		}
+	}
+}
