@@ -38,8 +38,8 @@ func getContentType(request *http.Request) string {
 }
 
 // receiveBody reserves the memory for the whole body of request, and then reads it.
-func (a *admission) receiveBody(ctx context.Context, request *http.Request) ([]byte, error) {
-	source := a.call.WatchReader(request.Body)
+func (a *admission) receiveBody(ctx context.Context, request *http.Request, source io.Reader) ([]byte, error) {
+	source = a.call.WatchReader(source)
 	switch {
 	case isEnveloped(request):
 		envelope, err := appendUntilEnd(make([]byte, 0, envelopeSize), source)

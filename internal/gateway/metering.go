@@ -17,8 +17,6 @@ import (
 const (
 	// callTimeout exceeds coordinator.RequestTimeout, whose error names the shard that is unresponsive.
 	callTimeout = 15 * time.Second
-	// transferTimeout ends a stalled transfer whose memory no other request needs.
-	transferTimeout = time.Minute
 
 	// streamWindowSize is the part of a body that an HTTP/2 caller may send before the gateway reads it.
 	streamWindowSize = 256 << 10
@@ -37,44 +35,45 @@ func (g *Gateway) NewHTTP2Config() *http.HTTP2Config {
 	}
 }
 
-// ServeHTTP implements http.Handler. Setting a deadline fails only on a closed connection, as do the transfers that follow.
+// ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
+	readDeadline, writeDeadline := &transferDeadline{setDeadline: controller.SetReadDeadline}, &transferDeadline{setDeadline: controller.SetWriteDeadline}
 	var isReceived atomic.Bool
 	abortTransfer := func() {
 		if isReceived.Load() {
-			_ = controller.SetWriteDeadline(time.Unix(0, 0))
+			writeDeadline.abort()
 		} else { // The caller still gets the error's code.
-			_ = controller.SetReadDeadline(time.Unix(0, 0))
+			readDeadline.abort()
 		}
 	}
 	a := &admission{budgets: g.budgets, hasUnreadStream: request.ProtoMajor > 1, call: g.budgets.calls.NewReservation(abortTransfer)}
 	defer a.release()
-	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	readDeadline.renew()
 	if request.TLS != nil && security.RoleOf(request.TLS) == security.RoleNone {
 		g.refuse(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("the connection has no verified node, admin or client certificate")))
 		return
 	}
-	body, err := a.admit(request)
+	body, err := a.admit(request, renewingReader{request.Body, readDeadline})
 	if err != nil {
 		a.release()
 		g.refuse(writer, request, convertError(err))
 		return
 	}
 	isReceived.Store(true)
-	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+	writeDeadline.renew()
 	admitted := request.WithContext(context.WithValue(request.Context(), admissionKey{}, a))
 	admitted.Body = &receivedBody{body}
-	g.handler.ServeHTTP(meteredWriter{writer, a}, admitted)
+	g.handler.ServeHTTP(meteredWriter{writer, a, writeDeadline}, admitted)
 }
 
-// admit returns the body of request once the memory for running it is reserved.
-func (a *admission) admit(request *http.Request) ([]byte, error) {
+// admit returns the body of request, which it reads from source, once the memory for running it is reserved.
+func (a *admission) admit(request *http.Request, source io.Reader) ([]byte, error) {
 	ctx := request.Context()
 	if err := a.reserve(ctx, a.call, callOverhead); err != nil {
 		return nil, err
 	}
-	body, err := a.receiveBody(ctx, request)
+	body, err := a.receiveBody(ctx, request, source)
 	if err != nil {
 		return nil, err
 	}
@@ -97,10 +96,11 @@ func (g *Gateway) refuse(writer http.ResponseWriter, request *http.Request, reas
 type meteredWriter struct {
 	http.ResponseWriter
 	admission *admission
+	deadline  *transferDeadline
 }
 
 func (w meteredWriter) Write(data []byte) (int, error) {
-	return w.admission.getResponseReservation().Write(w.ResponseWriter, data)
+	return w.admission.getResponseReservation().Write(renewingWriter{w.ResponseWriter, w.deadline}, data)
 }
 
 // Flush implements http.Flusher, which gRPC needs for its trailers.

@@ -1,0 +1,12 @@
+# The gateway ended a transfer after 60 s although it advanced
+
+**Found by** an independent tester (a model) of the clients and the gateway.
+
+**How it showed.** A `Read` of 9 MiB at 1 Mbit/s ended with "unexpected EOF" after about 10.5 MB of JSON, on every repetition.
+
+**Cause.** Each direction of a call had one absolute deadline.
+
+**Fix.** Each 32 KiB renews the deadline, of requests too. The abort of a stalled transfer is final, so that a concurrent renewal
+cannot undo it.
+
+**Test.** `TestTransferLastsWhileItAdvances`. Before the fix, 983,040 of 4,194,304 bytes arrived, and the large request got an error.
