@@ -132,7 +132,8 @@ type TxnStatus struct {
 	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// Left out of the replies to Prewrite and to a successful Commit, whose sender knows them.
 	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	// Prewrite only: the lowest commit timestamp that no read on this shard has missed.
+	// Prewrite and InspectLock only: a commit timestamp from which on no read on this shard has missed the locks.
+	// InspectLock reports 2^64 - 1 if only an earlier leader knew one.
 	MinCommitTs uint64 `protobuf:"varint,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
 	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed.
 	LockExpired bool `protobuf:"varint,5,opt,name=lock_expired,json=lockExpired,proto3" json:"lock_expired,omitempty"`
@@ -140,6 +141,8 @@ type TxnStatus struct {
 	AbortReason *AbortReason `protobuf:"bytes,6,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	// Set by the primary's shard if state is terminal. See FinalizeRequest.decision_proof.
 	DecisionProof uint64 `protobuf:"fixed64,7,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
+	// Prewrite only, if state is PREPARED: authenticates min_commit_ts. See CommitRequest.prewrite_proofs.
+	PrewriteCode uint64 `protobuf:"fixed64,8,opt,name=prewrite_code,json=prewriteCode,proto3" json:"prewrite_code,omitempty"`
 	// InspectLock only: state is NONE, but the shard may have dropped a decided record.
 	IsBelowHorizon bool `protobuf:"varint,30,opt,name=is_below_horizon,json=isBelowHorizon,proto3" json:"is_below_horizon,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -221,6 +224,13 @@ func (x *TxnStatus) GetAbortReason() *AbortReason {
 func (x *TxnStatus) GetDecisionProof() uint64 {
 	if x != nil {
 		return x.DecisionProof
+	}
+	return 0
+}
+
+func (x *TxnStatus) GetPrewriteCode() uint64 {
+	if x != nil {
+		return x.PrewriteCode
 	}
 	return 0
 }
@@ -1019,7 +1029,9 @@ type PrewriteRequest struct {
 	// Asks for CONFLICT instead of a wait behind a lock whose commit would cause that conflict.
 	FailFast bool `protobuf:"varint,9,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
 	// In strictly ascending order of mutation_index. The leader checks them, and omits them from the log.
-	Conditions    []*Condition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Conditions []*Condition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
+	ProofSecret   uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1136,13 @@ func (x *PrewriteRequest) GetConditions() []*Condition {
 	return nil
 }
 
+func (x *PrewriteRequest) GetProofSecret() uint64 {
+	if x != nil {
+		return x.ProofSecret
+	}
+	return 0
+}
+
 type ValidateRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1206,6 +1225,9 @@ type CommitRequest struct {
 	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	Primary  []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	CommitTs uint64                 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// For each of PrewriteRequest.participants, in that order, the min_commit_ts and the prewrite_code of its response,
+	// as 8 big-endian bytes each. Unless all are valid, the leader asks the participants. It omits them from the log.
+	PrewriteProofs []byte `protobuf:"bytes,4,opt,name=prewrite_proofs,json=prewriteProofs,proto3" json:"prewrite_proofs,omitempty"`
 	// The transaction's shards, which the primary's shard asks if a forced election may have discarded its record.
 	// May be empty if there is no other.
 	Participants  []uint32 `protobuf:"varint,30,rep,packed,name=participants,proto3" json:"participants,omitempty"`
@@ -1262,6 +1284,13 @@ func (x *CommitRequest) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetPrewriteProofs() []byte {
+	if x != nil {
+		return x.PrewriteProofs
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetParticipants() []uint32 {
@@ -1484,9 +1513,11 @@ func (x *FinalizeRequest) GetDigest() uint64 {
 
 // InspectLockRequest asks any shard for its own record, which decides nothing.
 type InspectLockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	// This shard's part of CommitRequest.prewrite_proofs, which tells a later leader the bound. May be empty.
+	PrewriteProof []byte `protobuf:"bytes,3,opt,name=prewrite_proof,json=prewriteProof,proto3" json:"prewrite_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1562,13 @@ func (x *InspectLockRequest) GetStartTs() uint64 {
 func (x *InspectLockRequest) GetPrimary() []byte {
 	if x != nil {
 		return x.Primary
+	}
+	return nil
+}
+
+func (x *InspectLockRequest) GetPrewriteProof() []byte {
+	if x != nil {
+		return x.PrewriteProof
 	}
 	return nil
 }
@@ -2069,7 +2107,7 @@ var File_wire_txn_proto protoreflect.FileDescriptor
 
 const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xd0\x02\n" +
+	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xf5\x02\n" +
 	"\tTxnStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
@@ -2077,7 +2115,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\rmin_commit_ts\x18\x04 \x01(\x04R\vminCommitTs\x12!\n" +
 	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\x12<\n" +
 	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
-	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12(\n" +
+	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12#\n" +
+	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\x12(\n" +
 	"\x10is_below_horizon\x18\x1e \x01(\bR\x0eisBelowHorizon\"N\n" +
 	"\vAbortReason\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
@@ -2134,7 +2173,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xe3\x02\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\x86\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2149,17 +2188,19 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\n" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
-	"conditions\"\xa6\x01\n" +
+	"conditions\x12!\n" +
+	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\x85\x01\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\xae\x01\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
-	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12\"\n" +
+	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12'\n" +
+	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofs\x12\"\n" +
 	"\fparticipants\x18\x1e \x03(\rR\fparticipants\"\x9a\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
@@ -2175,10 +2216,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\x12%\n" +
 	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProof\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"I\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"p\n" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\fR\aprimary\"-\n" +
+	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
+	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xd9\x02\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +

@@ -31,6 +31,7 @@ func (m *TxnStatus) CloneVT() *TxnStatus {
 	r.LockExpired = m.LockExpired
 	r.AbortReason = m.AbortReason.CloneVT()
 	r.DecisionProof = m.DecisionProof
+	r.PrewriteCode = m.PrewriteCode
 	r.IsBelowHorizon = m.IsBelowHorizon
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -338,6 +339,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.TurnTicket = m.TurnTicket
 	r.OnePhase = m.OnePhase
 	r.FailFast = m.FailFast
+	r.ProofSecret = m.ProofSecret
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -419,6 +421,11 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Primary = tmpBytes
+	}
+	if rhs := m.PrewriteProofs; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrewriteProofs = tmpBytes
 	}
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -522,6 +529,11 @@ func (m *InspectLockRequest) CloneVT() *InspectLockRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Primary = tmpBytes
+	}
+	if rhs := m.PrewriteProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrewriteProof = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -790,6 +802,12 @@ func (m *TxnStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.PrewriteCode != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PrewriteCode))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.DecisionProof != 0 {
 		i -= 8
@@ -1578,6 +1596,12 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProofSecret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProofSecret))
+		i--
+		dAtA[i] = 0x59
+	}
 	if len(m.Conditions) > 0 {
 		for iNdEx := len(m.Conditions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Conditions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1793,6 +1817,13 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.PrewriteProofs) > 0 {
+		i -= len(m.PrewriteProofs)
+		copy(dAtA[i:], m.PrewriteProofs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrewriteProofs)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.CommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTs))
@@ -2030,6 +2061,13 @@ func (m *InspectLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PrewriteProof) > 0 {
+		i -= len(m.PrewriteProof)
+		copy(dAtA[i:], m.PrewriteProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrewriteProof)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Primary) > 0 {
 		i -= len(m.Primary)
@@ -2548,6 +2586,9 @@ func (m *TxnStatus) SizeVT() (n int) {
 	if m.DecisionProof != 0 {
 		n += 9
 	}
+	if m.PrewriteCode != 0 {
+		n += 9
+	}
 	if m.IsBelowHorizon {
 		n += 3
 	}
@@ -2864,6 +2905,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ProofSecret != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2914,6 +2958,10 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.CommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTs))
+	}
+	l = len(m.PrewriteProofs)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Participants) > 0 {
 		l = 0
@@ -3010,6 +3058,10 @@ func (m *InspectLockRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTs))
 	}
 	l = len(m.Primary)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PrewriteProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3431,6 +3483,16 @@ func (m *TxnStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DecisionProof = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteCode", wireType)
+			}
+			m.PrewriteCode = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteCode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 30:
 			if wireType != 0 {
@@ -5420,6 +5482,16 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofSecret", wireType)
+			}
+			m.ProofSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5717,6 +5789,40 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteProofs = append(m.PrewriteProofs[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrewriteProofs == nil {
+				m.PrewriteProofs = []byte{}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType == 0 {
 				var v uint32
@@ -6377,6 +6483,40 @@ func (m *InspectLockRequest) UnmarshalVT(dAtA []byte) error {
 			m.Primary = append(m.Primary[:0], dAtA[iNdEx:postIndex]...)
 			if m.Primary == nil {
 				m.Primary = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteProof = append(m.PrewriteProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrewriteProof == nil {
+				m.PrewriteProof = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -7753,6 +7893,16 @@ func (m *TxnStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DecisionProof = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteCode", wireType)
+			}
+			m.PrewriteCode = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteCode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 30:
 			if wireType != 0 {
@@ -9708,6 +9858,16 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofSecret", wireType)
+			}
+			m.ProofSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10001,6 +10161,37 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteProofs = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 30:
 			if wireType == 0 {
 				var v uint32
@@ -10650,6 +10841,37 @@ func (m *InspectLockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Primary = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrewriteProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrewriteProof = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
