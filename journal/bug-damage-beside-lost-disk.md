@@ -1,18 +1,36 @@
-# A damaged table beside a lost or rolled-back disk stops a shard
+# A shard stopped although each key had an intact copy
 
-**Found by** the simulator, which therefore excludes the combination. **Fixed in part.**
+**Found by** the simulator (one damaged replica beside a lost or rolled-back disk, while the third lags), and by the author of `table-damage.md` (all replicas damaged, in different blocks).
+**Fixed in part.**
 
-**Cause.** The damaged replica has the longest log and leads, but sends no snapshot. The shard recovers only if the intact replica can catch up from that log.
-After a restart, the log began at the checkpoint, although the write-ahead log retains earlier entries. A peer that lagged by a few entries then never caught up.
+**Cause.** Only a whole, intact checkpoint could repair a replica. The damaged leader sent no snapshot, and a peer behind its log never caught up.
 
-**Fix.** Replay also indexes the retained entries that lead up to the checkpoint (`internal/multiraft/log_prefix.go`), so a restart no longer shortens a log.
-Test: `TestRestartedDamagedReplicaUpdatesLaggingPeerBesideRolledBackDisk`. The scenario `disk-loss` again has a torn log and a damaged table beside a dead node, with the restart marker in place.
+**First fix.** Replay also indexes the retained entries that lead up to the checkpoint (`internal/multiraft/log_prefix.go`), so a restart no longer shortens a log.
+With damage and lost disks in every run, that reduced the seeds that did not recover only from 53 to 51 of 1,500.
 
-**Still open.** The intact replica may lag behind entries that are released, or that the damaged one received as a snapshot. With damage and lost disks in every run, 53 of 1,500 seeds
-did not recover before the fix, and 51 after it. In all but 5 and 4 of them, no damaged group had three voters. No seed failed another check. The simulator keeps its exclusion.
+**Fix.** A damaged leader assembles a checkpoint from the readable ranges of all replicas (`internal/multiraft/assembly.go`), and installs it like a repairing snapshot.
 
-Replicas that are all damaged, in different blocks, stop a shard too. Both cases need a snapshot that is assembled from several replicas, which was not built.
-Their checkpoints are at different indexes, and a damaged state machine cannot apply entries to reach a common one. A range from an older checkpoint could undo
-acknowledged writes, and nothing records which ranges have changed since.
+| obstacle | solution |
+| --- | --- |
+| Stored keys differ between replicas: undo addresses, deferred items and outcome blocks depend on the timing of checkpoints. | The unit is a logical record: a key with its versions, an outcome, or the header (`internal/mvcc/export.go`). |
+| The checkpoints are at different indexes. | The target is the latest. A damaged replica reopens its state machine, and applies its log exactly to that index (`replay.go`). |
+| A lagging replica lacks those entries, and its copy of a range may be stale. | Each checkpoint stores an upper bound of the last change of each key, in at most 256 ranges. An earlier checkpoint supplies only ranges that have not changed since. |
 
-Expected failures: `TestDamagedReplicaBesideRolledBackDiskRecovers`, `TestReplicasDamagedInDifferentBlocksRecover`.
+The changes are recorded at each write. The writes of a checkpoint, or Pebble's sequence numbers, would miss a key that was deleted before it was stored, and a lagging replica would bring it back.
+The first replay remembered only its last target. It ends the leadership, so each new leader requested the same replays again; the simulator found that loop.
+
+**Cost.** A write takes about 75 ns longer to apply, or 310 ns if its keys ascend (measured on an overloaded machine). An assembly needs the disk space of a snapshot,
+and holds all retained versions of one key in memory. On real nodes, one of about 135 MB took 14 s, with one chunk in flight.
+
+**Tests.** `TestReplicasDamagedInDifferentBlocksRecover` and `TestDamagedReplicaBesideRolledBackDiskRecovers` failed with `no replica serves group 0`.
+`TestDamagedReplicasApplyTheirLogsToSupplyChangedRange` fails without the replay, and `TestEarlierCheckpointSuppliesNoChangedRange` without the check of the changes.
+`TestRecordsOfDamagedAndIntactReplicaCombine` and `TestUnchangedRecordsOfEarlierCheckpointAreCurrent` compare combined stores with the model. `TestShardDamagedOnEveryNodeIsRepaired` runs real nodes.
+
+The simulator now combines damage with all other faults, and damages several replicas. With damage in each of 2,000 seeds, 493 began an assembly, and none failed a check.
+In 126, some range was unreadable in the latest checkpoints, and the group stayed stopped until the simulator ended the damage.
+
+**Still open.** The shard stays stopped, and serves nothing wrong, if the damaged range of the latest checkpoint may have changed and no other replica can apply its log up to it:
+
+- Its entries read its own damaged data, or its manifest or deferred items are damaged. Real nodes showed this with random adds to 200,000 counters, after `kill -9` and one flipped bit each.
+  Whether an add is accepted depends on the unreadable value, and only a later state of that value is available. Expected failure: `TestDamagedReplicasWhoseLogsNeedTheirDamagedValuesRecover`.
+- It lacks the entries, and the range is unchanged, but the bound does not show that. In 6 of 1,000 seeds with damage, a group stayed stopped although other replicas had equal records; one of them was the loop above.
