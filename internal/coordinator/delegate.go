@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
@@ -70,7 +71,9 @@ func (d *Delegate) hasMemoryFor(request *wire.Request, size int) bool {
 	if request.GetDelegateCommit() != nil {
 		return d.memorySize+size <= d.memoryLimit
 	}
-	return d.memorySize+size <= d.memoryLimit/directDivisor
+	// The node copies a forwarded result three times.
+	hasResult := request.GetRead() != nil || request.GetScan() != nil
+	return d.memorySize+size <= d.memoryLimit/directDivisor && (!hasResult || !heaplimit.IsCollecting())
 }
 
 // isForwardable reports whether a Delegate serves request. It acts with the rights of a node, so this

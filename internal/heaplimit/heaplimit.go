@@ -7,6 +7,7 @@ package heaplimit
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // MinLargeSize is the size, in bytes, from which an allocation justifies the cost of IsExceeded.
@@ -21,6 +22,21 @@ func IsExceeded() bool {
 	metrics.Read(samples)
 	return samples[1].Value.Uint64()-samples[2].Value.Uint64()-samples[3].Value.Uint64() > samples[0].Value.Uint64()
 }
+
+var isCollecting atomic.Bool
+
+// RecordAllocation starts a garbage collection if size is at least MinLargeSize and IsExceeded. It does not block.
+func RecordAllocation(size int) {
+	if size >= MinLargeSize && !isCollecting.Load() && IsExceeded() && isCollecting.CompareAndSwap(false, true) {
+		go func() {
+			defer isCollecting.Store(false)
+			runtime.GC()
+		}()
+	}
+}
+
+// IsCollecting reports that a collection of RecordAllocation is in progress. An event loop then defers large allocations.
+func IsCollecting() bool { return isCollecting.Load() }
 
 // WaitForCollection blocks for a complete garbage collection if IsExceeded. Concurrent callers share the collection.
 // It does not wait for more than one, because the live memory itself may exceed the limit.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -35,6 +36,7 @@ func (b *resultBacklog) admitResponses(responses []*wire.Response) (admittedSize
 			admittedSize += size
 		}
 	}
+	heaplimit.RecordAllocation(int(admittedSize))
 	return admittedSize
 }
 

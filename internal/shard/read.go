@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 )
@@ -56,7 +57,8 @@ func (l *leader) hasUndecidedWrite(key []byte) bool {
 // readKeys adds the values of one response to l.responses, or returns a lock as readKey does. A preload may have
 // omitted the older versions of a key, and the values then end before that key.
 func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp, isPreloaded bool) *lock {
-	for size, valueCount := 0, 0; valueCount < len(keys) && size < maxResponseSize; valueCount++ {
+	size := 0
+	for valueCount := 0; valueCount < len(keys) && size < maxResponseSize; valueCount++ {
 		if isPreloaded && l.store.NeedsHistoryPreload(keys[valueCount], ts) {
 			break
 		}
@@ -66,6 +68,7 @@ func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp, isPreloaded bool
 		}
 		size += len(value.Value)
 	}
+	heaplimit.RecordAllocation(size)
 	return nil
 }
 

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
@@ -17,8 +20,23 @@ const (
 
 // CanServe implements multiraft.StateMachine.
 func (s *Shard) CanServe(received *wire.Request) bool {
+	if read := received.GetRead(); read != nil {
+		return !heaplimit.IsCollecting() || !s.isLargeCachedRead(read.Keys)
+	}
 	proposals := &s.leader.proposals
 	return proposals.queuedCount < maxQueuedCommandCount && proposals.queuedBytes < proposals.progress.getQueueLimit() || received.GetPrewrite() == nil
+}
+
+// isLargeCachedRead reports whether the latest values of keys are large and in memory. A preload waits for a collection itself.
+func (s *Shard) isLargeCachedRead(keys [][]byte) bool {
+	if s.checkKeys(keys...) != nil || s.store.PlanPreload(keys, math.MaxUint64) != nil {
+		return false
+	}
+	size := 0
+	for _, key := range keys {
+		size += len(s.store.Get(key, math.MaxUint64).Value)
+	}
+	return size >= heaplimit.MinLargeSize
 }
 
 // throttleRequest reports whether r, which has cost, has been refused or is dispatched again later.

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"fmt"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
+)
+
+func TestOnlyLargeReadsWaitForACollectionAboveTheHeapLimit(t *testing.T) {
+	h := newHarness(t)
+	newRead := func(valueSize int) *wire.Request {
+		key := fmt.Append(nil, localTag, valueSize)
+		h.leader.store.Put(key, make([]byte, valueSize), 1)
+		return &wire.Request{Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: 20, Keys: [][]byte{key}}}}
+	}
+	small, large := newRead(1), newRead(heaplimit.MinLargeSize)
+	require.True(t, h.leader.CanServe(large))
+	previousLimit := debug.SetMemoryLimit(1)
+	defer debug.SetMemoryLimit(previousLimit)
+	for attempt := 0; h.leader.CanServe(large); attempt++ { // A collection may end before the check.
+		require.Less(t, attempt, 1000)
+		h.exchangeRequest("large", large)
+	}
+	require.True(t, h.leader.CanServe(small))
+	debug.SetMemoryLimit(previousLimit)
+	require.Eventually(t, func() bool { return h.leader.CanServe(large) }, time.Minute, time.Millisecond)
+}
