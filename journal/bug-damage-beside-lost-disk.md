@@ -24,7 +24,7 @@ and holds all retained versions of one key in memory. On real nodes, one of abou
 
 **Tests.** `TestReplicasDamagedInDifferentBlocksRecover` and `TestDamagedReplicaBesideRolledBackDiskRecovers` failed with `no replica serves group 0`.
 `TestDamagedReplicasApplyTheirLogsToSupplyChangedRange` fails without the replay, and `TestEarlierCheckpointSuppliesNoChangedRange` without the check of the changes.
-`TestRecordsOfDamagedAndIntactReplicaCombine` and `TestUnchangedRecordsOfEarlierCheckpointAreCurrent` compare combined stores with the model. `TestShardDamagedOnEveryNodeIsRepaired` runs real nodes.
+`TestRecordsOfDamagedAndIntactReplicaCombine` and `TestUnchangedRecordsOfEarlierCheckpointAreCurrent` compare combined stores with the model. `TestShardDamagedOnEveryNodeIsRepaired` runs real nodes, and without the assembly failed with `timeout after 1m30s waiting until ... is replaced`.
 
 The simulator now combines damage with all other faults, and damages several replicas. With damage in each of 2,000 seeds, 493 began an assembly, and none failed a check.
 In 126, some range was unreadable in the latest checkpoints, and the group stayed stopped until the simulator ended the damage.
