@@ -11,9 +11,8 @@ The plain reads went from 370 to 426 MiB to 237 to 246 MiB.
 At 128 MiB, a bulk load still reached 141 MiB, and one writer of 9 MiB transactions 168 MiB. The minimum is now 256 MiB. The scenario `disk-loss` and the tests of damaged tables
 used the old minimum; they use the new one, the latter with twice the keys.
 
-**Still open.** Nothing reserves the copies of a transaction in Raft's messages, the log, a checkpoint's batch and Pebble's blocks. At 256 MiB, concurrent transactions of 9 MiB
-peaked at 244 to 337 MiB, and scans of 1 MiB values at up to 296 MiB. A restart at 256 MiB after a crash at 2 GiB peaked at up to 459 MiB while it applied its log;
-a profile showed locks, their copies in checkpoints, and batches. Making each checkpoint wait for a collection lowered neither peak, and was dropped. The tests below mark both as expected failures.
+Concurrent transactions of 9 MiB still peaked at 244 to 337 MiB. Making each checkpoint wait for a collection did not help.
+[The budgets](bug-budgets-exceed-memory-limit.md) were the cause.
 
 **Cost.** Below 512 MiB the Go heap is up to 32 MiB smaller. Under those loads, collections were about three times as frequent.
 

@@ -14,8 +14,7 @@ A follower cannot refuse an entry, so one that is far above its budget says so i
 The abandoned transactions now peak at 131 MiB, with a refusal after 19 of them. Those of 100,000 keys peaked at 219 MiB. Those of 9 MiB still reached 356 MiB, which led to
 [the wait for the collector](bug-garbage-exceeds-memory-limit.md).
 
-**Still open.** That report bounds the locks but not the memory. Beside leaders with 4 GiB, a follower with 256 MiB received 130 to 182 MiB of locks before the refusals, and peaked at 658 to 739 MiB.
-A checkpoint copies all locks three times, which probably explains the peak. `TestFollowerWithALowerLimitStaysNearIt` is the expected failure.
+That report did not bound the memory: beside leaders with 4 GiB, a follower with 256 MiB peaked at 658 to 739 MiB. [Checkpoints now store the values](bug-lock-values-stay-in-memory.md).
 
 **Cost.** One allocation and copy per prewrite on each replica. A prewrite that waits is sent twice, or more often after 15 s. Few large transactions run at once under a small limit:
 32 writers of 9 MiB committed 1 to 2 per second at 256 MiB, on a machine with a load average above 100. Abandoned large transactions block other large ones until their TTL ends.

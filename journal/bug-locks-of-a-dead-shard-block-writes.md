@@ -11,8 +11,10 @@ A fixed partition was rejected, because it would leave a load on one shard only 
 
 **Cost.** In the worst case locks take twice their part of the memory limit. Each replica hashes the primary key and updates two maps when it adds or removes a transaction; that was not measured.
 
-**Still open.** While unresolvable locks fill the budget for large prewrites, a transaction that needs more than its primary shard's part on a node is refused.
-With 16 shards that part is 1 MiB at 256 MiB, and 16 MiB at 4 GiB. `TestPrewriteAboveItsShareIsNotBlockedByTheLocksOfAnotherPrimaryShard` is the expected failure.
+A transaction that needed more than its primary shard's part, 1 MiB with 16 shards at 256 MiB, was still refused. [Stored values](bug-lock-values-stay-in-memory.md) no longer count against it.
 An overdraft for each primary shard was rejected, because it would allow a transaction of the largest size per shard.
+
+**Still open.** Keys, and values below 256 bytes, stay in memory, so unresolvable locks of very many such keys still cause that refusal.
+`TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues` is the expected failure.
 
 **Tests.** `TestLocksOfOnePrimaryShardDoNotBlockThoseOfAnother`, `TestShareBoundsWhatIsGrantedBeyondTheLimit`.

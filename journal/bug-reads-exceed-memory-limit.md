@@ -9,9 +9,10 @@ which waited for the delegate's loop. Nothing bounded that backlog, and the limi
 While the unsent responses of all clients exceed their budget, only a connection without a backlog gets more. A run of requests ends as soon as its connection is full.
 The tester's load then peaked at 157 to 172 MiB.
 
-**Still open.** On three nodes that each use 32 cores, 1,800 readers took nodes to between 236 and 339 MiB, down from between 289 and 515 MiB. Their heaps held 83 to 128 MiB, so the rest is probably
-[garbage](bug-garbage-exceeds-memory-limit.md). `TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit` marks this as an expected failure.
+On three nodes of a busy machine, 1,800 readers still reached 255 to 301 MiB. Profiles showed only the copies of values, 5 GB in 15 s, which outran the collector.
+A large read above the soft limit now starts a collection, during which large reads stay queued and a delegate makes its clients read directly. The peaks were then 152 to 200 MiB.
+Without that, `TestOnlyLargeReadsWaitForACollectionAboveTheHeapLimit` failed with `"1000" is not less than "1000"`. A queued read also delays the later requests of its connection to that shard.
 
 **Cost.** A discarded result is read and perhaps transferred again. Each written frame takes its queue's mutex once more. No load of large values completed fewer reads; small values were not measured.
 
-**Tests.** `TestResultsThatWaitForTheDelegateAreBounded`, `TestStalledReadersShareTheBufferLimit`.
+**Tests.** `TestResultsThatWaitForTheDelegateAreBounded`, `TestStalledReadersShareTheBufferLimit`, `TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit`.

@@ -112,8 +112,7 @@ func TestScansOfLargeValuesStayNearTheMemoryLimit(t *testing.T) {
 		})
 	}
 	require.NoError(t, readers.Wait())
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*3/2))
-	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
 
 func TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
@@ -144,15 +143,14 @@ func TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
 	}
 	readers.Wait()
 	require.Positive(t, readCount.Load())
-	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
 
 func TestLargestTransactionsStayNearTheMemoryLimit(t *testing.T) {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 16)
 	putLargeValues(t, openClient(t, cluster.Endpoints()), 32, 32, 9)
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit*2))
-	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
 }
 
 // The log holds the work of a node with more memory, and a restart applies it at once.
@@ -172,10 +170,11 @@ func TestRestartWithALowerLimitStaysNearIt(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, restarted.Stop()) })
 	putLargeValues(t, openClient(t, restarted.Endpoints()), 1, 1, 9)
+	require.NoError(t, checkPeakMemory(t, restarted, server.MinMemoryLimit*5/4))
 	knownbug.ExpectRace(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
 }
 
-// The follower's report of its shortage takes a round trip, and each of its checkpoints copies the locks three times.
+// The leader admits more locks than the follower has memory for.
 func TestFollowerWithALowerLimitStaysNearIt(t *testing.T) {
 	slowtest.Require(t)
 	cluster, cli := startCluster(t, localcluster.Config{ShardCount: 1, ServerArguments: []string{"--memory-limit=2GiB"}})
@@ -184,5 +183,5 @@ func TestFollowerWithALowerLimitStaysNearIt(t *testing.T) {
 		"--join", strings.Join(cluster.Endpoints(), ","), fmt.Sprintf("--memory-limit=%dMiB", server.MinMemoryLimit>>20))
 	waitForStatus(t, cli, "is healthy")
 	abandonUntilRefusal(t, openClient(t, cluster.Endpoints()))
-	knownbug.ExpectRace(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
+	require.NoError(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
 }
