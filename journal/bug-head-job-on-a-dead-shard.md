@@ -1,6 +1,7 @@
 # A job with a key on a dead shard blocked its partition
 
-**Found by** an independent tester (a model) of the clients, as a lead.
+**Found by** an independent tester (a model) of the clients, as a lead. A later independent tester (a model) of the clients found on real processes that `WaitAndClaim`
+reran a claim whose commit needed a dead shard, and so stopped serving the healthy partitions: 4 workers claimed 1 to 6 of 200 jobs. With the fix they claimed all in 12 s.
 
 **How it showed.** With 2 of 5 nodes down, a worker had "0 of 125 jobs are claimed" after a minute, although those 125 of 300 jobs needed only available shards.
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -17,9 +16,6 @@ import (
 
 // nextTxnTimeout is how long a commit's response waits for next_txn while the oracle is unavailable.
 const nextTxnTimeout = time.Second
-
-// maxRetryTokenSize is half of the metadata that gRPC clients accept by default.
-const maxRetryTokenSize = 4 << 10
 
 // defaultLockTTL outlasts a stall of a node, which would abort a commit whose caller may not rerun it. The locks of a
 // node that fails wait this long only if the caller does not repeat its Commit.
@@ -49,9 +45,7 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 		return nil, err
 	}
 	if err := txn.Commit(ctx); err != nil {
-		retry := txn.GetNextRetryState()
-		retry.TurnDuration = handle.measureTurnDuration()
-		return nil, explainCommitError(err, retry)
+		return nil, explainCommitError(err, handle.encodeRetryToken(txn.GetNextRetryState()))
 	}
 	return &api.Outcome{State: api.State_COMMITTED, CommitTs: txn.Prepared().CommitTS, NextTxn: <-nextTxn}, nil
 }
@@ -180,22 +174,10 @@ func selectExpectedValue(mutation *api.Mutation) ([]byte, error) {
 
 // explainCommitError returns a *retryError if the primary record reported an abort for a transient cause.
 // A resumed commit that has no such report fails with ErrOutcomeUnknown or with a refusal.
-func explainCommitError(err error, retry coordinator.RetryState) error {
+func explainCommitError(err error, retryToken string) error {
 	isTransient := coordinator.IsRetryable(err) || errors.Is(err, coordinator.ErrTxnTooOld)
 	if !isTransient || errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return err
 	}
-	tokenSize := 0
-	retry.Queues = slices.DeleteFunc(retry.Queues, func(queue coordinator.RetryQueue) bool {
-		if len(queue.Key) > maxMetadataKeySize {
-			return true
-		}
-		tokenSize += len(encodeAttemptSegment(attemptHeader{}, queue.Key))
-		return tokenSize > maxRetryTokenSize
-	})
-	retry.Ranges = slices.DeleteFunc(retry.Ranges, func(keyRange coordinator.KeyRange) bool {
-		tokenSize += len(encodeRangeSegment(keyRange))
-		return len(retry.Queues) == 0 || tokenSize > maxRetryTokenSize
-	})
-	return &retryError{fmt.Errorf("%w; %w", err, errRestart), attemptState{retry: retry}.encode()}
+	return &retryError{fmt.Errorf("%w; %w", err, errRestart), retryToken}
 }

@@ -23,6 +23,12 @@ const (
 // maxTurnDuration bounds a measurement that depends on two nodes' clocks. A turn may last twice as long, like a snapshot.
 const maxTurnDuration = 5 * time.Second
 
+// maxRetryTokenSize is half of the metadata that gRPC clients accept by default.
+const maxRetryTokenSize = 4 << 10
+
+// openTurnsToken is the encoding of an attemptState with usesOpenTurns.
+var openTurnsToken = base64.RawURLEncoding.EncodeToString(openTurnsFormat.encode(nil))
+
 // txnHandle is the content of a txn field: the state that the Go client keeps in memory for an attempt.
 type txnHandle struct {
 	id coordinator.TxnID
@@ -35,6 +41,20 @@ type attemptState struct {
 	isWriteOnly bool // The ID is a next_txn. See coordinator.Options.HasOldStartTS.
 	// turnStartedAt is when the attempt got its first turn, or zero. It affects only the timeouts of later turns.
 	turnStartedAt time.Time
+	// usesOpenTurns means that the retry queues of an earlier attempt exceeded maxRetryTokenSize. The other fields are
+	// then zero, so each attempt requests open turns on all of its keys, as a first one does.
+	usesOpenTurns bool
+}
+
+// encodeRetryToken returns the token for the attempt that follows s with the state next. It has all of the queues and
+// ranges or none, because the holder of a turn cannot use the open turns of its other keys.
+func (s attemptState) encodeRetryToken(next coordinator.RetryState) string {
+	next.TurnDuration = s.measureTurnDuration()
+	token := attemptState{retry: next}.encode()
+	if len(token) > maxRetryTokenSize || s.usesOpenTurns && len(next.Queues) > 0 {
+		return openTurnsToken
+	}
+	return token
 }
 
 // turnTime is the last segment of an encoded attemptState, unless it is zero.
@@ -60,7 +80,7 @@ type attemptHeader struct {
 
 // String returns the text of the ID, preceded by the attemptState unless that is zero.
 func (h txnHandle) String() string {
-	if h.retry.Attempt == 0 && !h.isWriteOnly {
+	if h.retry.Attempt == 0 && !h.isWriteOnly && !h.usesOpenTurns {
 		return h.id.String()
 	}
 	return h.encode() + attemptSeparator + h.id.String()
@@ -89,6 +109,9 @@ func (h txnHandle) checkSnapshot() error {
 
 // encode returns one segment per retry queue, and at least one, followed by one per range and the turnTime.
 func (s attemptState) encode() string {
+	if s.usesOpenTurns {
+		return openTurnsToken
+	}
 	header := attemptHeader{Ticket: s.retry.Ticket, Attempt: uint8(min(s.retry.Attempt, math.MaxUint8)), IsWriteOnly: s.isWriteOnly}
 	var segments []string
 	if len(s.retry.Queues) == 0 {
@@ -147,6 +170,9 @@ func (s *attemptState) decodeTurnTime(token []byte) bool {
 }
 
 func decodeAttemptState(fieldName, text string) (state attemptState, err error) {
+	if text == openTurnsToken {
+		return attemptState{usesOpenTurns: true}, nil
+	}
 	var previousKey []byte
 	for segment := range strings.SplitSeq(text, segmentSeparator) {
 		token, textErr := base64.RawURLEncoding.Strict().DecodeString(segment)

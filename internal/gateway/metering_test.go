@@ -120,7 +120,7 @@ func TestCommitInDoubtIsNeverReportedAsAborted(t *testing.T) {
 		coordinator.ErrClosed:    connect.CodeUnavailable,
 		coordinator.ErrTxnTooOld: connect.CodeOutOfRange,
 	} {
-		require.Equal(t, expected, convertError(explainCommitError(&coordinator.OutcomeUnknownError{Cause: cause}, coordinator.RetryState{})).Code(), cause)
+		require.Equal(t, expected, convertError(explainCommitError(&coordinator.OutcomeUnknownError{Cause: cause}, "")).Code(), cause)
 	}
-	require.Equal(t, connect.CodeAborted, convertError(explainCommitError(coordinator.ErrTxnTooOld, coordinator.RetryState{})).Code())
+	require.Equal(t, connect.CodeAborted, convertError(explainCommitError(coordinator.ErrTxnTooOld, "")).Code())
 }

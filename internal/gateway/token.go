@@ -20,6 +20,7 @@ const (
 	readTokenFormat tokenFormat = 5 // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
 	turnTimeFormat  tokenFormat = 6 // The payload is a turnTime.
 	turnRangeFormat tokenFormat = 7 // The payload is a wire.KeyRange.
+	openTurnsFormat tokenFormat = 8 // The payload is empty. See attemptState.usesOpenTurns.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {
