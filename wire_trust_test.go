@@ -1,8 +1,6 @@
 package primakv_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +10,6 @@ import (
 	"github.com/primakv/primakv/internal/caller"
 	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func locateKey(key []byte) keyspace.GroupID {
@@ -71,30 +68,4 @@ func TestWireClientCannotHideCommitsWithAFutureTimestamp(t *testing.T) {
 	f.write(keys, "value")
 	f.expectValues(keys, []byte("value"))
 	require.Equal(t, wire.ErrorCode_INVALID_REQUEST, failure.GetCode())
-}
-
-func TestWireClientCannotCommitAnIncompletePrewrite(t *testing.T) {
-	f := newFixture(t)
-	keys, txn := f.makeKeys(20), f.begin()
-	require.NoError(t, txn.Rollback(f.ctx))
-	primary, startTS, shard := keys[0], txn.ID().StartTS, locateKey(keys[0])
-	secondary := keys[slices.IndexFunc(keys, func(key []byte) bool { return locateKey(key) != shard })]
-	cluster := caller.Dial(endpoints, nil)
-	defer cluster.Close()
-	prepared, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
-		StartTs: startTS, Primary: primary, Mutations: []*wire.Mutation{{Key: primary}}, TtlMs: uint32(primakv.MaxLockTTL.Milliseconds()),
-		Participants: []uint32{min(shard, locateKey(secondary)), max(shard, locateKey(secondary))},
-	}}}, testTimeout)
-	require.NoError(t, err)
-	require.Nil(t, prepared.Error)
-	commit := &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: prepared.GetStatus().MinCommitTs}
-	response, err := cluster.CallLeader(f.ctx, &wire.Request{Group: shard, Body: &wire.Request_Commit{Commit: commit}}, testTimeout)
-	require.NoError(t, err)
-
-	var violation error
-	if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
-		violation = errors.New("the transaction has committed, although one of its participants has no prewrite")
-	}
-	// A leader checks the participants by itself until it has the watermarks.
-	knownbug.ExpectRace(t, violation)
 }

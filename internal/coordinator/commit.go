@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 )
 
 // commit is the commit path of one transaction, on the loop. Its steps follow in this file in the
@@ -176,7 +177,7 @@ func (m *commit) sendPrewrite(p *participant) {
 		if m.isStopped {
 			return
 		}
-		m.minCommitTS = max(m.minCommitTS, response.GetStatus().GetMinCommitTs())
+		m.recordBound(shard, response.GetStatus())
 		if response.GetStatus().GetState() == wire.TxnState_COMMITTED {
 			m.isShared = true
 		}
@@ -191,6 +192,19 @@ func (m *commit) sendPrewrite(p *participant) {
 			m.completePrewrites()
 		}
 	})
+}
+
+// recordBound takes the response of shard to its prewrite. status may be nil.
+func (m *commit) recordBound(shard keyspace.GroupID, status *wire.TxnStatus) {
+	m.minCommitTS = max(m.minCommitTS, status.GetMinCommitTs())
+	if status.GetPrewriteCode() == 0 {
+		return
+	}
+	if m.prepared.PrewriteProofs == nil {
+		m.prepared.PrewriteProofs = make([]byte, len(m.prepared.Participants)*proof.PrewriteProofSize)
+	}
+	index, _ := slices.BinarySearch(m.prepared.Participants, shard)
+	proof.Prewrite{MinCommitTS: status.MinCommitTs, Code: status.PrewriteCode}.PutAt(m.prepared.PrewriteProofs, index)
 }
 
 func (m *commit) completePrewrites() {

@@ -243,7 +243,7 @@ func TestHeartbeatsLastUntilPrepareReturns(t *testing.T) {
 
 	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
 	prepared.expect()
-	require.Equal(t, PreparedTxn{testID, h.oracleTS, []uint32{1, 2}}, txn.Prepared())
+	require.Equal(t, PreparedTxn{testID, h.oracleTS, []uint32{1, 2}, nil}, txn.Prepared())
 	h.loop.Advance(time.Minute)
 	h.expectSent()
 

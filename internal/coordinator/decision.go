@@ -94,7 +94,10 @@ func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool,
 		request wire.Request
 		body    wire.Request_Commit
 		commit  wire.CommitRequest
-	}{commit: wire.CommitRequest{StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS, Participants: prepared.Participants}}
+	}{commit: wire.CommitRequest{
+		StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS,
+		Participants: prepared.Participants, PrewriteProofs: prepared.PrewriteProofs,
+	}}
 	message.request.Group, message.request.Body, message.body.Commit = c.locateKey(prepared.ID.Primary), &message.body, &message.commit
 	c.callUntilAnswered(&message.request, isCancelled, done)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 )
 
 // Each text form starts with its kind and its format version.
@@ -19,8 +20,9 @@ const (
 	txnIDPrefix      = "t3."
 	txnIDPrefixV2    = "t2." // Without a ClusterTag.
 	txnIDPrefixV1    = "t1." // Without a ClusterTag or a checksum.
-	preparedPrefix   = "p2."
-	preparedPrefixV1 = "p1." // Without a ClusterTag.
+	preparedPrefix   = "p3."
+	preparedPrefixV2 = "p2." // Without PrewriteProofs.
+	preparedPrefixV1 = "p1." // Without PrewriteProofs or a ClusterTag.
 )
 
 var textEncoding = base64.RawURLEncoding.Strict()
@@ -136,16 +138,20 @@ type PreparedTxn struct {
 	ID           TxnID
 	CommitTS     keyspace.Timestamp
 	Participants []keyspace.GroupID
+	// PrewriteProofs is nil, or has one proof per participant. See wire.CommitRequest.PrewriteProofs.
+	PrewriteProofs []byte
 }
 
-// String returns the text form: "p2." and the fields in base64url, or format 1 without ID.Cluster. It
+// String returns the text form: "p3." and the fields in base64url, or an earlier format without PrewriteProofs. It
 // ends with a checksum, because a damaged CommitTS would commit at a timestamp that was not validated.
 func (p PreparedTxn) String() string {
 	var data []byte
 	prefix, checksumSeed := preparedPrefixV1, uint32(0)
-	if p.ID.Cluster != 0 {
-		// The seed makes a text with a damaged version fail the check.
-		prefix, checksumSeed, data = preparedPrefix, 2, p.ID.Cluster.AppendTo(nil)
+	switch { // The seed makes a text with a damaged version fail the check.
+	case p.PrewriteProofs != nil:
+		prefix, checksumSeed, data = preparedPrefix, 3, p.ID.Cluster.AppendTo(nil)
+	case p.ID.Cluster != 0:
+		prefix, checksumSeed, data = preparedPrefixV2, 2, p.ID.Cluster.AppendTo(nil)
 	}
 	data = binary.BigEndian.AppendUint64(data, p.ID.StartTS)
 	data = binary.BigEndian.AppendUint64(data, p.CommitTS)
@@ -153,7 +159,7 @@ func (p PreparedTxn) String() string {
 	for _, shard := range p.Participants {
 		data = binary.BigEndian.AppendUint32(data, shard)
 	}
-	data = append(data, p.ID.Primary...)
+	data = append(append(data, p.PrewriteProofs...), p.ID.Primary...)
 	data = binary.BigEndian.AppendUint32(data, crc32.Update(checksumSeed, crc32.IEEETable, data))
 	return prefix + textEncoding.EncodeToString(data)
 }
@@ -171,7 +177,7 @@ func decodePreparedTxn(text string) (prepared PreparedTxn, ok bool) {
 	const headerSize = 8 + 8 + 4
 	_, encoded, _ := strings.Cut(text, ".")
 	data, err := textEncoding.DecodeString(encoded)
-	if strings.HasPrefix(text, preparedPrefix) {
+	if !strings.HasPrefix(text, preparedPrefixV1) {
 		prepared.ID.Cluster, data = CutClusterTag(data)
 	}
 	end := len(data) - crc32.Size
@@ -185,6 +191,13 @@ func decodePreparedTxn(text string) (prepared PreparedTxn, ok bool) {
 			return PreparedTxn{}, false
 		}
 		prepared.Participants, rest = append(prepared.Participants, binary.BigEndian.Uint32(rest)), rest[4:]
+	}
+	if strings.HasPrefix(text, preparedPrefix) {
+		size := len(prepared.Participants) * proof.PrewriteProofSize
+		if len(rest) < size {
+			return PreparedTxn{}, false
+		}
+		prepared.PrewriteProofs, rest = rest[:size:size], rest[size:]
 	}
 	prepared.ID.Primary = rest
 	return prepared, true

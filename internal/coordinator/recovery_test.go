@@ -87,7 +87,9 @@ func TestTimestampAheadOfOracleIsRefused(t *testing.T) {
 		func(r *result) { h.coordinator.Resolve(future, nil, r.setOutcome) },
 		func(r *result) { h.coordinator.GetStatus(future, r.setOutcome) },
 		func(r *result) { h.coordinator.Resume(future, ReadSet{}, Options{}, r.set) },
-		func(r *result) { h.coordinator.CommitPrepared(PreparedTxn{testID, 1 << 40, []uint32{1}}, r.setOutcome) },
+		func(r *result) {
+			h.coordinator.CommitPrepared(PreparedTxn{testID, 1 << 40, []uint32{1}, nil}, r.setOutcome)
+		},
 	} {
 		refused := h.newResult()
 		start(refused)
@@ -95,6 +97,8 @@ func TestTimestampAheadOfOracleIsRefused(t *testing.T) {
 		refused.expect(ErrInvalidArgument)
 	}
 }
+
+var testProofs = []byte("0123456789abcdefFEDCBA9876543210")
 
 func TestTextForms(t *testing.T) {
 	id := TxnID{StartTS: 512, Primary: []byte("job/\x00\xff")}
@@ -110,11 +114,13 @@ func TestTextForms(t *testing.T) {
 	requireTextsAreChecked(t, id)
 	parsed, err := ParsePreparedTxn("p1.AAAAAAAAAgAAAAAAAAADAAAAAAIAAAABAAERcGpvYi8A__KIXS4")
 	require.NoError(t, err)
-	require.Equal(t, PreparedTxn{id, 768, []uint32{1, 70000}}, parsed)
+	require.Equal(t, PreparedTxn{id, 768, []uint32{1, 70000}, nil}, parsed)
 
 	id.Cluster = NewClusterTag("cluster")
 	require.Equal(t, "t3.512.bQryOSlUcitqb2IvAP_wC8Wx", id.String())
-	require.Equal(t, "p2.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwam9iLwD_Hc7_3w", PreparedTxn{id, 768, []uint32{1, 70000}}.String())
+	require.Equal(t, "p2.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwam9iLwD_Hc7_3w", PreparedTxn{id, 768, []uint32{1, 70000}, nil}.String())
+	require.Equal(t, "p3.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwMDEyMzQ1Njc4OWFiY2RlZkZFRENCQTk4NzY1NDMyMTBqb2IvAP8CPdc2",
+		PreparedTxn{id, 768, []uint32{1, 70000}, testProofs}.String())
 	requireTextsAreChecked(t, id)
 }
 
@@ -127,14 +133,16 @@ func requireTextsAreChecked(t *testing.T, id TxnID) {
 		require.True(t, errors.Is(err, ErrInvalidArgument) || parsed.LacksChecksum, damaged)
 	}
 
-	prepared := PreparedTxn{id, 768, []uint32{1, 70000}}
-	text := prepared.String()
-	parsed, err := ParsePreparedTxn(text)
-	require.NoError(t, err)
-	require.Equal(t, prepared, parsed)
-	for _, damaged := range listDamagedTexts(text) {
-		_, err := ParsePreparedTxn(damaged)
-		require.ErrorIs(t, err, ErrInvalidArgument, damaged)
+	for _, proofs := range [][]byte{nil, testProofs} {
+		prepared := PreparedTxn{id, 768, []uint32{1, 70000}, proofs}
+		text := prepared.String()
+		parsed, err := ParsePreparedTxn(text)
+		require.NoError(t, err)
+		require.Equal(t, prepared, parsed)
+		for _, damaged := range listDamagedTexts(text) {
+			_, err := ParsePreparedTxn(damaged)
+			require.ErrorIs(t, err, ErrInvalidArgument, damaged)
+		}
 	}
 }
 

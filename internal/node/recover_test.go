@@ -10,7 +10,9 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/txnstate"
 )
 
 func (c *cluster) findKey(shard keyspace.GroupID) []byte {
@@ -93,8 +95,9 @@ func TestOracleRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
 
 // Shard 2 has lost its lock and announces a recovery fence, while shard 1 gets neither the broadcast nor the watermarks.
 func TestCommitDoesNotOvertakeARecoveryFenceThatMissesItsShard(t *testing.T) {
+	var signer proof.Signer
 	for phase := range 10 {
-		c := startCluster(t, 3, 2, Config{})
+		c := startCluster(t, 3, 2, Config{ProofKey: signer.GetOrCreateKey()})
 		startTS := c.getTimestamp()
 		require.Nil(t, c.prewriteValue(1, startTS, "value", 1, 2))
 		commitTS := c.getTimestamp()
@@ -104,6 +107,10 @@ func TestCommitDoesNotOvertakeARecoveryFenceThatMissesItsShard(t *testing.T) {
 		}
 		require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
 		commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
+		for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
+			secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
+			commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
+		}
 		response := c.callLeader(&wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}})
 		require.Equal(t, wire.TxnState_ABORTED, response.GetStatus().GetState(), "phase %d", phase)
 	}

@@ -1,7 +1,7 @@
-// Package proof authenticates the timestamps and decisions that clients pass from one node to another.
+// Package proof authenticates the timestamps, prewrites and decisions that clients pass from one node to another.
 //
 // All nodes share a secret key, which is kept only in memory. A proof saves a request: a node that cannot
-// verify one asks the oracle or the primary instead, so losing or replacing the key affects no result.
+// verify one asks the oracle, the primary or the participants instead, so losing or replacing the key affects no result.
 package proof
 
 import (
@@ -9,6 +9,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -46,12 +48,12 @@ func (s *Signer) SetKey(key []byte) {
 }
 
 // computeCode returns 0 only without a key. All inputs have one length, so none extends another.
-func (s *Signer) computeCode(fields [4]uint64) uint64 {
+func (s *Signer) computeCode(kind byte, fields [4]uint64) uint64 {
 	key := s.key.Load()
 	if key == nil {
 		return 0
 	}
-	input := append(make([]byte, 0, KeySize+8*len(fields)), key[:]...)
+	input := append(append(make([]byte, 0, KeySize+1+8*len(fields)), key[:]...), kind)
 	for _, field := range fields {
 		input = binary.BigEndian.AppendUint64(input, field)
 	}
@@ -59,16 +61,17 @@ func (s *Signer) computeCode(fields [4]uint64) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
-// The first field of computeCode separates the kinds of proof.
+// The kinds of proof.
 const (
 	timestampKind = iota
 	decisionKind
+	prewriteKind
 )
 
 // AppendTimestampProof appends a proof that the next timestamp that the oracle issues exceeds ts.
 // Without a key, it appends nothing. See wire.Response.TimestampProof.
 func (s *Signer) AppendTimestampProof(buffer []byte, ts keyspace.Timestamp) []byte {
-	code := s.computeCode([4]uint64{timestampKind, ts})
+	code := s.computeCode(timestampKind, [4]uint64{ts})
 	if code == 0 {
 		return buffer
 	}
@@ -101,7 +104,7 @@ func (s *Signer) VerifyTimestamp(ts keyspace.Timestamp, timestampProof []byte) b
 		return false
 	}
 	code := binary.BigEndian.Uint64(timestampProof[8:])
-	if code == 0 || code != s.computeCode([4]uint64{timestampKind, provenTS}) {
+	if code == 0 || code != s.computeCode(timestampKind, [4]uint64{provenTS}) {
 		return false
 	}
 	s.RecordTimestamp(provenTS)
@@ -113,11 +116,26 @@ type Decision struct {
 	StartTS     keyspace.Timestamp
 	PrimaryHash uint64
 	CommitTS    keyspace.Timestamp // 0 for an abort.
+	// participantsHash is 0 for an abort, which holds on any shard.
+	participantsHash uint64
+}
+
+// NewDecision returns the decision of a transaction with participants. commitTS is 0 for an abort.
+func NewDecision(startTS keyspace.Timestamp, primaryHash uint64, commitTS keyspace.Timestamp, participants []keyspace.GroupID) Decision {
+	decision := Decision{StartTS: startTS, PrimaryHash: primaryHash, CommitTS: commitTS}
+	if commitTS != 0 {
+		encoded := make([]byte, 0, 64)
+		for _, shard := range participants {
+			encoded = binary.BigEndian.AppendUint32(encoded, shard)
+		}
+		decision.participantsHash = xxh3.Hash(encoded)
+	}
+	return decision
 }
 
 // SignDecision returns the value of wire.TxnStatus.DecisionProof.
 func (s *Signer) SignDecision(decision Decision) uint64 {
-	return s.computeCode([4]uint64{decisionKind, decision.StartTS, decision.PrimaryHash, decision.CommitTS})
+	return s.computeCode(decisionKind, [4]uint64{decision.StartTS, decision.PrimaryHash, decision.CommitTS, decision.participantsHash})
 }
 
 // VerifyDecision reports whether decisionProof is the result of SignDecision under the current key.

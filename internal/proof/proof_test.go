@@ -33,7 +33,7 @@ func TestDecisionProofCoversOnlyItsDecision(t *testing.T) {
 	decision := Decision{StartTS: 256, PrimaryHash: 1, CommitTS: 257}
 	valid := leader.SignDecision(decision)
 	require.True(t, follower.VerifyDecision(decision, valid))
-	for _, other := range []Decision{{0, 1, 257}, {256, 2, 257}, {256, 1, 0}} {
+	for _, other := range []Decision{{0, 1, 257, 0}, {256, 2, 257, 0}, {256, 1, 0, 0}, {256, 1, 257, 1}} {
 		require.False(t, follower.VerifyDecision(other, valid))
 	}
 	require.False(t, new(Signer).VerifyDecision(decision, new(Signer).SignDecision(decision)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -26,7 +27,7 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 		validate := body.Validate
 		return cmp.Or(checkCommitTS(validate.StartTs, validate.CommitTs), checkReadTS(validate.ReadTs, validate.StartTs), s.checkKeys(validate.Keys...))
 	case *wire.Request_Commit:
-		return cmp.Or(checkCommitTS(body.Commit.StartTs, body.Commit.CommitTs), s.checkKeys(body.Commit.Primary))
+		return s.checkCommit(body.Commit)
 	case *wire.Request_Abort:
 		return s.checkAbort(body.Abort)
 	case *wire.Request_GetStatus:
@@ -171,6 +172,13 @@ func checkMutation(mutation *wire.Mutation) *wire.Error {
 	default:
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "operation %v on key %q cannot have a value of %d bytes", operation, mutation.Key, size)
 	}
+}
+
+func (s *Shard) checkCommit(commit *wire.CommitRequest) *wire.Error {
+	if size, limit := len(commit.PrewriteProofs), s.config.ShardCount*proof.PrewriteProofSize; size > limit {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "prewrite_proofs has %d bytes, the limit is %d", size, limit)
+	}
+	return cmp.Or(checkCommitTS(commit.StartTs, commit.CommitTs), s.checkKeys(commit.Primary))
 }
 
 func (s *Shard) checkAbort(abort *wire.AbortRequest) *wire.Error {

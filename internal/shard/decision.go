@@ -46,7 +46,7 @@ func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 		l.abortLostPrimary(r, command.Commit)
 	} else {
 		l.deciding[startTS] = nil
-		l.propose(command, r)
+		l.proposeDecision(command, r)
 	}
 }
 
@@ -54,19 +54,19 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 	switch _, err := l.evaluateDecision(command, txn.record); {
 	case err != nil:
 		// The request names another primary, or finalizes the primary record.
-		l.propose(command, r)
+		l.proposeDecision(command, r)
 	case txn.isDeciding:
 		l.waiterCount++ // Unlike other waiters, it is never refused.
 		txn.waiters = append(txn.waiters, r)
 		l.requestProposalFor(r)
-	case command.Commit != nil && l.needsLockCheck(txn):
-		l.checkLocks(r, txn)
+	case command.Commit != nil && l.needsLockCheck(txn, command.Commit):
+		l.checkLocks(r, txn, command.Commit)
 	case command.Finalize != nil:
 		txn.isDeciding = true
 		l.releaseEarly(r, command, txn)
 	default:
 		txn.isDeciding = true
-		l.propose(command, r)
+		l.proposeDecision(command, r)
 		l.expediteTurn(&txn.prewrite.PrewriteRequest)
 	}
 }
@@ -126,10 +126,11 @@ func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record t
 	}
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
+		response := l.buildRecordResponse(getDecisionID(command), record, err)
 		if err == nil && r.Request.GetCommit() != nil {
-			record.Participants = nil
+			response.GetStatus().Participants = nil
 		}
-		r.Reply(l.buildRecordResponse(getDecisionID(command), record, err))
+		r.Reply(response)
 	default:
 		r.Fail(err)
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
@@ -14,23 +16,24 @@ import (
 func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
 	response := l.responses.buildStatus(record, err)
 	if record.IsDecided() && l.holdsKey(id.Primary) {
-		decision := proof.Decision{StartTS: id.StartTS, PrimaryHash: record.PrimaryHash, CommitTS: record.CommitTS}
+		decision := proof.NewDecision(id.StartTS, record.PrimaryHash, record.CommitTS, record.Participants)
 		response.GetStatus().DecisionProof = l.config.Signer.SignDecision(decision)
 	}
 	return response
 }
 
-func describeDecision(finalize *wire.FinalizeRequest) proof.Decision {
-	return proof.Decision{StartTS: finalize.StartTs, PrimaryHash: txnstate.ID{Primary: finalize.Primary}.HashPrimary(), CommitTS: finalize.CommitTs}
+func describeFinalize(finalize *wire.FinalizeRequest, participants []keyspace.GroupID) proof.Decision {
+	return proof.NewDecision(finalize.StartTs, txnstate.ID{Primary: finalize.Primary}.HashPrimary(), finalize.CommitTs, participants)
 }
 
 // checkAndDispatchFinalize dispatches r at once if finalize needs no confirmation, and otherwise once the primary has confirmed it.
 func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequest) {
 	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
-	switch {
-	case l.config.Signer.VerifyDecision(describeDecision(finalize), finalize.DecisionProof), l.isAbortByCoordinator(finalize):
+	switch record := l.getRecord(id.StartTS); {
+	// The participants of a record include this shard, so the primary has checked these locks before a commit.
+	case l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof), l.isAbortByCoordinator(finalize):
 		l.dispatch(r)
-	case l.holdsKey(id.Primary), l.getRecord(id.StartTS).IsDecided(): // finalize can change nothing.
+	case l.holdsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id): // finalize can change nothing.
 		l.dispatch(r)
 	case l.waiterCount >= maxWaiterCount:
 		l.refuseAsOverloaded(r, "waiting requests")
@@ -71,6 +74,9 @@ func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 		case status.GetState() != finalize.State || status.GetCommitTs() != finalize.CommitTs:
 			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize txn %v as %v with commit_ts %d: its primary record is %v with commit_ts %d",
 				id, finalize.State, finalize.CommitTs, status.GetState(), status.GetCommitTs()))
+		case finalize.State == wire.TxnState_COMMITTED && !slices.Contains(status.GetParticipants(), l.config.Group):
+			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize txn %v as committed: its participants %v omit shard %d",
+				id, status.GetParticipants(), l.config.Group))
 		default:
 			l.dispatch(r)
 		}

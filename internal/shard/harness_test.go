@@ -21,6 +21,7 @@ import (
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/txnstate"
 )
 
 // TestScripts runs testdata against the leader of one of two shards, with a follower that applies
@@ -193,6 +194,10 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 		})
 	case "stored": // Reads the store directly, which requests below the safe point cannot.
 		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)
+	case "replace-key":
+		h.leader.config.Signer = new(proof.Signer)
+		h.leader.config.Signer.GetOrCreateKey()
+		h.leader.config.Signer.RecordTimestamp(maxTimestamp)
 	case "forget-proofs":
 		h.leader.config.Signer = new(proof.Signer)
 	case "violations":
@@ -203,7 +208,16 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	default:
 		request := arguments.buildRequest(h.leader.config.Group)
 		if finalize := request.GetFinalize(); finalize != nil && !data.HasArg("no-proof") {
-			finalize.DecisionProof = h.signer.SignDecision(describeDecision(finalize))
+			finalize.DecisionProof = h.signer.SignDecision(describeFinalize(finalize, arguments.getParticipants(request.Group)))
+		}
+		if commit := request.GetCommit(); commit != nil && !data.HasArg("no-proof") {
+			for _, shard := range []keyspace.GroupID{1, 2} {
+				signed := h.signPrewrite(commit.StartTs, commit.Primary, shard, cmp.Or(arguments.getNumber("bound"), commit.CommitTs))
+				commit.PrewriteProofs = signed.AppendTo(commit.PrewriteProofs)
+			}
+		}
+		if inspect := request.GetInspectLock(); inspect != nil && data.HasArg("bound") {
+			inspect.PrewriteProof = h.signPrewrite(inspect.StartTs, inspect.Primary, request.Group, arguments.getNumber("bound")).AppendTo(nil)
 		}
 		if !data.HasArg("no-reply") {
 			h.labels = append(h.labels, fmt.Sprint(data.Cmd, " ", arguments.getNumber("txn")))
@@ -217,6 +231,11 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	return strings.Join(h.output, "\n")
 }
 
+// signPrewrite returns the proof that shard would have returned with minCommitTS.
+func (h *harness) signPrewrite(startTS keyspace.Timestamp, primary []byte, shard keyspace.GroupID, minCommitTS keyspace.Timestamp) proof.Prewrite {
+	return proof.SignPrewrite(h.signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: primary}.HashPrimary(), shard), minCommitTS)
+}
+
 func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response {
 	if arguments.data.HasArg("unavailable") {
 		return &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}
@@ -226,7 +245,7 @@ func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response
 	}
 	status := &wire.TxnStatus{State: arguments.getOutcome(), CommitTs: arguments.getNumber("at")}
 	if arguments.data.HasArg("pending") {
-		status.State = wire.TxnState_PREPARED
+		status.State, status.MinCommitTs = wire.TxnState_PREPARED, arguments.getNumber("bound")
 	}
 	if arguments.data.HasArg("no-record") {
 		status.State, status.IsBelowHorizon = wire.TxnState_NONE, arguments.data.HasArg("below-horizon")
@@ -260,6 +279,11 @@ func (a scriptArguments) getOutcome() wire.TxnState {
 		return wire.TxnState_COMMITTED
 	}
 	return wire.TxnState_ABORTED
+}
+
+// getParticipants returns both shards, or with not-participant only the one other than local.
+func (a scriptArguments) getParticipants(local keyspace.GroupID) []keyspace.GroupID {
+	return slices.DeleteFunc([]keyspace.GroupID{1, 2}, func(shard keyspace.GroupID) bool { return shard == local && a.data.HasArg("not-participant") })
 }
 
 // getMutations parses put=(key:value), delete=(key) and add=(key:delta).

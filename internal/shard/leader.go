@@ -68,6 +68,7 @@ func (s *Shard) StartLeading() {
 	for _, txn := range s.locks.txns {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
 		l.trackTxn(txn, txn.prewrite.StartTs+1)
+		txn.isInherited = true
 		txn.nextCheckAt, txn.statusDueAt = 0, 0 // Its Finalize may have gone to the earlier leader.
 	}
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no

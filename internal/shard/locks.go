@@ -48,9 +48,11 @@ type leaderTxnState struct {
 	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
-	// checkedFence is the recovery fence at the start of the last successful checkLocks.
-	checkedFence    keyspace.Timestamp
-	isCheckingLocks bool
+	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed minCommitTS.
+	isInherited bool
+	// The recovery fence at the start of the last successful checkLocks, and its commit timestamp.
+	checkedFence, checkedCommitTS keyspace.Timestamp
+	isCheckingLocks               bool
 	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool

@@ -43,7 +43,7 @@ func (l *leader) abortLostPrimary(r request, commit *wire.CommitRequest) {
 		}
 	}
 	for _, shard := range shards {
-		l.inspectLock(shard, id, func(response *wire.Response) {
+		l.inspectLock(shard, id, nil, func(response *wire.Response) {
 			switch status := response.GetStatus(); {
 			case response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY:
 				refusal = response.Error

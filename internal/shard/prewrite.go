@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 )
@@ -73,7 +74,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	}
 	command := &wire.ShardCommand{Prewrite: prewrite}
 	l.planOnePhase(command)
-	prewrite.Conditions = nil
+	prewrite.Conditions, prewrite.ProofSecret = nil, l.createProofSecret(prewrite)
 	l.propose(command, r)
 	prewrite.Conditions = conditions // The command is encoded, and r may start over.
 	l.expediteTurn(prewrite)
@@ -144,9 +145,12 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 			delete(l.reservations.owners, aliasKey(mutation.Key)) // The lock replaces the reservation.
 		}
 	}
-	result.record.Participants = nil
 	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, result.record, nil)
-	response.GetStatus().MinCommitTs = minCommitTS
+	status := response.GetStatus()
+	status.Participants, status.MinCommitTs = nil, minCommitTS
+	if result.record.State == wire.TxnState_PREPARED {
+		status.PrewriteCode = proof.SignPrewrite(l.locks.getTxn(prewrite.StartTs).prewrite.ProofSecret, minCommitTS).Code
+	}
 	if result.record.State == wire.TxnState_PREPARED && l.lease.maxTS > prewrite.StartTs {
 		// The sender's own proof may not cover the commit timestamp.
 		response.TimestampProof = l.config.Signer.AppendTimestampProof(l.responses.proofBuffer[:0], l.lease.maxTS)

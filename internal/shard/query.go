@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
 )
 
@@ -64,6 +65,9 @@ func (l *leader) answerQuery(r request) {
 	}
 	response := l.buildRecordResponse(id, record, nil)
 	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
+	if inspect := r.Request.GetInspectLock(); inspect != nil && record.State == wire.TxnState_PREPARED {
+		response.GetStatus().MinCommitTs = l.locks.getTxn(id.StartTS).getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))
+	}
 	response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id)
 	r.Reply(response)
 }

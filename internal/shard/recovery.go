@@ -2,18 +2,16 @@ package shard
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
-	"github.com/primakv/primakv/internal/txnstate"
 )
 
 // A forced election may discard locks whose prewrite was acknowledged. The shard's leader therefore announces a
 // recovery fence, a timestamp from after the election, which the metadata group passes to all shards. A primary commits
-// a transaction that starts below the fence only once every other participant has confirmed its locks.
+// a transaction that starts below the fence only once every other participant has confirmed its locks. See checkLocks.
 
 const (
 	// announceTimeout allows for two broadcasts that wait for an unreachable shard.
@@ -89,54 +87,4 @@ func (l *leader) getRecoveryFence() keyspace.Timestamp {
 
 func (l *leader) getLockCheckFence() keyspace.Timestamp {
 	return max(l.getRecoveryFence(), l.announcement.provisionalFence)
-}
-
-// needsLockCheck reports whether another participant of txn may have lost its locks.
-func (l *leader) needsLockCheck(txn *preparedTxn) bool {
-	fence := l.getLockCheckFence()
-	return txn.prewrite.StartTs < fence && txn.checkedFence != fence && len(txn.prewrite.Participants) > 1
-}
-
-// checkLocks parks the Commit r until all participants of txn have confirmed their locks, or txn is aborted because
-// one has none. If a participant does not answer, r expires, and its repetition asks again.
-func (l *leader) checkLocks(r request, txn *preparedTxn) {
-	l.waiterCount++ // A full leader does not refuse a decision.
-	txn.waiters = append(txn.waiters, r)
-	if txn.isCheckingLocks {
-		return
-	}
-	id, fence := txn.getID(), l.getLockCheckFence()
-	shards := l.listOtherShards(txn.prewrite.Participants)
-	pendingCount, confirmedCount := len(shards), 0
-	txn.isCheckingLocks = true
-	for _, shard := range shards {
-		l.inspectLock(shard, id, func(response *wire.Response) {
-			if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
-				return
-			}
-			pendingCount--
-			txn.isCheckingLocks = pendingCount > 0
-			switch state := response.GetStatus().GetState(); {
-			case response.Error != nil:
-			case state == wire.TxnState_NONE, state == wire.TxnState_ABORTED:
-				l.config.Logger.Warn("aborting a transaction that lacks its locks on a participant",
-					"shard", l.config.Group, "participant", shard, "start_ts", id.StartTS)
-				l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}}))
-			default:
-				if confirmedCount++; confirmedCount == len(shards) {
-					txn.checkedFence = fence
-					l.wakeWaiters(txn)
-				}
-			}
-		})
-	}
-}
-
-func (l *leader) listOtherShards(participants []keyspace.GroupID) []keyspace.GroupID {
-	return slices.DeleteFunc(slices.Clone(participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
-}
-
-func (l *leader) inspectLock(shard keyspace.GroupID, id txnstate.ID, done func(*wire.Response)) {
-	body := &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolveTimeout, done)
 }

@@ -188,7 +188,7 @@ func (l *leader) finalizeTurn(prewrite *wire.PrewriteRequest, commitTS keyspace.
 		return
 	}
 	finalize := &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}
-	finalize.DecisionProof = l.config.Signer.SignDecision(describeDecision(finalize))
+	finalize.DecisionProof = l.config.Signer.SignDecision(describeFinalize(finalize, prewrite.Participants))
 	request := &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}
 	for _, participant := range prewrite.Participants {
 		if participant != l.config.Group {

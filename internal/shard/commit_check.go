@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// Any client may send a Commit, so the primary's leader proposes one only if every participant holds its locks, with a
+// bound at or below the commit timestamp. The proofs in the request show that, unless a forced election may have discarded
+// locks since. Otherwise the leader asks the participants.
+
+// createProofSecret returns the value of prewrite.ProofSecret, which is not 0.
+func (l *leader) createProofSecret(prewrite *wire.PrewriteRequest) uint64 {
+	primaryHash := txnstate.ID{Primary: prewrite.Primary}.HashPrimary()
+	if secret := l.config.Signer.DerivePrewriteSecret(prewrite.StartTs, primaryHash, l.config.Group); secret != 0 {
+		return secret
+	}
+	return l.config.Loop.Rand().Uint64() | 1 // The node has no key yet, so only this shard can verify the proof.
+}
+
+// getCommitBound returns the lowest timestamp at which txn is known not to change a read that this shard
+// has served. claimed is unverified, and may be the zero value.
+func (t *preparedTxn) getCommitBound(claimed proof.Prewrite) keyspace.Timestamp {
+	switch secret := t.prewrite.ProofSecret; {
+	case !t.isInherited, secret == 0: // The coordinator of an earlier version's lock has no proof.
+		return t.minCommitTS
+	case claimed.Verify(secret):
+		return claimed.MinCommitTS
+	}
+	return math.MaxUint64
+}
+
+// needsLockCheck reports whether commit must wait for checkLocks.
+func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bool {
+	fence := l.getLockCheckFence()
+	if txn.checkedCommitTS == commit.CommitTs && txn.checkedFence == fence {
+		return false
+	}
+	for index, shard := range txn.prewrite.Participants {
+		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
+		if shard == l.config.Group {
+			if txn.getCommitBound(claimed) > commit.CommitTs {
+				return true
+			}
+		} else if commit.StartTs < fence || claimed.MinCommitTS > commit.CommitTs ||
+			!claimed.Verify(l.config.Signer.DerivePrewriteSecret(commit.StartTs, txn.record.PrimaryHash, shard)) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkLocks parks r, whose body is commit, until all participants of txn have confirmed their locks, or txn is aborted because
+// one has none or a higher bound. If a participant does not answer, r expires, and its repetition asks again.
+func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequest) {
+	l.waiterCount++ // A full leader does not refuse a decision.
+	txn.waiters = append(txn.waiters, r)
+	if txn.isCheckingLocks {
+		return
+	}
+	id, fence, participants := txn.getID(), l.getLockCheckFence(), txn.prewrite.Participants
+	pendingCount, confirmedCount := len(participants), 0
+	txn.isCheckingLocks = true
+	// status is nil if shard has not answered.
+	recordAnswer := func(shard keyspace.GroupID, status *wire.TxnStatus) {
+		if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
+			return
+		}
+		pendingCount--
+		txn.isCheckingLocks = pendingCount > 0
+		switch {
+		case status == nil:
+		case status.State == wire.TxnState_NONE, status.State == wire.TxnState_ABORTED, status.MinCommitTs > commit.CommitTs:
+			l.config.Logger.Warn("aborting a transaction that a participant has not prepared for its commit timestamp", "shard", l.config.Group,
+				"participant", shard, "state", status.State, "start_ts", id.StartTS, "commit_ts", commit.CommitTs, "min_commit_ts", status.MinCommitTs)
+			l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}}))
+		default:
+			if confirmedCount++; confirmedCount == len(participants) {
+				txn.checkedFence, txn.checkedCommitTS = fence, commit.CommitTs
+				l.wakeWaiters(txn)
+			}
+		}
+	}
+	for index, shard := range participants {
+		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
+		if shard == l.config.Group {
+			recordAnswer(shard, &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: txn.getCommitBound(claimed)})
+		} else {
+			l.inspectLock(shard, id, claimed.AppendTo(nil), func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })
+		}
+	}
+}
+
+// proposeDecision omits the proofs of a Commit from the log.
+func (l *leader) proposeDecision(command *wire.ShardCommand, r request) {
+	if commit := command.Commit; commit != nil {
+		command.Commit = &wire.CommitRequest{StartTs: commit.StartTs, Primary: commit.Primary, CommitTs: commit.CommitTs}
+	}
+	l.propose(command, r)
+}
+
+func (l *leader) listOtherShards(participants []keyspace.GroupID) []keyspace.GroupID {
+	return slices.DeleteFunc(slices.Clone(participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
+}
+
+func (l *leader) inspectLock(shard keyspace.GroupID, id txnstate.ID, prewriteProof []byte, done func(*wire.Response)) {
+	body := &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary, PrewriteProof: prewriteProof}}
+	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolveTimeout, done)
+}
