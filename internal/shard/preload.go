@@ -118,12 +118,8 @@ func (l *leader) reportProgressToWaitingTasks() {
 	}
 }
 
-// runAfterPause calls done in a later callback, in which a paused scan of the store can continue.
-func (l *leader) runAfterPause(pause mvcc.Pause, done func()) {
-	l.runRequestAfterPause(pause, nil, done)
-}
-
-// runRequestAfterPause is runAfterPause, and reports the progress to origin unless that is nil.
+// runRequestAfterPause calls done in a later callback, in which a paused scan of the store can continue. It reports
+// the progress to origin unless that is nil.
 func (l *leader) runRequestAfterPause(pause mvcc.Pause, origin *request, done func()) {
 	l.reportProgress(origin)
 	if pause.Preload != nil {
@@ -133,7 +129,7 @@ func (l *leader) runRequestAfterPause(pause mvcc.Pause, origin *request, done fu
 	}
 }
 
-// resumeAfterPause passes r to resume as runAfterPause does, or fails it.
+// resumeAfterPause passes r to resume as runRequestAfterPause does, or fails it.
 func (l *leader) resumeAfterPause(r request, pause mvcc.Pause, resume func(request)) {
 	if pause.Preload != nil && pause.Preload.IsBulk() && l.throttleRequest(&r, loadcontrol.MinLargeCost) || !l.reserveActiveWaiter(&r) {
 		return

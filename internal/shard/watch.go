@@ -13,6 +13,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -136,7 +137,7 @@ func (l *leader) fireIfChanged(w *watch, start []byte) {
 	if w.afterTS >= l.watermarks.SafePoint {
 		key, pause := l.store.FindChange(start, []byte(w.watched.end), w.afterTS)
 		if pause.IsPaused() {
-			l.runAfterPause(pause, func() {
+			l.resumeSearchAfterPause(w.watched, pause, func() {
 				if l.isCurrent() && w.element != nil {
 					l.fireIfChanged(w, pause.GetResume(start))
 				}
@@ -150,6 +151,17 @@ func (l *leader) fireIfChanged(w *watch, start []byte) {
 	}
 	l.fireWatch(w)
 	l.removeWatch(w)
+}
+
+// resumeSearchAfterPause calls done once a paused search of watched can continue. The search may outlast its watches, and
+// has copies of the bounds, so it has its own charge.
+func (l *leader) resumeSearchAfterPause(watched *watchedRange, pause mvcc.Pause, done func()) {
+	size := watchOverhead + 2*(len(watched.start)+len(watched.end))
+	l.chargeWatchMemory(size)
+	l.runRequestAfterPause(pause, nil, func() {
+		l.chargeWatchMemory(-size)
+		done()
+	})
 }
 
 func (l *leader) fireWatch(w *watch) {

@@ -38,7 +38,7 @@ func (r *watchedRange) awaitsEntry() bool {
 func (l *leader) offerEntries(watched *watchedRange, start []byte, lastOrder uint64) {
 	options := mvcc.ScanOptions{Start: start, End: []byte(watched.end), TS: math.MaxUint64}
 	if pause := l.store.Scan(options, func(key, _ []byte) bool { return l.isTaken(key, 0, 0) || l.offerEntry(watched, key) }); pause.IsPaused() {
-		l.runAfterPause(pause, func() {
+		l.resumeSearchAfterPause(watched, pause, func() {
 			if l.isCurrent() && watched.awaitsEntry() {
 				l.offerEntries(watched, pause.GetResume(start), lastOrder)
 			}
