@@ -26,7 +26,7 @@ func (benchmarkPeer) HasFollowerShortOfMemory() bool { return false }
 func (benchmarkPeer) RequestUrgentProposal()         {}
 func (benchmarkPeer) ConfirmLeadership(func())       {}
 
-func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return nil }
+func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return new(wire.ReplicaTerm) }
 
 func (benchmarkPeer) Respond(response *wire.Response) {
 	if code := response.Error.GetCode(); code != wire.ErrorCode_ERROR_CODE_UNSPECIFIED {
