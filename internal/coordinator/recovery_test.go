@@ -183,3 +183,17 @@ func TestIDWithoutChecksumRequiresItsRecord(t *testing.T) {
 	aborted.expect()
 	require.Equal(t, Aborted, aborted.outcome.State)
 }
+
+// A record with the same ID may belong to another transaction, which began in the restored cluster.
+func TestIDWithoutChecksumIsRefusedUnlessItFollowsTheRestore(t *testing.T) {
+	id := TxnID{StartTS: keyspace.TimestampStep, Primary: key1, LacksChecksum: true}
+	restored := &wire.Response{Body: &wire.Response_RestoreState{RestoreState: &wire.RestoreState{Version: 1, FirstTs: id.StartTS + 1}}}
+	for response, expected := range map[*wire.Response]error{restored: ErrInvalidArgument, newFailure(wire.ErrorCode_UNAVAILABLE): ErrUnavailable} {
+		h := newHarness(t)
+		refused := h.newResult()
+		h.coordinator.Abort(id, nil, refused.setOutcome)
+		h.answer(response, "setrestorestate@0")
+		h.expectSent("setrestorestate@0")
+		refused.expect(expected)
+	}
+}

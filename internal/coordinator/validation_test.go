@@ -162,3 +162,16 @@ func TestLargeValidationLeavesRoomForHeartbeats(t *testing.T) {
 	}
 	h.answer(committedResponse, "commit@1")
 }
+
+func TestResumedCommitValidatesItsReadsBeforeItStoresAFailedCondition(t *testing.T) {
+	h := newHarness(t)
+	txn := h.resume(ReadSet{Keys: [][]byte{key3}})
+	require.NoError(t, txn.PutIf(key1, nil, nil))
+	committed, _ := h.commit(txn)
+	h.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key1), "prewrite@1")
+	h.expectSent("prewrite@1", "validate@3")
+	h.answer(newConflict(key3), "validate@3")
+	require.Nil(t, h.expectSent("abort@1")[0].GetAbort().Reason)
+	h.answer(abortedResponse, "abort@1")
+	committed.expect(ErrConflict)
+}

@@ -97,6 +97,7 @@ func (h *harness) Send(request *wire.Request) {
 		return
 	}
 	finalize := request.GetFinalize()
+	require.True(h.t, h.signer.VerifyDecision(describeFinalize(finalize, []uint32{1, 2}), finalize.DecisionProof))
 	h.output = append(h.output, fmt.Sprintf("to secondary: finalize %d as %v at=%d", finalize.StartTs, finalize.State, finalize.CommitTs))
 }
 
