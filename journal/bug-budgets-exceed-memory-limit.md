@@ -27,7 +27,7 @@ Those transactions then peaked at 194 to 221 MiB, and scans of 1 MiB values at 1
 | soft limit of the runtime | 123 | 2,944 |
 
 Fixed shares that fit would cut the capacities of a small node to a third. One pool for all would not, and was not attempted.
-Overwrites of 9 MiB on single shards reach 430 to 477 MiB alone: each replica applies a whole entry beyond its share, the batch doubles for the old values, and an entry is copied about five times.
+Overwrites of 9 MiB on single shards reach 420 to 499 MiB alone: each replica applies a whole entry beyond its share, the batch doubles for the old values, and an entry is copied about five times.
 With gateway commits and watches beside them the peak was 553 MiB.
 
 **Tests.** `TestLargestTransactionsStayNearTheMemoryLimit` failed with `the process has used 258 MiB, expected at most 256 MiB`.

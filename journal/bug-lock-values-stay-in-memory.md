@@ -13,7 +13,7 @@ until then. A prewrite that waits for memory causes a checkpoint of the locks th
 
 **Cost.** The commit of a stored transaction reads its values on the event loop, and a damaged table there needs a repair of the replica. A checkpoint has a new key prefix and field.
 
-**Still open.** With the [smaller caches](bug-budgets-exceed-memory-limit.md), the restart peaks at 218 to 269 MiB: all 16 replicas replay at once, and each may exceed its shares by an entry.
+**Still open.** With the [smaller caches](bug-budgets-exceed-memory-limit.md), the restart peaks at 218 to 278 MiB: all 16 replicas replay at once, and each may exceed its shares by an entry.
 It is no faster than before (the test took 45 s against 42 s, side by side), since a small memtable bounds the rate. `TestRestartWithALowerLimitStaysNearIt` requires 5/4 of the limit, and marks the limit itself as an expected failure.
 By reading, one entry that commits many stored transactions also loads all of their values.
 
