@@ -17,9 +17,18 @@ func (r *replica) campaign() {
 	r.timer.mayWithdraw, r.timer.hasWithdrawn = false, false
 	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()
-		_ = r.raft.Campaign() // It has no failure case.
-		r.worker.markDirty(r)
+		r.startRaftCampaign(r.raft.Campaign)
 	}
+}
+
+// startRaftCampaign calls start, which steps a MsgHup or a MsgTimeoutNow. Raft then scans all committed and unapplied
+// entries for a configuration change, in one call. That scan uses only their types, and nothing else in the step
+// reads an entry, so the store answers from memory.
+func (r *replica) startRaftCampaign(start func() error) {
+	r.store.isStartingCampaign = true
+	_ = start() // Neither message has a failure case.
+	r.store.isStartingCampaign = false
+	r.worker.markDirty(r)
 }
 
 func (r *replica) campaignAtStartup() {

@@ -179,7 +179,7 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	}
 	for _, entry := range decodeEntries(record.FirstIndex, record.Entries) {
 		if entry.GetIndex() > s.baseIndex {
-			s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
+			s.locations = append(s.locations, newEntryLocation(entry, position))
 		}
 	}
 	s.commit = min(max(s.commit, record.Commit), s.lastIndex())

@@ -202,6 +202,10 @@ func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
 }
 
 func (r *replica) step(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgTimeoutNow {
+		r.startRaftCampaign(func() error { return r.raft.Step(message) })
+		return
+	}
 	// Step fails only for a response from a replica outside the configuration, which is dropped.
 	_ = r.raft.Step(message)
 	r.worker.markDirty(r)

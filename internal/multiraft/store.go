@@ -19,6 +19,8 @@ import (
 const (
 	// maxReadsPerCall bounds the time for which one call of Entries blocks the loop.
 	maxReadsPerCall = 32
+	// maxTypesPerCall bounds the size of one result of listEntryTypes.
+	maxTypesPerCall = 4096
 	// entryOverhead approximates the memory of a cached entry apart from its data.
 	entryOverhead = 128
 )
@@ -44,11 +46,18 @@ type store struct {
 	cache                 []*raftpb.Entry // A suffix of the log. Invariant: it includes the unsynced entries.
 	cacheSize, cacheLimit int
 	writer                *logWriter // Set once the store has a replica.
+
+	isStartingCampaign bool // Entries returns only types. See replica.startRaftCampaign.
 }
 
 type entryLocation struct {
-	term     uint64
-	position wal.Position
+	term      uint64
+	position  wal.Position
+	entryType raftpb.EntryType
+}
+
+func newEntryLocation(entry *raftpb.Entry, position wal.Position) entryLocation {
+	return entryLocation{term: entry.GetTerm(), position: position, entryType: entry.GetType()}
 }
 
 func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
@@ -117,7 +126,7 @@ func (s *store) append(entries []*raftpb.Entry, position wal.Position) {
 	}
 	s.truncateSuffix(entries[0].GetIndex())
 	for _, entry := range entries {
-		s.locations = append(s.locations, entryLocation{term: entry.GetTerm(), position: position})
+		s.locations = append(s.locations, newEntryLocation(entry, position))
 		s.cacheSize += measureEntry(entry)
 	}
 	s.cache = append(s.cache, entries...)
@@ -188,6 +197,9 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if high > s.lastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
+	if s.isStartingCampaign {
+		return s.listEntryTypes(low, min(high, low+maxTypesPerCall)), nil
+	}
 	var entries, source []*raftpb.Entry
 	var size uint64
 	firstCached, readCount := s.firstCachedIndex(), 0
@@ -209,6 +221,19 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// listEntryTypes returns, for each index in [low, high), an entry that has only its type.
+func (s *store) listEntryTypes(low, high uint64) []*raftpb.Entry {
+	entries := make([]*raftpb.Entry, 0, high-low)
+	var entry *raftpb.Entry
+	for index := low; index < high; index++ {
+		if entryType := s.locate(index).entryType; entry == nil || entry.GetType() != entryType {
+			entry = &raftpb.Entry{Type: entryType.Enum()}
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // readEntries returns the entry at index and those that follow it in its record.
