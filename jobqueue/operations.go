@@ -64,19 +64,20 @@ func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partitio
 		return nil, err
 	}
 	for served := range iterateServedPartitions(partition, q.PartitionCount(tenant), storedCount) {
-		if claimed, err := q.claimPartition(ctx, txn, tenant, served, now, limit); !errors.Is(err, ErrEmpty) {
+		if claimed, err := q.claimPartition(ctx, txn, tenant, served, func() time.Time { return now }, limit); !errors.Is(err, ErrEmpty) {
 			return claimed, err
 		}
 	}
 	return nil, ErrEmpty
 }
 
-func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
-	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, now, limit)
+// claimPartition calls readClock again after its reads, which may have waited for a lock or a shard.
+func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, partition int, readClock func() time.Time, limit int) ([]ClaimedJob, error) {
+	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, readClock(), limit)
 	if err != nil {
 		return nil, err
 	}
-	claimed := make([]ClaimedJob, 0, len(due))
+	claimed, now := make([]ClaimedJob, 0, len(due)), readClock()
 	for _, indexed := range due {
 		next, err := q.startAttempt(ctx, txn, indexed, now)
 		if err != nil {

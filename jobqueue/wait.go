@@ -74,7 +74,7 @@ func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant st
 		if partition == anyPartition {
 			partition = rand.IntN(max(q.PartitionCount(tenant), storedCount))
 		}
-		if claimed, err = q.claimPartition(ctx, txn, tenant, partition, time.Now(), limit); errors.Is(err, ErrEmpty) {
+		if claimed, err = q.claimPartition(ctx, txn, tenant, partition, time.Now, limit); errors.Is(err, ErrEmpty) {
 			return nil
 		}
 		if isUnavailable = errors.Is(err, primakv.ErrUnavailable); isUnavailable {
