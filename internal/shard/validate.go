@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/mvcc"
 )
 
 // handleValidate succeeds if no other transaction has committed, or can still commit, a write to
@@ -14,8 +15,11 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	if !l.tryStartRead(r, validate.StartTs, validate.CommitTs) {
 		return
 	}
+	var uncachedKeys [][]byte
 	for _, key := range validate.Keys {
-		if l.mayHaveChangedSince(key, cmp.Or(validate.ReadTs, validate.StartTs)) {
+		if readTS := cmp.Or(validate.ReadTs, validate.StartTs); l.store.NeedsChangePreload(key, readTS) {
+			uncachedKeys = append(uncachedKeys, key)
+		} else if l.mayHaveChangedSince(key, readTS) {
 			l.refuseStaleRead(r, key)
 			return
 		}
@@ -31,6 +35,28 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	}
 	for _, key := range validate.Keys {
 		l.markOpenTurnUsed(key)
+	}
+	l.validateUncachedKeys(r, uncachedKeys, false)
+}
+
+// validateUncachedKeys checks keys and then the ranges of r, under the precondition of validateRanges. isFirstPreloaded means
+// that keys[0] has just been read from the disk. It is then checked even if a checkpoint has discarded that result, so each read makes progress.
+func (l *leader) validateUncachedKeys(r request, keys [][]byte, isFirstPreloaded bool) {
+	validate := r.Request.GetValidate()
+	readTS := cmp.Or(validate.ReadTs, validate.StartTs)
+	for index, key := range keys {
+		if (index > 0 || !isFirstPreloaded) && l.store.NeedsChangePreload(key, readTS) {
+			l.resumeAfterPause(r, mvcc.Pause{Preload: l.store.PlanChangePreload(keys[index:], readTS)}, func(r request) {
+				if l.tryStartRead(r, validate.StartTs, validate.CommitTs) {
+					l.validateUncachedKeys(r, keys[index:], true)
+				}
+			})
+			return
+		}
+		if l.mayHaveChangedSince(key, readTS) {
+			l.refuseStaleRead(r, key)
+			return
+		}
 	}
 	l.validateRanges(r, validate.Ranges)
 }
