@@ -2,16 +2,13 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -71,25 +68,8 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return errors.New(shortenMessage(err.Error())) // It may quote a field of any size.
 	}
-	if commit, ok := message.(*api.CommitRequest); ok && bytes.Contains(data, []byte("null")) {
-		return checkNullConditions(data, commit)
-	}
-	return nil
-}
-
-// checkNullConditions refuses a mutation whose only condition is null in text. The JSON mapping of
-// protobuf treats null as an absent field, so commit holds an unconditional write.
-func checkNullConditions(text []byte, commit *api.CommitRequest) error {
-	var request struct{ Mutations []map[string]json.RawMessage }
-	if err := json.Unmarshal(text, &request); err != nil {
-		return err
-	}
-	for index, fields := range request.Mutations {
-		for name := range fields {
-			if commit.Mutations[index].Condition == nil && strings.HasPrefix(name, "expect") {
-				return fmt.Errorf(`mutations[%d]: %s is null: send "expectAbsent": true for an absent key, or omit the field`, index, name)
-			}
-		}
+	if bytes.Contains(data, []byte("null")) {
+		return checkNullFields(data, message.(proto.Message))
 	}
 	return nil
 }

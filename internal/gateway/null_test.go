@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -19,4 +20,30 @@ func TestNullConditionIsRefused(t *testing.T) {
 	}
 	response := commit(`{"key": "lease", "put": "holder", "delete": null, "expected": null, "expectAbsent": true}`)
 	require.Equal(t, `"COMMITTED"`, getField(t, response, "state"), response)
+}
+
+func TestNullThatWouldSelectAnotherRequestIsRefused(t *testing.T) {
+	h := startHarness(t)
+	txn := h.begin()
+	for _, test := range []struct{ method, body, field string }{
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a"}, {"prefix": "a", "changedAfterTxn": null}]}`, "watches[1]: changedAfterTxn"},
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a", "now_ns": null}]}`, "watches[0]: now_ns"},
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": null}]}`, "watches[0]: prefix"},
+		{"Scan", `{"prefix": null}`, "prefix"},
+		{"Scan", `{"prefixBytes": null, "end": null}`, "prefixBytes"},
+	} {
+		response := h.post(test.method, test.body)
+		assert.Equal(t, `"invalid_argument"`, getField(t, response, "code"), test.body)
+		assert.Contains(t, response, test.field+" is null")
+	}
+	for _, test := range []struct{ method, body string }{
+		{"Begin", `{"primary": null, "retryToken": null}`},
+		{"Scan", `{"txn": null, "prefix": "", "prefixBytes": null, "cursor": null, "limit": null}`},
+		{"Scan", `{"prefix": null, "start": "null", "end": null}`},
+		{"Read", `{"keys": ["a"], "keysBytes": null, "format": null}`},
+		{"Wait", fmt.Sprintf(`{"timeoutMs": 1, "watches": [{"prefix": "a", "changedAfterTxn": %q, "nowNs": null}]}`, txn)},
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a", "changedAfterTxn": null, "nowNs": 1}]}`},
+	} {
+		require.Empty(t, getField(t, h.post(test.method, test.body), "code"), test.body)
+	}
 }
