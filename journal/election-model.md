@@ -303,4 +303,24 @@ The changes of voters again have a command in CI, in `TestModelWithSlowCases`, a
 Three voters with a command and markers stay behind `-large-model`: they took 105 s at a load average of up to 400.
 
 `TestExtendedModelBounds` has the large bounds of the model with single-step changes, and the two unfinished searches of five voters with markers.
-**None of its cases has been searched to the end with joint consensus.** Four ran for 10 to 18 minutes on that busy machine, with no violation.
+Every bound of that model is again in one of the lists. Its three mutants of single-step changes (a command after an unapplied change, the next
+configuration, a learner's vote) went with [their rules](joint-consensus.md); `changeIsASingleStep` replaces them.
+
+Eleven of the 15 cases ran once, for at most 25 minutes each on a busy machine, with no violation. To fit 2.5 GB per case, that run
+replaced the map of fingerprints with an open-addressing table of 2^28 entries, which is not committed.
+
+| voters | campaigns, commands, restarts, losses, resumes | result |
+| --- | --- | --- |
+| 12345 | 2, 1, 1, 3, 0 | Passes: 57,561,026 states. |
+| 12, 12&123, 123 | 2, 1, 1, 2, 0 | Passes: 100,221,140 states. |
+| 123, 123&12, 12 | 2, 1, 1, 2, 0 | Passes: 162,450,720 states. |
+| 123, 123&1234, 1234 | 2, 1, 0, 2, 0 | Unfinished after 220 million states. |
+| 123, 123&1234, 1234 | 2, 0, 1, 2, 0 | Passes: 155,556,357 states. |
+| 1234, 1234&123, 123 | 2, 1, 0, 2, 0 | Unfinished after 220 million states. |
+| 1234, 1234&123, 123 | 2, 0, 1, 2, 0 | Unfinished after 155 million states. |
+| 1234, 1234&12345, 12345 | 2, 0, 0, 2, 0 | Passes: 111,375,630 states. |
+| 1234, 1234&12345, 12345 | 1, 1, 1, 3, 0 | Unfinished after 20 million states. |
+| 12345, 12345&1234, 1234 | 2, 0, 0, 2, 0 | Passes: 168,958,287 states. |
+| 123, 123&12, 12, 12&124, 124 | 1, 1, 1, 2, 0 | Passes: 140,947,110 states. |
+
+**The other four were not started**: the change from 5 to 4 voters with 3 losses, the move through 4 voters, and both cases of five voters with markers.
