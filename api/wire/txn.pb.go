@@ -1923,10 +1923,13 @@ type ListLocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists the transactions whose start timestamp is at least this.
 	MinStartTs uint64 `protobuf:"varint,1,opt,name=min_start_ts,json=minStartTs,proto3" json:"min_start_ts,omitempty"`
-	// If it is not empty, the response instead has only the transaction that has held a lock on one of these keys for the
-	// longest, without its keys. Adds, and transactions that started at or after writer_start_ts, are left out.
+	// If one of the following lists is not empty, the response instead has only the transaction that has held a lock on what
+	// they name for the longest, without its keys. Adds to keys, and transactions that started at or after writer_start_ts, are left out.
 	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	WriterStartTs uint64   `protobuf:"varint,3,opt,name=writer_start_ts,json=writerStartTs,proto3" json:"writer_start_ts,omitempty"`
+	ReadKeys      [][]byte `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	// Only their first few thousand locks are examined.
+	ReadRanges    []*KeyRange `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1983,20 @@ func (x *ListLocksRequest) GetWriterStartTs() uint64 {
 		return x.WriterStartTs
 	}
 	return 0
+}
+
+func (x *ListLocksRequest) GetReadKeys() [][]byte {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
+}
+
+func (x *ListLocksRequest) GetReadRanges() []*KeyRange {
+	if x != nil {
+		return x.ReadRanges
+	}
+	return nil
 }
 
 type ListLocksResponse struct {
@@ -2248,12 +2265,15 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"p\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xc6\x01\n" +
 	"\x10ListLocksRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
-	"\x0fwriter_start_ts\x18\x03 \x01(\x04R\rwriterStartTs\"c\n" +
+	"\x0fwriter_start_ts\x18\x03 \x01(\x04R\rwriterStartTs\x12\x1b\n" +
+	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x127\n" +
+	"\vread_ranges\x18\x05 \x03(\v2\x16.primakv.wire.KeyRangeR\n" +
+	"readRanges\"c\n" +
 	"\x11ListLocksResponse\x12:\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x16.primakv.wire.TxnLocksR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"j\n" +
@@ -2335,12 +2355,13 @@ var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 13: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
 	8,  // 14: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
 	23, // 15: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
-	28, // 16: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 16: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
+	28, // 17: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }

@@ -16,10 +16,10 @@ func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {
 }
 
 // FindBlockingLock implements coordinator.Coordinator.FindBlockingLock.
-func (c *Client) FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, keys [][]byte) (*coordinator.Lock, error) {
+func (c *Client) FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, access coordinator.KeyAccess) (*coordinator.Lock, error) {
 	var result *coordinator.Lock
 	err := c.fetch(ctx, fetchFunc(func(done func(error)) {
-		c.chooseCoordinator().FindBlockingLock(shard, startTS, keys, func(lock *coordinator.Lock, err error) {
+		c.chooseCoordinator().FindBlockingLock(shard, startTS, access, func(lock *coordinator.Lock, err error) {
 			result = lock
 			done(err)
 		})

@@ -7,10 +7,20 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// FindBlockingLock passes to done the oldest lock for which a write of keys by the transaction startTS would wait, or nil.
-// The lock has no Key. keys belong to shard and must not change. A caller may stop waiting for done.
-func (c *Coordinator) FindBlockingLock(shard keyspace.GroupID, startTS keyspace.Timestamp, keys [][]byte, done func(*Lock, error)) {
-	body := &wire.Request_ListLocks{ListLocks: &wire.ListLocksRequest{Keys: keys, WriterStartTs: startTS}}
+// KeyAccess is what a transaction writes and reads.
+type KeyAccess struct {
+	WrittenKeys [][]byte
+	Reads       ReadSet
+}
+
+// FindBlockingLock passes to done the oldest lock for which access by the transaction startTS may wait, or nil. The lock
+// has no Key. access is not empty, its keys belong to shard, and it must not change. A caller may stop waiting for done.
+func (c *Coordinator) FindBlockingLock(shard keyspace.GroupID, startTS keyspace.Timestamp, access KeyAccess, done func(*Lock, error)) {
+	list := &wire.ListLocksRequest{Keys: access.WrittenKeys, WriterStartTs: startTS, ReadKeys: access.Reads.Keys}
+	for _, keyRange := range access.Reads.Ranges {
+		list.ReadRanges = append(list.ReadRanges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
+	}
+	body := &wire.Request_ListLocks{ListLocks: list}
 	c.loop.Post(func() {
 		c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {
 			var lock *Lock

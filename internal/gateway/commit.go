@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -29,17 +28,26 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 	if err != nil {
 		return nil, err
 	}
-	txn, err := resumeForCommit(ctx, cluster, handle, request)
+	reads, err := decodeReadTokens(cluster.ClusterTag(), handle.id.StartTS, request.ReadTokens)
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.commitGate.admitCommit(cluster, getAdmission(ctx).requestCost, listWrittenKeys(handle, request), func() error {
-		return checkLocks(ctx, cluster, handle.id.StartTS, listMutatedKeys(request))
+	txn, err := resumeForCommit(ctx, cluster, handle, reads, request)
+	if err != nil {
+		return nil, err
+	}
+	permit := s.gate.newPermit(cluster, handle.id.StartTS, func(needs *callNeeds) {
+		needs.addShardOf(handle.id.Primary)
+		for _, mutation := range request.Mutations {
+			key, _ := selectBytes("key", mutation.Key, mutation.KeyBytes) // resumeForCommit has checked it.
+			needs.addWrite(key)
+		}
+		needs.addReads(reads)
 	})
-	if err != nil {
+	defer permit.release()
+	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 		return nil, err
 	}
-	defer release()
 	nextTxn, err := s.startNextTxn(ctx, request)
 	if err != nil {
 		return nil, err
@@ -71,29 +79,9 @@ func (s service) startNextTxn(ctx context.Context, request *api.CommitRequest) (
 	return result, nil
 }
 
-// listMutatedKeys requires that the mutations of request are valid.
-func listMutatedKeys(request *api.CommitRequest) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, mutation := range request.Mutations {
-			if key, _ := selectBytes("key", mutation.Key, mutation.KeyBytes); !yield(key) {
-				return
-			}
-		}
-	}
-}
-
-// listWrittenKeys is listMutatedKeys with the primary.
-func listWrittenKeys(handle txnHandle, request *api.CommitRequest) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		if yield(handle.id.Primary) {
-			listMutatedKeys(request)(yield)
-		}
-	}
-}
-
-func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHandle, request *api.CommitRequest) (*client.Txn, error) {
-	reads, err := decodeReadTokens(cluster.ClusterTag(), handle.id.StartTS, request.ReadTokens)
-	if err = cmp.Or(err, checkIsolationFields(request)); err == nil && !request.NoReads {
+func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHandle, reads coordinator.ReadSet, request *api.CommitRequest) (*client.Txn, error) {
+	err := checkIsolationFields(request)
+	if err == nil && !request.NoReads {
 		err = handle.checkSnapshot()
 	}
 	if err != nil {

@@ -39,7 +39,7 @@ type Gateway struct {
 	errorWriter *connect.ErrorWriter
 	budgets     *budgets
 	primaries   *primarySelector
-	commitGate  *commitGate
+	gate        *callGate
 
 	ctx     context.Context // Ends in Close.
 	cancel  context.CancelFunc
@@ -51,7 +51,7 @@ type Gateway struct {
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budgets: newBudgets(config.MemoryLimit), primaries: newPrimarySelector()}
-	g.commitGate = newCommitGate(g.budgets.workSize)
+	g.gate = newCallGate(g.budgets.workSize)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,30 +19,23 @@ const (
 
 // lockFinder is implemented by client.Client.
 type lockFinder interface {
-	ShardCount() int
-	FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, keys [][]byte) (*coordinator.Lock, error)
+	FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, access coordinator.KeyAccess) (*coordinator.Lock, error)
 }
 
-// checkLocks waits for the present locks on keys, which the transaction startTS writes. It refuses the commit of that
-// transaction, which has sent nothing yet, if one of them reaches maxAwaitedLockAge.
-func checkLocks(ctx context.Context, cluster lockFinder, startTS keyspace.Timestamp, keys iter.Seq[[]byte]) error {
-	keysByShard := map[keyspace.GroupID][][]byte{}
-	for key := range keys {
-		shard := keyspace.LocateKey(key, cluster.ShardCount())
-		keysByShard[shard] = append(keysByShard[shard], key)
-	}
+// checkLocks waits for the present locks on the keys of needs. It fails if one of them reaches maxAwaitedLockAge.
+func checkLocks(ctx context.Context, cluster lockFinder, needs *callNeeds) error {
 	checks, ctx := errgroup.WithContext(ctx)
-	for shard, shardKeys := range keysByShard {
+	for shard, access := range needs.accessByShard {
 		checks.Go(func() error {
 			for start := time.Now(); ; time.Sleep(lockPollInterval) {
 				elapsed := time.Since(start)
-				switch lock, err := cluster.FindBlockingLock(ctx, shard, startTS, shardKeys); {
+				switch lock, err := cluster.FindBlockingLock(ctx, shard, needs.startTS, *access); {
 				case err != nil:
 					return fmt.Errorf("%w: check the locks of shard %d: %v", coordinator.ErrUnavailable, shard, err) //nolint:errorlint // The cause says nothing of the outcome.
 				case lock == nil, lock.Age < min(elapsed, maxAwaitedLockAge): // The earlier locks have ended.
 					return nil
 				case lock.Age >= maxAwaitedLockAge:
-					return fmt.Errorf("%w: txn %v has locked a key of the commit for %v, and the gateway has no memory for another commit that waits",
+					return fmt.Errorf("%w: txn %v has locked a key of the call for %v, and the gateway has no memory for another call that waits",
 						coordinator.ErrUnavailable, lock.Txn, lock.Age)
 				}
 			}

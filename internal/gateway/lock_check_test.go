@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,21 +18,20 @@ type lockedCluster struct {
 	lockDuration time.Duration
 }
 
-func (lockedCluster) ShardCount() int { return 1 }
-
-func (c lockedCluster) FindBlockingLock(context.Context, keyspace.GroupID, keyspace.Timestamp, [][]byte) (*coordinator.Lock, error) {
+func (c lockedCluster) FindBlockingLock(context.Context, keyspace.GroupID, keyspace.Timestamp, coordinator.KeyAccess) (*coordinator.Lock, error) {
 	return &coordinator.Lock{Age: time.Since(c.start) % c.lockDuration}, nil
 }
 
 func TestOnlyALastingLockRefusesACommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		keys, start := slices.Values([][]byte{[]byte("key")}), time.Now()
-		require.NoError(t, checkLocks(t.Context(), lockedCluster{start, 2 * lockPollInterval}, 1, keys))
+		needs, start := newCallNeeds(1, 1), time.Now()
+		needs.addWrite([]byte("key"))
+		require.NoError(t, checkLocks(t.Context(), lockedCluster{start, 2 * lockPollInterval}, needs))
 		require.Equal(t, 2*lockPollInterval, time.Since(start))
 
 		start = time.Now()
 		for range 2 {
-			require.ErrorIs(t, checkLocks(t.Context(), lockedCluster{start, time.Hour}, 1, keys), coordinator.ErrUnavailable)
+			require.ErrorIs(t, checkLocks(t.Context(), lockedCluster{start, time.Hour}, needs), coordinator.ErrUnavailable)
 			require.Equal(t, maxAwaitedLockAge, time.Since(start), "only the first refusal waits")
 		}
 	})

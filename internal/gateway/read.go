@@ -40,7 +40,8 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	}
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, limit, func(txn *client.Txn) (err error) {
+	addNeeds := func(needs *callNeeds) { needs.addReads(coordinator.ReadSet{Keys: keys}) }
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, limit, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
@@ -99,7 +100,8 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 		return nil, newArgumentError("cursor is set without the txn of the previous page")
 	}
 	response := &api.ScanResponse{}
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, resultLimit{size: maxScanResultSize}, func(txn *client.Txn) (err error) {
+	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, !request.SkipLocked) }
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, resultLimit{size: maxScanResultSize}, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err
 	})
@@ -175,7 +177,7 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 
 // readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
 // again if its result had no memory. It returns the transaction's ID and the token for what was read.
-func (s service) readSnapshot(ctx context.Context, txnText string, limit resultLimit, read func(*client.Txn) error) (string, []byte, error) {
+func (s service) readSnapshot(ctx context.Context, txnText string, limit resultLimit, addNeeds func(*callNeeds), read func(*client.Txn) error) (string, []byte, error) {
 	if txnText == "" {
 		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
@@ -188,7 +190,9 @@ func (s service) readSnapshot(ctx context.Context, txnText string, limit resultL
 		return "", nil, err
 	}
 	var txn *client.Txn
-	err = getAdmission(ctx).runRead(ctx, limit, func(memory coordinator.ReadMemory) (err error) {
+	permit := s.gate.newPermit(cluster, handle.id.StartTS, addNeeds)
+	defer permit.release()
+	err = getAdmission(ctx).runRead(ctx, permit, limit, func(memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{}); err != nil {
 			return err
 		}

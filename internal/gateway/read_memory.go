@@ -27,7 +27,9 @@ type readMemory struct {
 
 	mutex                  sync.Mutex
 	admission              *admission // Nil once the attempt has ended.
-	usedSize, reservedSize int64      // In bytes of the result.
+	permit                 *gatePermit
+	usedSize, reservedSize int64 // In bytes of the result.
+	lacksBudget            bool  // budgets.work, and not only the permit, has refused a response.
 }
 
 // Reserve implements coordinator.ReadMemory.
@@ -45,33 +47,48 @@ func (m *readMemory) Reserve(size int) error {
 	if neededSize <= m.reservedSize {
 		return nil
 	}
-	if !m.admission.addWorkReservation(resultCopyCount * neededSize).TryGrow(resultCopyCount * (neededSize - m.reservedSize)) {
+	growth, totalSize := resultCopyCount*(neededSize-m.reservedSize), resultCopyCount*neededSize
+	if !m.permit.tryGrow(growth, totalSize) {
+		return errNeedsMemory
+	}
+	if !m.admission.addWorkReservation(totalSize).TryGrow(growth) {
+		m.lacksBudget = true
 		return errNeedsMemory
 	}
 	m.reservedSize = neededSize
 	return nil
 }
 
-// close refuses the responses that arrive after the attempt, and returns the size of those before.
-func (m *readMemory) close() (usedSize int64) {
+// close refuses the responses that arrive after the attempt. The fields of m are then constant.
+func (m *readMemory) close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.admission = nil
-	return m.usedSize
 }
 
-// runRead repeats attempt until its result has memory. The size of a result is unknown in advance, so
+// runRead repeats attempt until its result has memory, which permit covers. The size of a result is unknown in advance, so
 // the first attempt takes only free memory. A later one starts with a reservation, for which it waits without a result.
-func (a *admission) runRead(ctx context.Context, limit resultLimit, attempt func(coordinator.ReadMemory) error) error {
+func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resultLimit, attempt func(coordinator.ReadMemory) error) error {
+	if err := permit.admitRequest(ctx, a.requestCost); err != nil {
+		return err
+	}
 	for reservedSize := int64(inlineSize / resultCopyCount); ; {
-		memory := &readMemory{limit: limit, admission: a, reservedSize: reservedSize}
+		memory := &readMemory{limit: limit, admission: a, permit: permit, reservedSize: reservedSize}
 		err := attempt(memory)
-		usedSize := memory.close()
-		if !errors.Is(err, errNeedsMemory) {
+		if memory.close(); !errors.Is(err, errNeedsMemory) {
 			return err
 		}
-		if reservedSize = 2 * usedSize; resultCopyCount*reservedSize > maxSmallSize {
-			reservedSize = limit.size
+		nextSize := 2 * memory.usedSize
+		if resultCopyCount*nextSize > maxSmallSize {
+			nextSize = limit.size
+		}
+		a.releaseWork()
+		if err := permit.waitForAdmission(ctx, a.requestCost+resultCopyCount*nextSize); err != nil {
+			return err
+		}
+		// A call that lacked only its check takes free memory again, which is usually much less than nextSize.
+		if memory.lacksBudget || !permit.isChecked {
+			reservedSize = nextSize
 		}
 		if err := a.reserveWork(ctx, resultCopyCount*reservedSize); err != nil {
 			return err

@@ -1,22 +1,21 @@
 package shard
 
 import (
+	"iter"
+
 	"github.com/primakv/primakv/api/wire"
 )
 
-// handleListLocks answers a request with keys at once. Its answer is advisory, so it needs no confirmation of leadership.
+// handleListLocks answers a request with keys or ranges at once. Its answer is advisory, so it needs no confirmation of leadership.
 func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
-	if len(list.Keys) == 0 {
+	if len(list.Keys)+len(list.ReadKeys)+len(list.ReadRanges) == 0 {
 		l.handleQuery(r)
 		return
 	}
 	var oldest *preparedTxn
-	for _, key := range list.Keys {
-		held := l.locks.getLocks(key)
-		if held == nil || isAdd(held.mutation) || held.txn.release != nil || held.txn.prewrite.StartTs >= list.WriterStartTs {
-			continue
-		}
-		if oldest == nil || held.txn.createdAt < oldest.createdAt {
+	for held := range l.iterateListedLocks(list) {
+		isBlocking := held.txn.release == nil && held.txn.prewrite.StartTs < list.WriterStartTs
+		if isBlocking && (oldest == nil || held.txn.createdAt < oldest.createdAt) {
 			oldest = held.txn
 		}
 	}
@@ -26,4 +25,30 @@ func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
 		response.Transactions = []*wire.TxnLocks{{StartTs: oldest.prewrite.StartTs, Primary: oldest.prewrite.Primary, AgeMs: uint64(age.Milliseconds())}}
 	}
 	r.Reply(&wire.Response{Body: &wire.Response_Locks{Locks: response}})
+}
+
+// iterateListedLocks yields the locks that can delay the writes and reads of list.
+func (l *leader) iterateListedLocks(list *wire.ListLocksRequest) iter.Seq[*lock] {
+	return func(yield func(*lock) bool) {
+		for _, key := range list.Keys {
+			if held := l.locks.getLocks(key); held != nil && !isAdd(held.mutation) && !yield(held) {
+				return
+			}
+		}
+		for _, key := range list.ReadKeys {
+			for held := l.locks.getLocks(key); held != nil; held = held.next {
+				if !yield(held) {
+					return
+				}
+			}
+		}
+		lockCount := 0
+		for _, keyRange := range list.ReadRanges {
+			for held := range l.locks.iterateRange(keyRange.GetStart(), keyRange.GetEnd()) {
+				if lockCount++; lockCount > maxScanEntryCount || !yield(held) {
+					return
+				}
+			}
+		}
+	}
 }

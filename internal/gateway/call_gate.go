@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// uncheckedDivisor is the ratio of budgets.work to the part of it that calls may hold without a check of their shards and keys.
+	uncheckedDivisor = 4
+	// recheckInterval separates the checks of a call that waits without memory.
+	recheckInterval = 250 * time.Millisecond
+)
+
+// callGate keeps the calls that wait for an unavailable shard or a lock from filling budgets.work. It is safe for concurrent use.
+type callGate struct {
+	unchecked tieredBudget // Counts a part of budgets.work again. Nothing waits for it.
+
+	mutex sync.Mutex
+	pings map[keyspace.GroupID]*shardPing // The latest of each shard.
+}
+
+// shardPing is shared by the calls for one shard.
+type shardPing struct {
+	deadline   time.Time // availabilityTimeout after the first of the pings without an answer.
+	done       chan struct{}
+	answeredAt time.Time // Zero after a failure. It may be read once done is closed.
+}
+
+func newCallGate(workSize int64) *callGate {
+	return &callGate{unchecked: newTieredBudget(workSize / uncheckedDivisor), pings: map[keyspace.GroupID]*shardPing{}}
+}
+
+// checkedCluster is implemented by client.Client.
+type checkedCluster interface {
+	shardPinger
+	lockFinder
+}
+
+// gatePermit covers the part of budgets.work that one call holds: by a check, or else by reservations in callGate.unchecked.
+// One goroutine at a time may use it.
+type gatePermit struct {
+	gate         *callGate
+	cluster      checkedCluster
+	getNeeds     func() *callNeeds
+	isChecked    bool
+	reservations []*bufferbudget.Reservation
+}
+
+// newPermit returns an empty permit, which the caller releases. addNeeds is called at most once, for the first check.
+func (g *callGate) newPermit(cluster checkedCluster, startTS keyspace.Timestamp, addNeeds func(*callNeeds)) *gatePermit {
+	return &gatePermit{gate: g, cluster: cluster, getNeeds: sync.OnceValue(func() *callNeeds {
+		needs := newCallNeeds(cluster.ShardCount(), startTS)
+		addNeeds(needs)
+		return needs
+	})}
+}
+
+// tryGrow reports whether p covers size more bytes, of a reservation of totalSize bytes. It does not block.
+func (p *gatePermit) tryGrow(size, totalSize int64) bool {
+	if p.isChecked {
+		return true
+	}
+	reservation := p.gate.unchecked.selectTier(totalSize).NewReservation(nil)
+	p.reservations = append(p.reservations, reservation)
+	return reservation.TryGrow(size)
+}
+
+// admitRequest covers cost bytes that the call already holds. It fails if callGate.unchecked is full, and a shard of
+// the call does not answer or one of its keys has a lasting lock.
+func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
+	if cost <= inlineSize || p.tryGrow(cost, cost) {
+		return nil
+	}
+	if err := p.checkShards(); err != nil {
+		return err
+	}
+	return p.checkLocks(ctx)
+}
+
+// waitForAdmission replaces what p covers with cost bytes, for a call that holds none of budgets.work and may therefore wait.
+func (p *gatePermit) waitForAdmission(ctx context.Context, cost int64) error {
+	p.release()
+	ctx, cancel := context.WithTimeout(ctx, budgetTimeout)
+	defer cancel()
+	for {
+		err := p.checkShards()
+		if err == nil {
+			// A lock need not block the call: it may be beyond the page of a scan.
+			if err = p.checkLocks(ctx); err == nil || p.tryGrow(cost, cost) {
+				return nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(recheckInterval):
+		}
+	}
+}
+
+func (p *gatePermit) release() {
+	for _, reservation := range p.reservations {
+		reservation.Release()
+	}
+	p.reservations, p.isChecked = nil, false
+}
+
+func (p *gatePermit) checkShards() error {
+	pings := map[keyspace.GroupID]*shardPing{}
+	for shard := range p.getNeeds().shards {
+		pings[shard] = p.gate.getOrStartPing(p.cluster, shard)
+	}
+	for shard, ping := range pings {
+		select {
+		case <-ping.done:
+		case <-time.After(time.Until(ping.deadline)):
+		}
+		if !ping.isDone() || ping.answeredAt.IsZero() {
+			return fmt.Errorf("%w: shard %d does not answer, and the gateway has no memory for another call that waits", coordinator.ErrUnavailable, shard)
+		}
+	}
+	return nil
+}
+
+// checkLocks requires that checkShards has succeeded.
+func (p *gatePermit) checkLocks(ctx context.Context) error {
+	err := checkLocks(ctx, p.cluster, p.getNeeds())
+	p.isChecked = err == nil
+	return err
+}
+
+// getOrStartPing returns a ping that is in flight or was answered within availabilityTimeout.
+func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID) *shardPing {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	ping := &shardPing{deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
+	switch previous := g.pings[shard]; {
+	case previous == nil:
+	case !previous.isDone() || time.Since(previous.answeredAt) < availabilityTimeout:
+		return previous
+	case previous.answeredAt.IsZero():
+		ping.deadline = previous.deadline
+	}
+	g.pings[shard] = ping
+	go func() { // It ends with the ping's own timeout, or with the client.
+		defer close(ping.done)
+		if cluster.PingShard(context.Background(), shard) == nil {
+			ping.answeredAt = time.Now()
+		}
+	}()
+	return ping
+}
+
+func (p *shardPing) isDone() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const (
+	// maxCheckedReadSize bounds the reads whose locks one call checks, in bytes on all shards. A range goes to each of its shards.
+	maxCheckedReadSize = 1 << 20
+	// checkedReadOverhead approximates the memory of a key or range apart from its bytes.
+	checkedReadOverhead = 64
+)
+
+// callNeeds is what a call can wait for.
+type callNeeds struct {
+	shardCount      int
+	startTS         keyspace.Timestamp
+	shards          map[keyspace.GroupID]struct{}
+	accessByShard   map[keyspace.GroupID]*coordinator.KeyAccess // The keys whose locks are checked. No value is empty.
+	checkedReadSize int
+}
+
+func newCallNeeds(shardCount int, startTS keyspace.Timestamp) *callNeeds {
+	return &callNeeds{
+		shardCount: shardCount, startTS: startTS,
+		shards: map[keyspace.GroupID]struct{}{}, accessByShard: map[keyspace.GroupID]*coordinator.KeyAccess{},
+	}
+}
+
+// addShardOf adds the shard of key, and returns it.
+func (n *callNeeds) addShardOf(key []byte) keyspace.GroupID {
+	shard := keyspace.LocateKey(key, n.shardCount)
+	n.shards[shard] = struct{}{}
+	return shard
+}
+
+func (n *callNeeds) addWrite(key []byte) {
+	access := n.getOrAddAccess(n.addShardOf(key))
+	access.WrittenKeys = append(access.WrittenKeys, key)
+}
+
+func (n *callNeeds) addReads(reads coordinator.ReadSet) {
+	for _, key := range reads.Keys {
+		if shard := n.addShardOf(key); n.tryCountRead(len(key)) {
+			access := n.getOrAddAccess(shard)
+			access.Reads.Keys = append(access.Reads.Keys, key)
+		}
+	}
+	for _, keyRange := range reads.Ranges {
+		n.addRange(keyRange, true)
+	}
+}
+
+func (n *callNeeds) addRange(keyRange coordinator.KeyRange, waitsForLocks bool) {
+	for shard, last := keyspace.LocateShards(keyRange.Start, keyRange.End, n.shardCount); shard <= last; shard++ {
+		if n.shards[shard] = struct{}{}; waitsForLocks && n.tryCountRead(len(keyRange.Start)+len(keyRange.End)) {
+			access := n.getOrAddAccess(shard)
+			access.Reads.Ranges = append(access.Reads.Ranges, keyRange)
+		}
+	}
+}
+
+// tryCountRead reports whether a read of size bytes is within maxCheckedReadSize.
+func (n *callNeeds) tryCountRead(size int) bool {
+	n.checkedReadSize += size + checkedReadOverhead
+	return n.checkedReadSize <= maxCheckedReadSize
+}
+
+func (n *callNeeds) getOrAddAccess(shard keyspace.GroupID) *coordinator.KeyAccess {
+	if n.accessByShard[shard] == nil {
+		n.accessByShard[shard] = new(coordinator.KeyAccess)
+	}
+	return n.accessByShard[shard]
+}
