@@ -13,6 +13,6 @@ Charging less after decoding was rejected, because more callers would fill the b
 
 **Cost.** Above that quarter, a round trip per commit, and a caller repeats a commit that would have waited.
 
-**Not covered.** A commit that waits for a lock on a key that it has only read, or for the lock of an add.
+**Not covered.** A write that waits for the lock of an add. Keys that a commit has only read were [added later](bug-gateway-reads-for-a-dead-shard.md).
 
 **Tests.** `TestCommitsBehindALockDelayNoOtherCommit` failed with `the commit of an unlocked key: deadline_exceeded`. `TestOnlyALastingLockRefusesACommit`.

@@ -10,6 +10,6 @@
 
 **Cost.** Above that quarter, one ping per shard and second, and a shard that needs over 1 s to answer causes `unavailable`. The repetition of a decided commit is refused like any other.
 
-**Not covered.** Commits that [wait for a lock](bug-gateway-commits-behind-locks.md) were fixed later. Those that wait for a shard that they have only read still keep their reservations. So does one commit that exceeds the quarter and runs alone in it. None of these was reproduced.
+**Not covered.** Commits that [wait for a lock](bug-gateway-commits-behind-locks.md) or for [what they have only read](bug-gateway-reads-for-a-dead-shard.md) were fixed later. One commit that exceeds the quarter and runs alone in it still keeps its reservation, which was not reproduced.
 
 **Test.** `TestCommitsForAnUnavailableShardHoldAPartOfTheBudget`.
