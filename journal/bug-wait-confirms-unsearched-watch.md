@@ -1,6 +1,6 @@
 # `Wait` answered `fired: false` although a change existed
 
-**Found by** a reader of the code (a model), as a lead.
+**Found by** a reader of the code (a model), as a lead, and by an independent tester (a model) of the clients, who showed both cases on real nodes.
 
 **Symptom.** A call with a short timeout missed a change or an entry in a large range, and an acknowledged commit whose `Finalize` had not arrived.
 
@@ -13,3 +13,6 @@ its outcome is applied. Watches are now confirmed by ID and no longer up to an I
 
 **Tests.** In `internal/shard`, `TestWatchIsNotConfirmedDuringItsFirstScan` failed with `Should be empty, but was [1]`, and
 `TestWatchBehindALockIsConfirmedOnlyIfItsPrimaryHasNotCommitted` with `expected: []uint64{0x2}, actual: []uint64{0x1, 0x2}`.
+
+On real nodes, the tester saw `fired: false` in 300 of 300 concurrent calls on 2 million keys, and in up to 168 of 200 calls after a cross-shard commit. With the fix, none did.
+In one of two runs, on an overloaded machine, the search behind 2 million deleted keys took over 5 s, and the call ended with `unavailable`.

@@ -15,13 +15,8 @@ needs a router that learns of leader changes without responses.
 `primakv bench jobqueue` against `primakv local`, on an otherwise idle machine with 32 AMD EPYC cores, gave medians of 33,040 txn/s before and 32,620 after, in 4 runs of 10 s each. The
 ranges were 30,758 to 33,578 and 31,815 to 33,088. The client's CPU time per transaction rose by about 3%. A request whose proof a node cannot verify now depends on the oracle or the primary.
 
-**What stays open.** The primary commits without knowing that the other prewrites and the validations have succeeded (`TestWireClientCannotCommitAnIncompletePrewrite`).
-
-- Validations and early reads cannot be checked. No server knows what a transaction has read or what its writes depend on, so one that skips them sends the requests of a correct blind write.
-- Prewrites and their bounds could be, if the primary had every participant confirm and keep its locks before each commit. That was not attempted. It adds a round trip to each commit,
-  and `CommitPrepared` would fail while a secondary is down. Proofs in the prewrite responses would save that round trip, but need a new format of `PreparedTxn`.
-  Neither would stop a client from leaving that shard out of `participants`, which has the same effect on the data.
-- Without TLS, every peer has a node's rights, and can obtain the key.
+**What stays open.** The check of the prewrites, and its limits, are in [bug-commit-of-incomplete-prewrite.md](bug-commit-of-incomplete-prewrite.md).
+Without TLS, every peer has a node's rights, and can obtain the key.
 
 **Tests.** Before the fix, `TestWireClientCannotSplitAnOutcome` found keys missing and logged `invariant violation`, `TestWireClientCannotCommitOnlyTheSecondaries` failed with
 `Should be empty, but was [[84 101 ...`, and `TestWireClientCannotHideCommitsWithAFutureTimestamp` read nil after an acknowledged put. The script `proofs` in `internal/shard` covers the fallbacks.
