@@ -17,8 +17,13 @@ type backgroundTask struct {
 }
 
 // startAndWait calls run in a new goroutine, unless an earlier call runs or has succeeded. It then waits for the
-// first attempt, until waitTimeout after the start of that attempt.
+// first attempt, until waitTimeout after the start of that attempt, but for at most half of the remaining time of ctx.
 func (b *backgroundTask) startAndWait(ctx context.Context, waitTimeout time.Duration, run func() error) {
+	if deadline, ok := ctx.Deadline(); ok && !b.hasSucceeded.Load() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
 	select {
 	case <-b.startAttempt(waitTimeout, run).Done():
 	case <-ctx.Done():

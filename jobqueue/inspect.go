@@ -31,7 +31,7 @@ func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) 
 	if err != nil || excess == 0 {
 		return counts, err
 	}
-	counts, err = q.GetStoredCounts(ctx, txn, tenant) // The recount may have found further partitions.
+	counts, err = q.GetStoredCounts(ctx, txn, tenant) // The discovery may have found further partitions meanwhile.
 	counts[Ready] -= excess
 	return counts, err
 }

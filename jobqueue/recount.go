@@ -27,21 +27,21 @@ type readyRecount struct {
 // findReadyExcess returns by how much the ready counters of tenant exceed its entries in the snapshot of txn. It
 // returns 0 while that is unknown.
 func (q *Queue) findReadyExcess(ctx context.Context, txn *primakv.Txn, tenant string) (int64, error) {
-	key := locateCount(txn, tenant)
-	if _, isStored, err := q.readExcess(ctx, txn, tenant); err != nil {
-		return 0, err
-	} else if isStored {
-		q.recounts.Delete(key)
+	if !q.discovery.hasSucceeded.Load() { // The tenant may have further partitions.
 		return 0, nil
 	}
-	stored, _ := q.recounts.LoadOrStore(key, new(readyRecount))
+	stored, _ := q.recounts.LoadOrStore(locateCount(txn, tenant), new(readyRecount))
 	recount, cluster := stored.(*readyRecount), (*primakv.Client)(getClientTxn(txn).GetClient())
 	recount.task.startAndWait(ctx, recountWaitTimeout, func() (err error) {
 		recount.excess, err = q.removeReadyExcess(cluster, tenant)
 		return err
 	})
-	if !recount.task.hasSucceeded.Load() {
-		return 0, ctx.Err()
+	// Without an excess, txn must not read the key that the recount has written, or it could not commit.
+	if !recount.task.hasSucceeded.Load() || recount.excess == 0 {
+		return 0, nil
+	}
+	if _, isRemoved, err := q.readExcess(ctx, txn, tenant); err != nil || isRemoved {
+		return 0, err
 	}
 	return recount.excess, nil
 }
@@ -57,11 +57,6 @@ func (q *Queue) readExcess(ctx context.Context, txn Txn, tenant string) (excess 
 
 // removeReadyExcess corrects the ready counters of tenant unless another call has, and returns the removed excess.
 func (q *Queue) removeReadyExcess(cluster *primakv.Client, tenant string) (excess int64, err error) {
-	if !q.discovery.hasSucceeded.Load() {
-		if err := q.storeMissingCounts(cluster); err != nil {
-			return 0, err
-		}
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), recountTimeout)
 	defer cancel()
 	var differences []int64

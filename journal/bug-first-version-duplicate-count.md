@@ -10,7 +10,7 @@ ready count stays too high by one.
 **Fix.** The first `GetCounts` of a tenant with ready jobs counts its entries in one snapshot, and subtracts the difference from the counters on the condition that a marker key
 is absent. The marker holds that excess, so a snapshot from before the correction gets the right answer too. Workers never recount.
 
-**Cost.** One keys-only scan of the backlog per tenant, and one more read in each `GetCounts` of a tenant with ready jobs. That first call waits up to 5 s, and returns the stored counters if the
+**Cost.** One keys-only scan of the backlog per tenant. That first call waits up to 5 s, and returns the stored counters if the
 scan is not done by then. The recount would hide a counting defect from the project's own checks, which therefore use the new `GetStoredCounts`.
 
 **Tests.** `TestDuplicateOfTheFirstVersionIsCountedOnce` failed with "expected: Counts{0, 0, 1, 0, 0}, actual: Counts{0, 1, 1, 0, 0}", and `TestConcurrentUsersCorrectADuplicateOnce` with 3 ready jobs instead of 2.
