@@ -3,12 +3,13 @@ package gateway_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
@@ -26,25 +27,32 @@ func (h *harness) beginLockHolder(key string) *primakv.Txn {
 	return holder
 }
 
-// requireNoDelayBeside runs blockedCalls until a large Read and a large Commit of other keys have succeeded on the same
-// gateway. They have less time than the gateway's timeout for memory.
-func (h *harness) requireNoDelayBeside(blockedCalls []func(context.Context)) {
+// requireNoDelayBeside repeats blockedCall on 60 goroutines until a large Read and a large Commit of other keys have succeeded on the same
+// gateway. Each attempt has less time than the gateway's timeout for memory, so none succeeds behind a queue of blocked calls.
+func (h *harness) requireNoDelayBeside(blockedCall func(context.Context) error) {
+	const callerCount, attemptTimeout, startDuration = 60, 3 * time.Second, 2 * time.Second
 	h.write(newPut("free", strings.Repeat("v", 1_000_000)))
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var blocked sync.WaitGroup
 	defer blocked.Wait()
 	defer cancel()
-	for _, call := range blockedCalls {
-		blocked.Go(func() { call(ctx) })
+	for range callerCount {
+		blocked.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				_ = blockedCall(ctx)
+			}
+		})
+		time.Sleep(startDuration / callerCount)
 	}
-	time.Sleep(time.Second)
 
-	otherCtx, cancelOther := context.WithTimeout(ctx, 3*time.Second)
-	defer cancelOther()
-	_, err := h.nodes[2].Read(otherCtx, &api.ReadRequest{Keys: []string{"free"}})
-	require.NoError(h.t, err, "the read of an unlocked key")
-	_, err = h.nodes[2].Commit(otherCtx, &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("free", strings.Repeat("v", 25_000))}})
-	require.NoError(h.t, err, "the commit of an unlocked key")
+	require.EventuallyWithT(h.t, func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		read, err := h.nodes[2].Read(ctx, &api.ReadRequest{Keys: []string{"free"}})
+		require.NoError(t, err, "the read of an unlocked key")
+		_, err = h.nodes[2].Commit(ctx, &api.CommitRequest{Txn: read.Txn, SnapshotIsolation: true, Mutations: []*api.Mutation{newPut("other", strings.Repeat("v", 25_000))}})
+		require.NoError(t, err, "the commit of an unlocked key")
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestReadsBehindALockDelayNoOtherCall(t *testing.T) {
@@ -68,7 +76,7 @@ func TestReadsBehindALockDelayNoOtherCall(t *testing.T) {
 				}
 				return err
 			}
-			h.requireNoDelayBeside(slices.Repeat([]func(context.Context){func(ctx context.Context) { _ = read(ctx) }}, 100))
+			h.requireNoDelayBeside(read)
 
 			require.NoError(t, holder.Rollback(t.Context()))
 			require.NoError(t, read(t.Context()))
@@ -76,16 +84,32 @@ func TestReadsBehindALockDelayNoOtherCall(t *testing.T) {
 	}
 }
 
-func TestCommitsBehindALockOnAReadKeyDelayNoOtherCall(t *testing.T) {
-	h := startHarness(t)
-	holder := h.beginLockHolder("locked")
-	var commits []func(context.Context)
-	for index := range 30 {
-		read := h.read("", "locked")
-		request := &api.CommitRequest{Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}, Mutations: []*api.Mutation{newPut(fmt.Sprint(index), strings.Repeat("v", 1_000_000))}}
-		commits = append(commits, func(ctx context.Context) { _, _ = h.nodes[2].Commit(ctx, request) })
+func TestCommitsBehindALockOnWhatTheyReadHoldAPartOfTheBudget(t *testing.T) {
+	const commitCount = 8 // Twice as many as the gate admits without a check.
+	for _, method := range []string{"Read", "Scan"} {
+		t.Run(method, func(t *testing.T) {
+			h := startHarness(t)
+			holder, txns, tokens := h.beginLockHolder("locked"), make([]string, commitCount), make([][]byte, commitCount)
+			for index := range commitCount {
+				if txns[index] = h.begin(); method == "Read" {
+					tokens[index] = h.read(txns[index], "locked").ReadToken
+				} else {
+					tokens[index] = h.scan(&api.ScanRequest{Txn: txns[index], Prefix: "lock"}).ReadToken
+				}
+			}
+			_, err := holder.Prepare(t.Context())
+			require.NoError(t, err)
+			results := make(chan error, commitCount)
+			for index := range commitCount {
+				mutation := newPut(fmt.Sprint(index), strings.Repeat("v", 1_000_000))
+				go func() {
+					_, err := h.commit(&api.CommitRequest{Txn: txns[index], ReadTokens: tokens[index : index+1], Mutations: []*api.Mutation{mutation}})
+					results <- err
+				}()
+			}
+			err = <-results
+			require.ErrorContains(t, err, "the gateway has no memory for another call that waits")
+			requireCode(t, connect.CodeUnavailable, err)
+		})
 	}
-	_, err := holder.Prepare(t.Context())
-	require.NoError(t, err)
-	h.requireNoDelayBeside(commits)
 }

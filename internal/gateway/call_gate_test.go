@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,8 @@ func TestCommitsForAnUnavailableShardHoldAPartOfTheBudget(t *testing.T) {
 }
 
 func TestScansForAnUnavailableShardDelayNoOtherRead(t *testing.T) {
+	// The race detector crashes if several threads run the timers of one synctest bubble at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, memoryLimit := range []int64{1 << 30, 4 << 30} {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(coordinator.RequestTimeout)
