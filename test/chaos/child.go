@@ -19,17 +19,19 @@ import (
 // ChildArgument is the only command-line argument of a process that must call RunChild.
 const ChildArgument = "child"
 
-// childConfig is a child's input. Exactly one of Workload and Stall is set.
+// childConfig is a child's input. Exactly one of Workload, Stall and Polling is set.
 type childConfig struct {
 	Endpoints []string
 	Workload  *workloadConfig
 	Stall     *stallConfig
+	Polling   *pollingConfig
 }
 
 // childEvent is an element of a child's output. Exactly one field is set.
 type childEvent struct {
 	Txn       *history.Txn
 	Report    *history.Report
+	Poll      *pollResult
 	Violation string
 	Withheld  []byte // An encoded wire.Request that the child did not send.
 	IsReady   bool
@@ -62,9 +64,12 @@ func RunChild(input io.Reader, output io.Writer) error {
 		return fmt.Errorf("read the child's configuration: %w", err)
 	}
 	events := &eventWriter{encoder: gob.NewEncoder(output)}
-	if config.Stall != nil {
+	switch {
+	case config.Stall != nil:
 		go stallCommits(config.Endpoints, *config.Stall, events)
-	} else {
+	case config.Polling != nil:
+		go runPollingClients(config.Endpoints, *config.Polling, events)
+	default:
 		go runChildWorkload(config.Endpoints, *config.Workload, events)
 	}
 	_, err := io.Copy(io.Discard, input)
@@ -89,7 +94,9 @@ type child struct {
 	ready    chan struct{}
 	exited   chan struct{} // Closed once the process has exited and all its events are recorded.
 	txnCount atomic.Int64
-	withheld [][]byte // Complete once exited is closed.
+	// These are complete once exited is closed.
+	withheld [][]byte
+	polls    []pollResult
 }
 
 // startChild starts a process that the caller must kill.
@@ -141,6 +148,8 @@ func (r *run) receiveEvents(c *child, output io.Reader) {
 			r.history.RecordReport(*event.Report)
 		case event.Withheld != nil:
 			c.withheld = append(c.withheld, event.Withheld)
+		case event.Poll != nil:
+			c.polls = append(c.polls, *event.Poll)
 		case event.IsReady:
 			close(c.ready)
 		default:

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -12,14 +14,33 @@ import (
 
 const (
 	pollingClientCount = 5000
-	pollPeriod         = time.Second
+	// maxConnectionsPerProcess keeps a process of clients, each connected to every node, well within a descriptor limit of 20,000.
+	maxConnectionsPerProcess = 10_000
+	pollPeriod               = time.Second
 	// pollingWarmup lets the clients connect before the first restart.
 	pollingWarmup = 12 * time.Second
 	// fullPollFraction of the offered polls counts as the full rate.
 	fullPollFraction = 0.9
+	// stopPollingSignal makes a process finish its polls in flight, and then report that it is ready.
+	stopPollingSignal = syscall.SIGUSR1
 )
 
 var pollingInterferences = []interference{{name: "polled-restart", apply: restartUnderPollingClients}}
+
+// pollingConfig selects every ProcessCount-th of ClientCount clients, from ProcessIndex.
+type pollingConfig struct {
+	KeyPrefix                  string
+	ClientCount                int
+	ProcessIndex, ProcessCount int
+	// The clients open at equal intervals during OpenDuration, from the readClock time OpenStart.
+	OpenStart, OpenDuration time.Duration
+}
+
+// pollResult is one poll of a child.
+type pollResult struct {
+	Start, Latency time.Duration
+	Failure        string // Empty after a success.
+}
 
 // restartUnderPollingClients restarts each node in turn while thousands of clients read once per pollPeriod.
 func restartUnderPollingClients(ctx context.Context, r *run) error {
@@ -27,21 +48,24 @@ func restartUnderPollingClients(ctx context.Context, r *run) error {
 	if r.IsQuick {
 		clientCount, warmup = 20, 0
 	}
-	var clients sync.WaitGroup
-	polls := new(workload)
-	for index := range clientCount {
-		clients.Go(func() {
-			time.Sleep(warmup / 2 * time.Duration(index) / time.Duration(clientCount))
-			if err := r.pollUntilStopped(polls, index); err != nil {
-				r.addViolation(fmt.Errorf("polling client %d: %w", index, err))
-			}
-		})
+	config := pollingConfig{
+		KeyPrefix: r.keyPrefix, ClientCount: clientCount, OpenStart: readClock(), OpenDuration: warmup / 2,
+		ProcessCount: (clientCount*r.NodeCount + maxConnectionsPerProcess - 1) / maxConnectionsPerProcess,
 	}
-	_ = sleep(r.ctx, warmup) // Run reports an interruption.
-	polls.startedAt = readClock()
+	var children []*child
+	for config.ProcessIndex = range config.ProcessCount {
+		c, err := r.startChild(childConfig{Polling: &config})
+		if err != nil {
+			return err
+		}
+		defer c.kill()
+		children = append(children, c)
+	}
+	_ = sleep(r.ctx, config.OpenStart+warmup-readClock()) // Run reports an interruption.
+	polls := &workload{startedAt: readClock()}
 	err := errors.Join(restartNodesInTurn(ctx, r), sleep(r.ctx, warmup/2))
 	polls.stopStarting()
-	clients.Wait()
+	err = errors.Join(err, r.collectPolls(children, polls))
 
 	var dip time.Duration
 	for start := polls.startedAt; start+recoveryWindow <= polls.stoppedAt; start += recoveryWindow {
@@ -57,26 +81,64 @@ func restartUnderPollingClients(ctx context.Context, r *run) error {
 	return err
 }
 
-// pollUntilStopped reads absent keys on a new client.
-func (r *run) pollUntilStopped(polls *workload, clientIndex int) error {
-	client, err := openClient(r.ctx, r.Endpoints, runnerClientName)
+// collectPolls stops children and adds their results to polls. It logs the cause of each failed poll.
+func (r *run) collectPolls(children []*child, polls *workload) (err error) {
+	for _, c := range children {
+		err = errors.Join(err, c.process.Signal(stopPollingSignal))
+	}
+	for _, c := range children {
+		err = errors.Join(err, c.waitUntilReady(r.ctx))
+		c.kill()
+		for _, poll := range c.polls {
+			polls.addSample(sample{scheduled: poll.Start, latency: poll.Latency, isFailed: poll.Failure != ""})
+			if poll.Failure != "" {
+				r.logger.Printf("%v after the first restart: a poll failed: %s", poll.Start-polls.startedAt, poll.Failure)
+			}
+		}
+	}
+	return err
+}
+
+// runPollingClients runs in a child, until stopPollingSignal.
+func runPollingClients(endpoints []string, config pollingConfig, events *eventWriter) {
+	stopCtx, stop := signal.NotifyContext(context.Background(), stopPollingSignal)
+	defer stop()
+	var clients sync.WaitGroup
+	for index := config.ProcessIndex; index < config.ClientCount; index += config.ProcessCount {
+		clients.Go(func() {
+			time.Sleep(config.OpenStart + config.OpenDuration*time.Duration(index)/time.Duration(config.ClientCount) - readClock())
+			if err := pollUntilStopped(stopCtx, endpoints, fmt.Sprintf("%spoll/%d/", config.KeyPrefix, index), events); err != nil {
+				events.writeEvent(childEvent{Violation: fmt.Sprintf("polling client %d: %v", index, err)})
+			}
+		})
+	}
+	clients.Wait()
+	events.writeEvent(childEvent{IsReady: true})
+}
+
+// pollUntilStopped reads absent keys on a new client. The end of stopCtx cancels no call.
+func pollUntilStopped(stopCtx context.Context, endpoints []string, keyPrefix string, events *eventWriter) error {
+	client, err := openClient(context.Background(), endpoints, runnerClientName)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	ticks := time.Tick(pollPeriod)
-	for count := 0; !polls.isStopped.Load(); count++ {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), txnTimeout)
-		start := readClock()
+	for count := 0; stopCtx.Err() == nil; count++ {
+		ctx, cancel := context.WithTimeout(context.Background(), txnTimeout)
+		poll := pollResult{Start: readClock()}
 		err := client.View(ctx, func(txn *primakv.Txn) error {
-			_, err := txn.BatchGet(ctx, [][]byte{fmt.Appendf(nil, "%spoll/%d/%d", r.keyPrefix, clientIndex, count)})
+			_, err := txn.BatchGet(ctx, [][]byte{fmt.Appendf(nil, "%s%d", keyPrefix, count)})
 			return err
 		})
 		cancel()
-		if err != nil && !isDocumentedFailure(err) {
-			return err
+		if poll.Latency = readClock() - poll.Start; err != nil {
+			if !isDocumentedFailure(err) {
+				return err
+			}
+			poll.Failure = err.Error()
 		}
-		polls.addSample(sample{scheduled: start, latency: readClock() - start, isFailed: err != nil})
+		events.writeEvent(childEvent{Poll: &poll})
 		<-ticks
 	}
 	return nil
