@@ -58,6 +58,7 @@ type leader struct {
 	preloads          preloadQueue
 	smallRequestCount int
 	isSweepScheduled  bool
+	primaryLatency    time.Duration // Of the latest answer to a query of resolve.
 }
 
 // StartLeading implements multiraft.StateMachine.

@@ -15,16 +15,27 @@ const (
 	sweptTxnsPerInterval = 4096
 	// statusInterval is how often a secondary with an unexpired lock asks for the outcome, so that
 	// a lost Finalize does not keep the lock for a long TTL, or for as long as heartbeats arrive.
-	statusInterval    = 500 * time.Millisecond
+	statusInterval = 500 * time.Millisecond
+	// While primaries answer slowly, that interval is statusLatencyFactor of their latencies, up to maxStatusInterval.
+	// Most commits of an overloaded cluster outlast statusInterval, and their queries would sustain the overload.
+	statusLatencyFactor = 8
+	maxStatusInterval   = 2 * time.Second
+	// outcomeTimeout is long because a timeout discards a slow answer, and the lock stays until one arrives.
+	outcomeTimeout = 5 * time.Second
+	// resolveTimeout bounds the queries to other shards for which a request waits.
 	resolveTimeout    = time.Second
 	resolveRetryDelay = 50 * time.Millisecond
 )
 
 // trackTxn starts this term's view of txn, with a full TTL.
 func (l *leader) trackTxn(txn *preparedTxn, minCommitTS keyspace.Timestamp) {
-	txn.minCommitTS, txn.statusDueAt = minCommitTS, l.config.Loop.Now()+statusInterval
+	txn.minCommitTS, txn.statusDueAt = minCommitTS, l.config.Loop.Now()+l.getStatusInterval()
 	l.restartTTL(txn)
 	l.scheduleSweep()
+}
+
+func (l *leader) getStatusInterval() time.Duration {
+	return min(max(statusInterval, statusLatencyFactor*l.primaryLatency), maxStatusInterval)
 }
 
 func (l *leader) restartTTL(txn *preparedTxn) {
@@ -98,7 +109,11 @@ func (l *leader) resolve(txn *preparedTxn) {
 	switch {
 	case query.Group != l.config.Group:
 		txn.isResolving = true
-		l.config.Caller.Call(query, resolveTimeout, func(response *wire.Response) {
+		sentAt := l.config.Loop.Now()
+		l.config.Caller.Call(query, outcomeTimeout, func(response *wire.Response) {
+			if response.Error == nil {
+				l.primaryLatency = l.config.Loop.Now() - sentAt
+			}
 			if l.isCurrent() && l.locks.getTxn(id.StartTS) == txn {
 				l.completeResolution(txn, response)
 			}
@@ -112,7 +127,7 @@ func (l *leader) resolve(txn *preparedTxn) {
 
 func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	now := l.config.Loop.Now()
-	txn.isResolving, txn.statusDueAt = false, now+statusInterval
+	txn.isResolving, txn.statusDueAt = false, now+l.getStatusInterval()
 	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, txn.statusDueAt))
 
 	finalize := &wire.FinalizeRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, State: wire.TxnState_ABORTED}
