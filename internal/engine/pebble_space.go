@@ -212,13 +212,23 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 }
 
 func (b *pebbleBatch) Commit() {
-	b.space.engine.waitForCompactions()
+	engine := b.space.engine
+	engine.waitForCompactions()
+	// Pebble retains a large batch on the Go heap until it has flushed it. One that needs all reservations keeps them until then.
+	mustFlush := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
+	b.apply()
+	if mustFlush {
+		engine.check(engine.db.Flush())
+	}
+	b.Discard()
+}
+
+func (b *pebbleBatch) apply() {
 	if b.hasMirroredKey {
 		b.space.engine.mirrorMutex.RLock()
 		defer b.space.engine.mirrorMutex.RUnlock()
 	}
 	b.space.engine.check(b.batch.Commit(pebble.NoSync))
-	b.Discard()
 }
 
 func (b *pebbleBatch) Discard() {

@@ -4,6 +4,9 @@
 // A large prewrite waits for its memory, oldest transaction first. Transactions that each hold a part of their
 // memory would deadlock, so the oldest one may overdraw the limit.
 //
+// On its way through the log and to the followers, a prewrite has about five copies. Only a quarter of the limit, and one
+// more prewrite, may therefore be in transit. These end without a further grant, so that wait cannot deadlock.
+//
 // Locks outlast their TTL while the shard of their primary key is down, and can exhaust both limits. Each primary
 // shard therefore has a Share, which its transactions may use beyond the limits. The shares add up to the limits.
 package lockbudget
@@ -24,6 +27,8 @@ const (
 	maxOverdraftSize = 2 * keyspace.MaxTxnSize
 	// maxExcessSize is above the excess that Reserve can cause: maxOverdraftSize and the locks of the largest transaction.
 	maxExcessSize = maxOverdraftSize + 4*keyspace.MaxTxnSize
+	// minTransitLimit keeps the replication of a node with little memory busy.
+	minTransitLimit = 4 << 20
 )
 
 // Budget is shared by the replicas of a node. It is safe for concurrent use.
@@ -35,6 +40,7 @@ type Budget struct {
 	mutex        sync.Mutex
 	largeUsage   int64
 	storedUsage  int64              // The part of largeUsage that is on the disk.
+	transitUsage int64              // The part of largeUsage that Reserve has granted.
 	usageByTxn   txnUsages          // The parts of largeUsage, by start timestamp.
 	overdraftTS  keyspace.Timestamp // The key of usageByTxn that may exceed limit, or 0.
 	waiters      []*Reservation     // Ordered by startTS.
@@ -63,8 +69,8 @@ type Reservation struct {
 	size    int64
 	onGrant func()
 	// These are guarded by budget.mutex.
-	isGranted, isFromShare bool
-	storedSize             int64
+	isGranted, isFromShare, isInTransit bool
+	storedSize                          int64
 }
 
 // New returns a budget of limit bytes for small prewrites, and as many for large ones.
@@ -141,6 +147,13 @@ func (b *Budget) GetReleaseCount() uint64 {
 	return b.releaseCount
 }
 
+// IsWaitingForReplication reports that no reservation is granted until a granted prewrite has been replicated or has failed.
+func (b *Budget) IsWaitingForReplication() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isTransitFull()
+}
+
 // Release returns the memory of r, or ends its wait. It is called once.
 func (r *Reservation) Release() {
 	b := r.budget
@@ -155,6 +168,9 @@ func (r *Reservation) Release() {
 	case r.isGranted:
 		b.addShareUsage(r, -r.size)
 		b.releaseCount++
+		if r.isInTransit {
+			b.transitUsage -= r.size
+		}
 		b.addLargeUsage(-r.size, -r.storedSize)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
 			b.removeTxn(r.startTS)
@@ -181,11 +197,23 @@ func (b *Budget) removeTxn(startTS keyspace.Timestamp) {
 }
 
 func (b *Budget) grantWaiters() {
+	b.grantOverdraftWaiters()
 	for len(b.waiters) > 0 && b.tryGrant(b.waiters[0]) {
 		b.waiters[0].onGrant()
 		b.waiters[0], b.waiters = nil, b.waiters[1:]
 	}
 	b.grantWaitersBeyondStoredUsage()
+}
+
+// grantOverdraftWaiters lets the transaction with the overdraft pass the waiters, which may wait for its end.
+func (b *Budget) grantOverdraftWaiters() {
+	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *Reservation) bool {
+		isGranted := waiter.startTS == b.overdraftTS && b.tryGrant(waiter)
+		if isGranted {
+			waiter.onGrant()
+		}
+		return isGranted
+	})
 }
 
 func (b *Budget) grantWaitersFromShare(share Share) {
@@ -206,7 +234,7 @@ func (b *Budget) grantWaitersFromShare(share Share) {
 
 // needsShare reports whether r fits its Share, and might otherwise have to wait or to overdraw the limit.
 func (b *Budget) needsShare(r *Reservation) bool {
-	isContended := len(b.waiters) > 0 || b.largeUsage+r.size > b.limit
+	isContended := len(b.waiters) > 0 || b.isTransitFull() || b.largeUsage+r.size > b.limit
 	return isContended && b.largeUsageByShare[r.share]+r.size <= b.getShareSize(r.share)
 }
 
@@ -225,6 +253,9 @@ func (b *Budget) grantFromShare(r *Reservation) {
 }
 
 func (b *Budget) tryGrant(r *Reservation) bool {
+	if b.isTransitFull() {
+		return false
+	}
 	usage := b.largeUsage
 	if usage+r.size > b.limit && b.ignoresStoredUsage(r) {
 		usage -= b.storedUsage
@@ -237,8 +268,11 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 		return false
 	}
 	b.grant(r)
+	r.isInTransit, b.transitUsage = true, b.transitUsage+r.size
 	return true
 }
+
+func (b *Budget) isTransitFull() bool { return b.transitUsage > max(b.limit/4, minTransitLimit) }
 
 func (b *Budget) grant(r *Reservation) {
 	r.isGranted = true

@@ -30,7 +30,11 @@ func TestEverOlderTransactionsCannotOverdrawWithoutBound(t *testing.T) {
 	const limit, size = 16 << 20, 1 << 20
 	budget := New(limit)
 	for startTS := keyspace.Timestamp(1000); startTS > 0; startTS-- {
-		budget.Reserve(onlyShare, startTS, size, nil)
+		reservation, isGranted := budget.Reserve(onlyShare, startTS, size, nil)
+		if isGranted { // The locks replace the reservation.
+			budget.Charge(onlyShare, startTS, size)
+			reservation.Release()
+		}
 	}
 	require.EqualValues(t, limit+maxOverdraftSize, budget.largeUsage)
 }

@@ -47,6 +47,7 @@ func (r *replica) releaseApplied() {
 	}
 	r.store.evict(r.applied.AppliedIndex, retainedSize)
 	r.checkpointIfMemoryIsShort()
+	r.releaseFinishedApplyReservation()
 	r.releaseAcknowledgement()
 	r.recordEntryDelay()
 }
@@ -63,11 +64,11 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 			return false
 		case entry.GetType() != raftpb.EntryNormal:
 			r.applyConfigurationChange(entry)
-		case len(entry.Data) == 0:
-		case r.machine.IsFull():
+		case r.store.locate(entry.GetIndex()).dataSize == 0, !r.machine.isOpen():
+		case r.machine.IsFull(), !r.reserveApplication(entry.GetIndex(), r.measureApplication(entry)):
 			return false
 		default:
-			r.machine.Apply(entry.Data, isOwnTerm)
+			r.machine.Apply(r.store.loadData(entry), isOwnTerm)
 		}
 		r.applied.AppliedIndex, r.applied.AppliedTerm = entry.GetIndex(), entry.GetTerm()
 		if isOwnTerm && !r.leadership.isServing {

@@ -24,7 +24,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 	batch := &r.applyBatch
 	batch.isDue = batch.isDue || r.isBacklog(message)
 	for _, entry := range message.Entries {
-		batch.size += measureEntry(entry)
+		batch.size += r.store.measureEntryAt(entry.GetIndex())
 		batch.isDue = batch.isDue || batch.size >= r.worker.config.Timing.ApplyBurstBytes || entry.GetType() != raftpb.EntryNormal
 	}
 	if !r.isApplyDue() && !batch.isTimerSet {
@@ -52,7 +52,9 @@ func (r *replica) isSmallBacklog(message *raftpb.Message) bool {
 	}
 	size := 0
 	for _, entry := range message.Entries {
-		size += measureEntry(entry)
+		if entry.GetIndex() > r.applied.AppliedIndex {
+			size += r.store.measureEntryAt(entry.GetIndex())
+		}
 	}
 	return size < r.worker.config.Timing.ApplyBurstBytes/2
 }

@@ -48,7 +48,7 @@ func (r *replica) startBackgroundApply() bool {
 }
 
 // listPendingCommands returns the unapplied entries before the next configuration change, which only
-// the loop can apply, and whether they are all of the pending ones.
+// the loop can apply, and whether they are all of the pending ones. A large entry is returned alone, once it is reserved.
 func (r *replica) listPendingCommands() (entries []*raftpb.Entry, isComplete bool) {
 	for _, message := range r.pendingApplies {
 		for _, entry := range message.Entries {
@@ -57,7 +57,15 @@ func (r *replica) listPendingCommands() (entries []*raftpb.Entry, isComplete boo
 			case entry.GetType() != raftpb.EntryNormal:
 				return entries, false
 			default:
-				entries = append(entries, entry)
+				size := r.measureApplication(entry)
+				if size < minLargeEntrySize {
+					entries = append(entries, entry)
+					continue
+				}
+				if len(entries) == 0 && r.reserveApplication(entry.GetIndex(), size) {
+					entries = []*raftpb.Entry{{Index: entry.Index, Term: entry.Term, Data: r.store.loadData(entry)}}
+				}
+				return entries, false
 			}
 		}
 	}

@@ -124,6 +124,7 @@ func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
 		r.drawCheckpointAge()
 		r.machine.run(end)
 	}
+	r.releaseFinishedApplyReservation()
 	w.continueCheckpoints(r)
 }
 

@@ -136,7 +136,7 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 	if !r.raft.HasReady() {
 		return
 	}
-	ready := r.raft.Ready()
+	ready := r.takeReady()
 	var vote *wire.RaftMessage
 	for _, message := range ready.Messages {
 		index := slices.IndexFunc(message.Responses, func(response *raftpb.Message) bool {

@@ -44,6 +44,7 @@ type Host struct {
 	releaser      *logReleaser
 	health        *health.Monitor
 	queueBudget   *loadcontrol.QueueBudget
+	applyBudget   applyBudget
 	replicaCount  atomic.Int64
 	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
@@ -69,6 +70,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
 	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
 	h.queueBudget = loadcontrol.NewQueueBudget(max(config.MemoryLimit/4, minQueueBudget), len(config.Loops))
+	h.applyBudget.limit = config.MemoryLimit / 8
 	h.lastSpace.Store(uint32(lastSpace))
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)

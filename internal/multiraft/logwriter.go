@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -12,6 +14,12 @@ import (
 
 // maxRetainedBufferSize is the largest encoding buffer that a logWriter keeps between records.
 const maxRetainedBufferSize = 1 << 20
+
+// The numbers of wire.LogRecord.entries and wire.RaftEntry.data.
+const (
+	recordEntriesField protowire.Number = 7
+	entryDataField     protowire.Number = 2
+)
 
 // logWriter appends the records of one loop and makes them durable with one Sync per batch.
 type logWriter struct {
@@ -36,18 +44,35 @@ func (b *syncBatch) isPending() bool { return b != nil && !b.isDurable }
 
 // append writes record, which is durable once the returned batch completes.
 func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
-	size := record.SizeVT()
-	l.buffer = slices.Grow(l.buffer[:0], size)[:size]
-	mustSucceed(record.MarshalToSizedBufferVT(l.buffer))
-	position := l.log.Append(l.buffer)
-	if size > maxRetainedBufferSize {
-		l.buffer = nil
+	var position wal.Position
+	if size := record.SizeVT(); size > maxRetainedBufferSize {
+		position = l.log.Append(encodeRecordInParts(record)...)
+	} else {
+		l.buffer = slices.Grow(l.buffer[:0], size)[:size]
+		mustSucceed(record.MarshalToSizedBufferVT(l.buffer))
+		position = l.log.Append(l.buffer)
 	}
 	if l.open == nil {
 		l.open = &syncBatch{}
 	}
 	l.open.end = position + 1
 	return position, l.open
+}
+
+// encodeRecordInParts returns parts whose concatenation encodes record, and which alias the data of its entries.
+// This is valid because a protobuf message is the concatenation of its fields, in any order.
+func encodeRecordInParts(record *wire.LogRecord) [][]byte {
+	entries := record.Entries
+	record.Entries = nil
+	parts := [][]byte{mustSucceed(record.MarshalVT())}
+	record.Entries = entries
+	for _, entry := range entries {
+		fields := mustSucceed((&wire.RaftEntry{Term: entry.Term, Type: entry.Type}).MarshalVT())
+		fields = protowire.AppendVarint(protowire.AppendTag(fields, entryDataField, protowire.BytesType), uint64(len(entry.Data)))
+		header := protowire.AppendVarint(protowire.AppendTag(nil, recordEntriesField, protowire.BytesType), uint64(len(fields)+len(entry.Data)))
+		parts = append(parts, append(header, fields...), entry.Data)
+	}
+	return parts
 }
 
 func (l *logWriter) startSync() {

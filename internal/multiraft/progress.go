@@ -15,6 +15,8 @@ type progress struct {
 	// appliedTick is the last tick at which appliedIndex rose, or no entry waited.
 	appliedTick  int
 	appliedIndex uint64
+	// releaseCount is that of the applyBudget at the last tick. Its rise is progress for an entry that waits for that budget.
+	releaseCount uint64
 	// workStartTicks holds the start of each unfinished call of MachineLoop.Go, the oldest first.
 	workStartTicks []int
 }
@@ -36,7 +38,9 @@ func (r *replica) tickProgress() string {
 	}
 	p := &r.machine.progress
 	p.tick++
-	if len(r.pendingApplies) == 0 || r.applied.AppliedIndex != p.appliedIndex {
+	previousReleaseCount := p.releaseCount
+	p.releaseCount = r.worker.host.applyBudget.releaseCount.Load()
+	if len(r.pendingApplies) == 0 || r.applied.AppliedIndex != p.appliedIndex || r.isWaitingForApplyBudget() && p.releaseCount != previousReleaseCount {
 		p.appliedTick, p.appliedIndex = p.tick, r.applied.AppliedIndex
 	}
 	symptom, tickCount := "has applied no committed entry", p.tick-p.appliedTick

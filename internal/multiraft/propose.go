@@ -53,7 +53,7 @@ func (r *replica) appendEntry(data []byte) {
 		panic(fmt.Sprintf("leader of group %d in term %d cannot propose: %v", r.group, r.store.term, err))
 	}
 	// reconcile takes the index of a change from the store, and may run before the next round of process.
-	r.handleReady(r.raft.Ready())
+	r.handleReady(r.takeReady())
 }
 
 // propose reports whether it asked the state machine for an entry. Raft must have no Ready.

@@ -62,6 +62,6 @@ func (r *replica) prepareRaftRestart() bool {
 // updateStore brings the store up to date with the stepped messages.
 func (r *replica) updateStore() {
 	for r.raft.HasReady() {
-		r.handleReady(r.raft.Ready())
+		r.handleReady(r.takeReady())
 	}
 }

@@ -17,7 +17,7 @@ func (r *replica) process() {
 	for range maxRoundsPerBatch {
 		switch {
 		case r.raft.HasReady():
-			r.handleReady(r.raft.Ready())
+			r.handleReady(r.takeReady())
 		case r.isApplyDue() && r.applyCommitted():
 		case r.leadership != nil && (r.proposeControlEntry() || r.startReadRound() || r.propose()):
 		default:

@@ -31,6 +31,8 @@ type replica struct {
 	pendingApplies []*raftpb.Message
 	applyBatch     applyBatch
 	background     backgroundApply
+	// applyReservation is nil unless a large entry waits for it, or for a checkpoint after its application.
+	applyReservation *applyReservation
 	// heldAcknowledgement is nil unless the replica is falling behind.
 	heldAcknowledgement *raftpb.Message
 	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.
@@ -100,6 +102,7 @@ func (r *replica) openStateMachine() {
 
 func (r *replica) close() {
 	r.isClosed = true
+	r.releaseApplyReservation()
 	r.endLeadership()
 	r.abortIncomingSnapshot()
 	if r.catchUpPeer != nil {
@@ -116,6 +119,7 @@ func (r *replica) tick() {
 	}
 	r.tickIncomingSnapshot()
 	r.tickCatchUp()
+	r.releaseFinishedApplyReservation()
 	r.resumeApplying()
 	r.recordTickCommit()
 	r.releasePings()

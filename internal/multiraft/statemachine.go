@@ -59,6 +59,12 @@ type BackgroundApplier interface {
 	ApplyInBackground(data []byte, now time.Duration) bool
 }
 
+// ValueLoader is a StateMachine for which a small entry may load large values from the engine.
+type ValueLoader interface {
+	// MeasureLoadedValues returns the bytes that Apply would load for data. It reads nothing from the engine.
+	MeasureLoadedValues(data []byte) int
+}
+
 // Replica is what a StateMachine may ask of its Raft replica, on the replica's loop.
 type Replica interface {
 	// RequestProposal reports that TakeProposal has an entry.

@@ -48,16 +48,22 @@ type store struct {
 	writer                *logWriter // Set once the store has a replica.
 
 	isStartingCampaign bool // Entries returns only types. See replica.startRaftCampaign.
+	omitsLargeData     bool // Entries returns large entries without their data. See replica.takeReady.
 }
 
 type entryLocation struct {
 	term      uint64
 	position  wal.Position
 	entryType raftpb.EntryType
+	dataSize  uint32
+}
+
+func (l *entryLocation) isLarge() bool {
+	return l.entryType == raftpb.EntryNormal && l.dataSize >= minLargeEntrySize
 }
 
 func newEntryLocation(entry *raftpb.Entry, position wal.Position) entryLocation {
-	return entryLocation{term: entry.GetTerm(), position: position, entryType: entry.GetType()}
+	return entryLocation{term: entry.GetTerm(), position: position, entryType: entry.GetType(), dataSize: uint32(len(entry.Data))}
 }
 
 func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
@@ -175,6 +181,11 @@ func (s *store) isUnsynced(index uint64) bool {
 
 func measureEntry(entry *raftpb.Entry) int { return len(entry.Data) + entryOverhead }
 
+// measureEntryAt is measureEntry for the complete entry at index.
+func (s *store) measureEntryAt(index uint64) int {
+	return int(s.locate(index).dataSize) + entryOverhead
+}
+
 // findOldestRecord returns the lowest position that holds an entry above index or a hard state that
 // the checkpoint lacks, or end if there is none.
 func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
@@ -205,6 +216,8 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	firstCached, readCount := s.firstCachedIndex(), 0
 	for index := low; index < high && size < maxSize; index++ {
 		switch {
+		case s.omitsLargeData && s.locate(index).isLarge():
+			source = []*raftpb.Entry{{Index: new(index), Term: new(s.termAt(index))}}
 		case index >= firstCached:
 			source = s.cache[index-firstCached:]
 		case len(source) > 1 && s.locate(index).position == s.locate(index-1).position:
@@ -215,7 +228,7 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 			source = s.readEntries(index)
 			readCount++
 		}
-		size += uint64(measureEntry(source[0]))
+		size += uint64(s.measureEntryAt(index))
 		if size <= maxSize || len(entries) == 0 {
 			entries = append(entries, source[0])
 		}

@@ -75,7 +75,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	manifest := s.encodeManifest()
 
 	write = func(batch engine.Batch) {
-		batch.Reserve(estimatedSize)
+		batch.Reserve(estimatedSize + items.estimateBaseBytes())
 		items.write(batch)
 		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
 		lockValues.write(batch)

@@ -14,6 +14,9 @@ const (
 	minPurgedBytes = 4 << 20
 )
 
+// maxBaseSampleCount bounds the lookups that size the batch of a checkpoint.
+const maxBaseSampleCount = 3
+
 // itemWriter writes the dirty items of a checkpoint, outside the loop.
 //
 // An item that is likely to change again or to be deleted is deferred: it is packed into a block, which
@@ -42,6 +45,30 @@ type itemWriter struct {
 	blockCount              uint64
 	stored                  recordReader
 	keyBuffer, recordBuffer []byte
+}
+
+// estimateBaseBytes returns the bytes of the bases that write copies, from the first items that may need one.
+func (w *itemWriter) estimateBaseBytes() int {
+	stored := recordReader{space: w.space}
+	defer stored.close()
+	itemCount, sampleCount, sampledBytes := 0, 0, 0
+	for _, frozen := range w.segments {
+		for current := range frozen.iterateItems() {
+			if current.status != statusDirty || !w.needsBase(current) {
+				continue
+			}
+			if itemCount++; sampleCount < maxBaseSampleCount {
+				w.keyBuffer = appendDataKey(w.keyBuffer[:0], current.key())
+				base, _ := stored.readRecord(w.keyBuffer, current.state()) // An unreadable base is not copied.
+				sampleCount, sampledBytes = sampleCount+1, sampledBytes+len(base)
+			}
+		}
+	}
+	return min(sampledBytes*itemCount/max(sampleCount, 1), w.extraBytes)
+}
+
+func (w *itemWriter) needsBase(current *item) bool {
+	return current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo
 }
 
 func (w *itemWriter) write(batch engine.Batch) {
@@ -129,7 +156,7 @@ func (w *itemWriter) tryWriteBack(batch engine.Batch, current *item) bool {
 		}
 		return true
 	}
-	if needsBase := current.commitTS > w.safePoint && current.blindWrite >= w.firstUndo; needsBase && !w.tryCopyBase(batch, current) {
+	if w.needsBase(current) && !w.tryCopyBase(batch, current) {
 		return false
 	}
 	current.mayBeStored = true

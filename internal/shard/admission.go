@@ -191,14 +191,15 @@ func (l *leader) grantAdmission(a *admission) {
 	})
 }
 
-// scheduleProgressCheck refuses the prewrite of a if the node releases no large lock for rpc.MaxQueueTime.
+// scheduleProgressCheck refuses the prewrite of a if the node releases no large lock for rpc.MaxQueueTime,
+// unless it waits only for a slow replication.
 func (l *leader) scheduleProgressCheck(a *admission, remainingCount int) {
 	budget := l.config.Budgets.locks
 	releaseCount := budget.GetReleaseCount()
 	l.config.Loop.After(rpc.MaxQueueTime, func() {
 		switch {
 		case a.state != admissionWaiting:
-		case budget.GetReleaseCount() == releaseCount:
+		case budget.GetReleaseCount() == releaseCount && !budget.IsWaitingForReplication():
 			l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
 			a.release()
 		case remainingCount == 1:
@@ -233,6 +234,9 @@ func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
 func (s *Shard) chargeLocks(txn *preparedTxn) {
 	share := s.getShare(&txn.prewrite.PrewriteRequest)
 	s.txnCountByShare[share]++
+	if txn.values != nil {
+		s.lockValuesCount++
+	}
 	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.values != nil && txn.values.element == nil {
 		txn.size += txn.values.size
 	}
@@ -247,6 +251,9 @@ func (s *Shard) chargeLocks(txn *preparedTxn) {
 func (s *Shard) refundLocks(txn *preparedTxn) {
 	share := s.getShare(&txn.prewrite.PrewriteRequest)
 	s.txnCountByShare[share]--
+	if txn.values != nil {
+		s.lockValuesCount--
+	}
 	s.removeResidentValues(txn)
 	if txn.reservation != nil {
 		txn.reservation.Release()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -25,7 +26,7 @@ func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 	s.appliedAt = now
 	if isLocal {
 		proposals := &s.leader.proposals
-		proposals.progress.recordEntry(len(proposals.entries[0].data), now)
+		proposals.progress.recordEntry(len(data), now)
 		proposals.endMerging(proposals.entries[0])
 		s.applyProposal(proposals.entries[0])
 		proposals.removeOldest()
@@ -49,18 +50,28 @@ func (s *Shard) applyProposal(entry *proposal) {
 }
 
 func (s *Shard) applyEncoded(entry []byte) {
-	for len(entry) > 0 {
-		commands, rest, err := s.commandBuffer.DecodeBatch(entry, prefetchCommandCount)
-		if err != nil {
-			panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
-		}
+	for commands := range s.iterateCommands(entry) {
 		s.prefetchCommands(commands)
 		for _, command := range commands {
 			s.applyCommand(command, nil)
 		}
-		entry = rest
 	}
-	s.commandBuffer.Reset()
+}
+
+// iterateCommands yields the commands of a committed entry in batches, each of which is valid until the next.
+func (s *Shard) iterateCommands(entry []byte) iter.Seq[[]*wire.ShardCommand] {
+	return func(yield func([]*wire.ShardCommand) bool) {
+		for len(entry) > 0 {
+			commands, rest, err := s.commandBuffer.DecodeBatch(entry, prefetchCommandCount)
+			if err != nil {
+				panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
+			}
+			if entry = rest; !yield(commands) {
+				break
+			}
+		}
+		s.commandBuffer.Reset()
+	}
 }
 
 // applyCommand executes command. origin is the request behind it on the leader that proposed it,

@@ -74,7 +74,7 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 // releaseEarly exposes the outcome in a Finalize before it is replicated: it is already a fact.
 // Unless somebody waits for the command, it shares the next entry instead of causing one.
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
-	l.proposals.push(command, r)
+	l.proposals.push(command, r, l.getCommittedValues(command).getSize())
 	l.requestProposalFor(r)
 	l.locks.release(txn, command.Finalize)
 	l.lease.maxReleasedTS = max(l.lease.maxReleasedTS, command.Finalize.CommitTs)

@@ -86,6 +86,40 @@ func (s *Shard) getMutationValue(txn *preparedTxn, mutation *wire.Mutation) []by
 	return s.store.GetLockValue(txn.prewrite.StartTs, txn.values.indexes[position])
 }
 
+// getCommittedValues returns the lockValues that command may turn into versions, or nil.
+func (s *Shard) getCommittedValues(command *wire.ShardCommand) *lockValues {
+	if s.lockValuesCount == 0 || command.Commit == nil && command.Finalize.GetState() != wire.TxnState_COMMITTED {
+		return nil
+	}
+	if txn := s.locks.getTxn(getDecisionID(command).StartTS); txn != nil {
+		return txn.values
+	}
+	return nil
+}
+
+// getSize returns 0 for nil.
+func (v *lockValues) getSize() int {
+	if v == nil {
+		return 0
+	}
+	return v.size
+}
+
+// MeasureLoadedValues implements multiraft.ValueLoader.
+func (s *Shard) MeasureLoadedValues(data []byte) (size int) {
+	if s.lockValuesCount == s.residentValues.txns.Len() {
+		return 0
+	}
+	for commands := range s.iterateCommands(data) {
+		for _, command := range commands {
+			if values := s.getCommittedValues(command); values != nil && values.element == nil {
+				size += values.size
+			}
+		}
+	}
+	return size
+}
+
 // hasExcessLockValues reports that this replica should apply no entry until a checkpoint has stored its values.
 func (s *Shard) hasExcessLockValues() bool {
 	budgets := s.config.Budgets

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxEntrySize bounds a Raft entry, unless it holds a single larger command.
+	// maxEntrySize bounds a Raft entry with its valueSize, unless it holds a single larger command.
 	maxEntrySize = 1 << 20
 	// An idle leader keeps the buffers of an entry in flight and of a queued one, up to maxFreeSize.
 	maxFreeCount = 2
@@ -23,8 +23,11 @@ const (
 // proposal is one Raft entry of this leader.
 type proposal struct {
 	data     []byte // An encoded wire.ShardEntry, which is the concatenation of its commands.
+	dataSize int    // The length of data at takeEntry, which drops a large buffer.
 	commands []*wire.ShardCommand
 	origins  []request // Parallel to commands.
+	// valueSize is the size, in bytes, of the lock values that the commands may commit. A replica may have to load all of them.
+	valueSize int
 }
 
 // proposalQueue holds the leader's commands from their proposal until they are applied, in log order.
@@ -44,13 +47,14 @@ type commandPosition struct {
 	index int
 }
 
-// push encodes command at once, while its request is in the processor's cache.
-func (q *proposalQueue) push(command *wire.ShardCommand, origin request) {
+// push encodes command at once, while its request is in the processor's cache. valueSize is its part of proposal.valueSize.
+func (q *proposalQueue) push(command *wire.ShardCommand, origin request, valueSize int) {
 	size := command.SizeVT()
-	if last := len(q.entries) - 1; last < q.inFlightCount || len(q.entries[last].data)+size > maxEntrySize {
+	if last := len(q.entries) - 1; last < q.inFlightCount || len(q.entries[last].data)+q.entries[last].valueSize+size+valueSize > maxEntrySize {
 		q.entries = append(q.entries, takeFree(&q.freeList))
 	}
 	entry := q.entries[len(q.entries)-1]
+	entry.valueSize += valueSize
 	previousSize := len(entry.data)
 	data := protowire.AppendVarint(protowire.AppendTag(entry.data, commandsField, protowire.BytesType), uint64(size))
 	entry.data = slices.Grow(data, size)[:len(data)+size]
@@ -96,17 +100,21 @@ func (q *proposalQueue) takeEntry() []byte {
 	entry := q.entries[q.inFlightCount]
 	q.inFlightCount++
 	q.queuedCount, q.queuedBytes = q.queuedCount-len(entry.commands), q.queuedBytes-len(entry.data)
-	return entry.data
+	data := entry.data
+	if entry.dataSize = len(data); cap(data) > maxFreeSize {
+		entry.data = nil // Raft has its own copy.
+	}
+	return data
 }
 
 // removeOldest discards the first entry once it is applied.
 func (q *proposalQueue) removeOldest() {
 	applied := q.entries[0]
 	q.entries, q.inFlightCount = slices.Delete(q.entries, 0, 1), q.inFlightCount-1
-	if cap(applied.data) <= maxFreeSize && len(q.freeList) < maxFreeCount {
+	if applied.data != nil && len(q.freeList) < maxFreeCount {
 		clear(applied.commands)
 		clear(applied.origins)
-		*applied = proposal{applied.data[:0], applied.commands[:0], applied.origins[:0]}
+		*applied = proposal{data: applied.data[:0], commands: applied.commands[:0], origins: applied.origins[:0]}
 		q.freeList = append(q.freeList, applied)
 	}
 }
@@ -125,6 +133,6 @@ func (s *Shard) TakeProposal() []byte {
 
 // propose queues command for the next entry and asks for that entry.
 func (l *leader) propose(command *wire.ShardCommand, origin request) {
-	l.proposals.push(command, origin)
+	l.proposals.push(command, origin, l.getCommittedValues(command).getSize())
 	l.config.Replica.RequestProposal()
 }

@@ -43,7 +43,7 @@ func (p *replicationProgress) getQueueLimit() int {
 }
 
 func getTransitTime(entry *proposal) time.Duration {
-	return min(time.Duration(len(entry.data))*transitTimePerByte, maxTransitTime)
+	return min(time.Duration(entry.dataSize)*transitTimePerByte, maxTransitTime)
 }
 
 // watchReplication follows each takeEntry that returns an entry.
@@ -70,7 +70,7 @@ func (l *leader) reportReplication() {
 	if now-q.progress.oldestSince >= getTransitTime(q.entries[0]) {
 		return
 	}
-	failure := rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is replicating an entry of %d bytes", l.config.Group, len(q.entries[0].data))
+	failure := rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is replicating an entry of %d bytes", l.config.Group, q.entries[0].dataSize)
 	for _, entry := range q.entries {
 		for _, origin := range entry.origins {
 			if now >= origin.deadline {

@@ -60,6 +60,7 @@ type Shard struct {
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
 	residentValues      residentValues
+	lockValuesCount     int // The prepared transactions that have lockValues.
 	admissions          admissionTable
 	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
 	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
@@ -71,7 +72,10 @@ type Shard struct {
 	writeLatency  latencyHistogram
 }
 
-var _ multiraft.BackgroundApplier = (*Shard)(nil)
+var (
+	_ multiraft.BackgroundApplier = (*Shard)(nil)
+	_ multiraft.ValueLoader       = (*Shard)(nil)
+)
 
 // Open loads the last checkpoint in config.Space.
 func Open(config Config) *Shard {

@@ -21,13 +21,17 @@ import (
 )
 
 // Each kind of load has its own budget, and their sum exceeds the limit.
-func TestMixedLoadsStayWithinTheMemoryLimit(t *testing.T) { runMixedLoads(t, 32, 3000) }
+func TestMixedLoadsStayWithinTheMemoryLimit(t *testing.T) {
+	knownbug.ExpectRace(t, runMixedLoads(t, 32, 3000))
+}
 
-// Each transaction is one entry, by which each replica may exceed its share of the budgets.
-func TestLargestSingleShardTransactionsStayWithinTheMemoryLimit(t *testing.T) { runMixedLoads(t, 0, 0) }
+// Each transaction is one entry, which exceeds the share of each replica in the budgets.
+func TestLargestSingleShardTransactionsStayWithinTheMemoryLimit(t *testing.T) {
+	require.NoError(t, runMixedLoads(t, 0, 0))
+}
 
-// runMixedLoads overwrites 9 MiB per transaction, beside gateway commits of 1 MiB and watches.
-func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) {
+// runMixedLoads overwrites 9 MiB per transaction, beside gateway commits of 1 MiB and watches. It returns the result of checkPeakMemory.
+func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) error {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 16)
 	client := openClient(t, cluster.Endpoints())
@@ -37,8 +41,8 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) {
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
 	var workers sync.WaitGroup
-	var successCount atomic.Int64
-	startLoad := func(workerCount int, run func(worker int) error) {
+	startLoad := func(workerCount int, run func(worker int) error) (successCount *atomic.Int64) {
+		successCount = new(atomic.Int64)
 		for worker := range workerCount {
 			workers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -48,8 +52,9 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) {
 				}
 			})
 		}
+		return successCount
 	}
-	startLoad(32, func(worker int) error {
+	txnCount := startLoad(32, func(worker int) error {
 		return client.Update(ctx, func(txn *primakv.Txn) (err error) {
 			for index := 0; index < 9 && err == nil; index++ {
 				err = txn.Put(fmt.Appendf(nil, "{%d}/%d", worker, index), value)
@@ -57,7 +62,7 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) {
 			return err
 		})
 	})
-	startLoad(gatewayWriterCount, func(worker int) error {
+	gatewayCommitCount := startLoad(gatewayWriterCount, func(worker int) error {
 		begun, err := gatewayClient.Begin(ctx, new(gateway.BeginRequest))
 		if err == nil {
 			put := &gateway.Mutation{Key: fmt.Sprint("gateway/", worker), Operation: &gateway.Mutation_PutBytes{PutBytes: value}}
@@ -70,6 +75,8 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) {
 		return err
 	})
 	workers.Wait()
-	require.Positive(t, successCount.Load())
-	knownbug.ExpectRace(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	t.Logf("committed %d transactions of 9 MiB and %d of 1 MiB", txnCount.Load(), gatewayCommitCount.Load())
+	require.Positive(t, txnCount.Load())
+	require.Equal(t, gatewayWriterCount > 0, gatewayCommitCount.Load() > 0)
+	return checkPeakMemory(t, cluster, server.MinMemoryLimit)
 }

@@ -1,0 +1,80 @@
+package multiraft
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// applyBudget bounds the large entries that the replicas of a node apply at once. It grants reservations in order of
+// arrival, alternately to leaders and followers, and one above its limit alone. It is safe for concurrent use.
+type applyBudget struct {
+	limit        int64
+	releaseCount atomic.Uint64 // Of granted reservations.
+
+	mutex                          sync.Mutex
+	usage                          int64
+	leaderWaiters, followerWaiters []*applyReservation
+	wasLastGrantToLeader           bool
+}
+
+// applyReservation is the memory for the application of the entry at index.
+type applyReservation struct {
+	index   uint64
+	size    int64
+	onGrant func() // It may run on any goroutine, and must not block.
+	// isGranted is written under applyBudget.mutex.
+	isGranted atomic.Bool
+}
+
+// reserve grants reservation, or calls its onGrant once it has.
+func (b *applyBudget) reserve(reservation *applyReservation, isLeader bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case len(b.leaderWaiters)+len(b.followerWaiters) == 0 && b.tryGrant(reservation):
+	case isLeader:
+		b.leaderWaiters = append(b.leaderWaiters, reservation)
+	default:
+		b.followerWaiters = append(b.followerWaiters, reservation)
+	}
+}
+
+// release returns the memory of reservation, or ends its wait. It is called once.
+func (b *applyBudget) release(reservation *applyReservation) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if reservation.isGranted.Load() {
+		b.usage -= reservation.size
+		b.releaseCount.Add(1)
+	} else {
+		isReleased := func(waiter *applyReservation) bool { return waiter == reservation }
+		b.leaderWaiters, b.followerWaiters = slices.DeleteFunc(b.leaderWaiters, isReleased), slices.DeleteFunc(b.followerWaiters, isReleased)
+	}
+	b.grantWaiters()
+}
+
+// The remaining methods require b.mutex.
+
+func (b *applyBudget) grantWaiters() {
+	for {
+		waiters := &b.leaderWaiters
+		if len(*waiters) == 0 || b.wasLastGrantToLeader && len(b.followerWaiters) > 0 {
+			waiters = &b.followerWaiters
+		}
+		if len(*waiters) == 0 || !b.tryGrant((*waiters)[0]) {
+			return
+		}
+		(*waiters)[0].onGrant()
+		*waiters, b.wasLastGrantToLeader = slices.Delete(*waiters, 0, 1), waiters == &b.leaderWaiters
+	}
+}
+
+func (b *applyBudget) tryGrant(reservation *applyReservation) bool {
+	if b.usage > 0 && b.usage+reservation.size > b.limit {
+		return false
+	}
+	b.usage += reservation.size
+	reservation.isGranted.Store(true)
+	return true
+}

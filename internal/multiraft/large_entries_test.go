@@ -1,0 +1,105 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+const largeEntryGroupCount = 4
+
+// startWithLargeEntries has proposed one large entry in each group, whose application fills its state machine.
+// node 3 has memory for one of them.
+func startWithLargeEntries(t *testing.T) *testCluster {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes, threeNodes, threeNodes)
+	c.memoryLimit = 1
+	for group := range keyspace.GroupID(largeEntryGroupCount) {
+		c.write(group, 1)
+	}
+	c.waitUntilConverged()
+	c.Advance(time.Second)
+	c.getNode(3).process.host.applyBudget.limit = minLargeEntrySize
+	for group := range keyspace.GroupID(largeEntryGroupCount) {
+		c.call(c.findLeader(group), c.makeWrite(group, minLargeEntrySize))
+	}
+	return c
+}
+
+func TestReplicasOfANodeApplyOneLargeEntryAtATime(t *testing.T) {
+	c := startWithLargeEntries(t)
+	var waitCount int
+	require.True(t, c.AdvanceUntil(time.Minute, func() bool {
+		appliedCount, unsavedCount := 0, 0
+		for group := range keyspace.GroupID(largeEntryGroupCount) {
+			r := c.getReplica(3, group)
+			machine := r.machine.wrapped.(*listMachine)
+			appliedCount, unsavedCount = appliedCount+len(machine.values)-1, unsavedCount+machine.countUnsaved()
+			if r.isWaitingForApplyBudget() {
+				waitCount++
+				require.Empty(t, r.pendingApplies[0].Entries[0].Data)
+				require.Empty(t, r.store.cache)
+			}
+		}
+		require.LessOrEqual(t, unsavedCount, 1, "applied large entries without a checkpoint")
+		return appliedCount == largeEntryGroupCount && unsavedCount == 0
+	}))
+	require.Positive(t, waitCount)
+	c.Advance(time.Second)
+	require.Zero(t, c.getNode(3).process.host.applyBudget.usage)
+}
+
+func TestReplicaThatCannotApplyLeavesTheApplyBudgetToOthers(t *testing.T) {
+	for name, stop := range map[string]func(*replica){
+		"destroyed": func(r *replica) { r.worker.destroyReplica(r) },
+		"damaged":   func(r *replica) { r.machine.isInterrupted.Store(true) },
+		"full":      func(r *replica) { r.machine.wrapped.(*listMachine).isBlocked = true },
+	} {
+		for stoppedGroup := range keyspace.GroupID(largeEntryGroupCount) {
+			c := startWithLargeEntries(t)
+			stopped := c.getReplica(3, stoppedGroup)
+			require.True(t, c.AdvanceUntil(time.Minute, func() bool { return stopped.applyReservation != nil }))
+			stop(stopped)
+			c.Advance(2 * time.Second)
+			for group := range keyspace.GroupID(largeEntryGroupCount) {
+				require.True(t, group == stoppedGroup || c.isConverged(group), "group %d, while group %d is %s", group, stoppedGroup, name)
+			}
+			require.Zero(t, c.getNode(3).process.host.applyBudget.usage, "group %d is %s", stoppedGroup, name)
+		}
+	}
+}
+
+func TestApplyBudgetAlternatesBetweenLeadersAndFollowers(t *testing.T) {
+	budget := applyBudget{limit: 1}
+	holder := &applyReservation{size: 2}
+	budget.reserve(holder, false)
+	var granted []*applyReservation
+	for index, isLeader := range []bool{false, false, true, true} {
+		waiter := &applyReservation{index: uint64(index), size: 2}
+		waiter.onGrant = func() { granted = append(granted, waiter) }
+		budget.reserve(waiter, isLeader)
+	}
+	for grantCount, expectedIndex := range []uint64{2, 0, 3, 1} {
+		budget.release(holder)
+		require.Len(t, granted, grantCount+1)
+		holder = granted[grantCount]
+		require.Equal(t, expectedIndex, holder.index)
+	}
+}
+
+func TestPartsOfALargeRecordDecodeToThatRecord(t *testing.T) {
+	record := &wire.LogRecord{FormatVersion: formatVersion, Space: 2, Term: 3, FirstIndex: 4, FenceIndex: 5, Entries: []*wire.RaftEntry{
+		{Term: 2, Data: make([]byte, 300)}, {Term: 3}, {Term: 3, Type: int32(raftpb.EntryConfChangeV2), Data: []byte{1}},
+	}}
+	var encoded []byte
+	for _, part := range encodeRecordInParts(record) {
+		encoded = append(encoded, part...)
+	}
+	decoded := new(wire.LogRecord)
+	require.NoError(t, decoded.UnmarshalVT(encoded))
+	require.Equal(t, mustSucceed(record.MarshalVT()), mustSucceed(decoded.MarshalVT()))
+}

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+func TestEntryCommitsTheValuesOfOneLargeTransaction(t *testing.T) {
+	const txnCount = 8
+	h := newHarness(t)
+	var finalizes []*wire.FinalizeRequest
+	for index := range keyspace.Timestamp(txnCount) {
+		prewrite := newRemotePrimaryPrewrite(10+2*index, keyspace.MaxValueSize)
+		require.Contains(t, h.exchangeRequest("prewrite", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}})[0], "prepared")
+		finalizes = append(finalizes, newFinalize(prewrite, wire.TxnState_COMMITTED))
+	}
+	beginCheckpoint(h.leader)()
+	for _, finalize := range finalizes {
+		h.leader.leader.handleDecision(newInternalRequest(new(wire.Request)), &wire.ShardCommand{Finalize: finalize})
+	}
+	require.Len(t, h.leader.leader.proposals.entries, txnCount)
+	for range txnCount {
+		data := h.leader.TakeProposal()
+		require.Equal(t, keyspace.MaxValueSize, h.leader.MeasureLoadedValues(data))
+		require.Zero(t, h.follower.MeasureLoadedValues(data), "the follower has the values in memory")
+		h.leader.Apply(data, true)
+	}
+	require.Zero(t, h.leader.lockValuesCount)
+}
