@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 // A transfer is stalled once it has taken stallTimeout for progressSize bytes.
@@ -23,6 +25,7 @@ const (
 type Budget struct {
 	// orderedSize is the size of a budget from NewOrdered, and otherwise 0.
 	orderedSize int64
+	isScaled    bool // See NewScaled.
 
 	mutex       sync.Mutex
 	freeSize    int64
@@ -55,6 +58,13 @@ func New(size int64) *Budget { return &Budget{freeSize: size, holders: map[*Rese
 func NewOrdered(size int64) *Budget {
 	b := New(size)
 	b.orderedSize = size
+	return b
+}
+
+// NewScaled is NewOrdered for a budget that shrinks with heaplimit.ScaleLimit.
+func NewScaled(size int64) *Budget {
+	b := NewOrdered(size)
+	b.isScaled = true
 	return b
 }
 
@@ -202,7 +212,11 @@ func (b *Budget) removeWaiter(removed *waiter) {
 func (b *Budget) tryGrant(r *Reservation, size int64, hasEarlierWaiter bool) bool {
 	isGranted := 2*size <= b.freeSize
 	if b.orderedSize > 0 {
-		isGranted = !hasEarlierWaiter && min(size, b.orderedSize) <= b.freeSize
+		limit := b.orderedSize
+		if b.isScaled {
+			limit = heaplimit.ScaleLimit(limit)
+		}
+		isGranted = !hasEarlierWaiter && b.orderedSize-b.freeSize+min(size, limit) <= limit
 	}
 	if isGranted {
 		b.grant(r, size)

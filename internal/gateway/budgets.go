@@ -24,7 +24,7 @@ type budgets struct {
 	work   tieredBudget         // The decoded requests, their transactions and their responses.
 	// unread holds streamWindowSize for each HTTP/2 call that waits before it has read its body.
 	unread *semaphore.Weighted
-	waits  *semaphore.Weighted // The calls of Wait, which hold nothing of the other budgets.
+	waits  *bufferbudget.Budget // The calls of Wait, which hold nothing of the other budgets.
 
 	callsSize, workSize, waitsSize int64
 }
@@ -33,7 +33,7 @@ func newBudgets(memoryLimit int64) *budgets {
 	base := min(memoryLimit, maxRequestMemoryBase)
 	b := &budgets{bodies: newTieredBudget(base / 16), callsSize: base / 16, workSize: base / 8, waitsSize: memoryLimit / 8}
 	b.work = newTieredBudget(b.workSize)
-	b.calls, b.unread, b.waits = bufferbudget.NewOrdered(b.callsSize), semaphore.NewWeighted(base/32), semaphore.NewWeighted(b.waitsSize)
+	b.calls, b.unread, b.waits = bufferbudget.NewOrdered(b.callsSize), semaphore.NewWeighted(base/32), bufferbudget.NewScaled(b.waitsSize)
 	return b
 }
 
@@ -46,7 +46,7 @@ func (b *budgets) countMaxCalls() int {
 type tieredBudget struct{ small, large *bufferbudget.Budget }
 
 func newTieredBudget(size int64) tieredBudget {
-	return tieredBudget{small: bufferbudget.NewOrdered(size / 4), large: bufferbudget.NewOrdered(size - size/4)}
+	return tieredBudget{small: bufferbudget.NewOrdered(size / 4), large: bufferbudget.NewScaled(size - size/4)}
 }
 
 func (b tieredBudget) selectTier(size int64) *bufferbudget.Budget {

@@ -11,6 +11,7 @@ import (
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -48,10 +49,11 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 		return nil, fmt.Errorf("wait is %w: its watches need %d bytes on their shards, and --memory-limit allows %d; use fewer or shorter ranges, or a {tag}",
 			coordinator.ErrTooLarge, size, s.budgets.waitsSize)
 	}
-	if !s.budgets.waits.TryAcquire(int64(size)) {
-		return nil, fmt.Errorf("the gateway is %w: its calls of Wait exceed %d MiB", coordinator.ErrOverloaded, s.budgets.waitsSize>>20)
+	reservation := s.budgets.waits.NewReservation(nil)
+	if !reservation.TryGrow(int64(size)) {
+		return nil, fmt.Errorf("the gateway is %w: its calls of Wait exceed %d MiB", coordinator.ErrOverloaded, heaplimit.ScaleLimit(s.budgets.waitsSize)>>20)
 	}
-	defer s.budgets.waits.Release(int64(size))
+	defer reservation.Release()
 	// Idle workers would otherwise exhaust the budget of the commits that wake them.
 	getAdmission(ctx).release()
 

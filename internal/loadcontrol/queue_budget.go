@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -26,7 +27,7 @@ func NewQueueBudget(limit int64, queueCount int) *QueueBudget {
 	return &QueueBudget{limit: limit, queueCount: int64(queueCount)}
 }
 
-func (b *QueueBudget) admitsLarge() bool { return b.usage.Load() < b.limit/2 }
+func (b *QueueBudget) admitsLarge() bool { return b.usage.Load() < heaplimit.ScaleLimit(b.limit/2) }
 
 // admitsSmall lets a queue of queueSize bytes use its share, whatever the others hold.
 func (b *QueueBudget) admitsSmall(queueSize int) bool {

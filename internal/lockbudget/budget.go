@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -40,7 +41,7 @@ type Budget struct {
 	mutex        sync.Mutex
 	largeUsage   int64
 	storedUsage  int64              // The part of largeUsage that is on the disk.
-	transitUsage int64              // The part of largeUsage that Reserve has granted.
+	transitUsage int64              // The part of largeUsage that Reserve has granted, until EndTransit.
 	usageByTxn   txnUsages          // The parts of largeUsage, by start timestamp.
 	overdraftTS  keyspace.Timestamp // The key of usageByTxn that may exceed limit, or 0.
 	waiters      []*Reservation     // Ordered by startTS.
@@ -154,6 +155,15 @@ func (b *Budget) IsWaitingForReplication() bool {
 	return b.isTransitFull()
 }
 
+// EndTransit records that the prewrite of the granted reservation r waits for another transaction, which may need a grant.
+func (r *Reservation) EndTransit() {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.endTransit(r)
+	b.grantWaiters()
+}
+
 // Release returns the memory of r, or ends its wait. It is called once.
 func (r *Reservation) Release() {
 	b := r.budget
@@ -168,9 +178,7 @@ func (r *Reservation) Release() {
 	case r.isGranted:
 		b.addShareUsage(r, -r.size)
 		b.releaseCount++
-		if r.isInTransit {
-			b.transitUsage -= r.size
-		}
+		b.endTransit(r)
 		b.addLargeUsage(-r.size, -r.storedSize)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
 			b.removeTxn(r.startTS)
@@ -272,7 +280,15 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 	return true
 }
 
-func (b *Budget) isTransitFull() bool { return b.transitUsage > max(b.limit/4, minTransitLimit) }
+func (b *Budget) endTransit(r *Reservation) {
+	if r.isInTransit {
+		r.isInTransit, b.transitUsage = false, b.transitUsage-r.size
+	}
+}
+
+func (b *Budget) isTransitFull() bool {
+	return b.transitUsage > heaplimit.ScaleLimit(max(b.limit/4, minTransitLimit))
+}
 
 func (b *Budget) grant(r *Reservation) {
 	r.isGranted = true

@@ -23,6 +23,17 @@ func TestLargestPrewritesAreInTransitOneAtATime(t *testing.T) {
 	require.Equal(t, 1, grantCount, "the locks of the first prewrite are not in transit")
 }
 
+func TestPrewriteThatWaitsForALockIsNotInTransit(t *testing.T) {
+	budget, share := New(16<<20), Share{ShardCount: 16}
+	waiting, _ := budget.Reserve(share, 30, 5<<20, nil)
+	grantCount := 0
+	budget.Reserve(share, 20, 5<<20, func() { grantCount++ })
+	waiting.EndTransit()
+	require.Equal(t, 1, grantCount)
+	waiting.Release()
+	require.EqualValues(t, 5<<20, budget.transitUsage)
+}
+
 func TestTransactionWithTheOverdraftPassesOlderWaitersAfterAWaitForReplication(t *testing.T) {
 	const size = 5 << 20
 	budget, share := New(16<<20), Share{ShardCount: 16}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 // applyBudget bounds the large entries that the replicas of a node apply at once. It grants reservations in order of
@@ -71,7 +73,7 @@ func (b *applyBudget) grantWaiters() {
 }
 
 func (b *applyBudget) tryGrant(reservation *applyReservation) bool {
-	if b.usage > 0 && b.usage+reservation.size > b.limit {
+	if b.usage > 0 && b.usage+reservation.size > heaplimit.ScaleLimit(b.limit) {
 		return false
 	}
 	b.usage += reservation.size

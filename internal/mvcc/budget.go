@@ -1,6 +1,10 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/primakv/primakv/internal/heaplimit"
+)
 
 const (
 	minBlockSize = 256
@@ -42,7 +46,9 @@ func NewBudget(limit int64) *Budget {
 // Usage returns the estimated number of bytes that the open stores hold.
 func (b *Budget) Usage() int64 { return b.usage.Load() }
 
-func (b *Budget) isExceeded() bool { return b.usage.Load() > b.limit }
+func (b *Budget) getLimit() int64 { return heaplimit.ScaleLimit(b.limit) }
+
+func (b *Budget) isExceeded() bool { return b.usage.Load() > b.getLimit() }
 
 // getShare returns the number of bytes that every store may hold.
-func (b *Budget) getShare() int { return int(b.limit / max(b.storeCount.Load(), 1)) }
+func (b *Budget) getShare() int { return int(b.getLimit() / max(b.storeCount.Load(), 1)) }

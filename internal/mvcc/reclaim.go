@@ -22,7 +22,7 @@ func (s *Store) addReclaimCredit(payloadBytes int) {
 // getUrgentReclaimCredit returns the credit for the store's excess over its share, if the stores together are far above
 // their budget. Each may pass its share by a whole entry, and would otherwise keep that memory until its next writes.
 func (s *Store) getUrgentReclaimCredit() int {
-	if s.budget.usage.Load() <= s.budget.limit+s.budget.limit/4 {
+	if limit := s.budget.getLimit(); s.budget.usage.Load() <= limit+limit/4 {
 		return 0
 	}
 	return reclaimRate * max(int(s.reportedBytes)-s.budget.getShare(), 0)

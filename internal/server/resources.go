@@ -11,6 +11,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/monitoring"
 )
 
@@ -117,6 +118,7 @@ func TuneGarbageCollector(memoryLimit int64) {
 // retuneAfterNextGC needs no timer: a cleanup runs after the collection that frees its object.
 func retuneAfterNextGC(percent int) {
 	runtime.AddCleanup(new(*byte), func(start time.Time) {
+		heaplimit.RecordCollection()
 		nextPercent := limitGCPercent(computeGCPercent(percent, time.Since(start)), getLiveHeapSize())
 		if nextPercent != percent {
 			debug.SetGCPercent(nextPercent)

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 // This file bounds the memory of the requests that wait on the leaders of a node. A request is charged when it starts to
@@ -76,7 +77,9 @@ func (l *leader) reserveWaiter(r *request, largeClass waiterClass) bool {
 	}
 	l.scheduleSweep()
 	size := measureRequest(r.Request)
-	if _, isAdmitted := r.Responder.(*admission); isAdmitted && largeClass != largeLockWaiters {
+	if a, isAdmitted := r.Responder.(*admission); isAdmitted && largeClass == largeLockWaiters {
+		a.reservation.EndTransit()
+	} else if isAdmitted {
 		size = waiterOverhead // The budget for locks has the rest.
 	}
 	if size >= minDroppableSize && isDroppable(r.Request) {
@@ -99,6 +102,9 @@ func (l *leader) tryChargeWaiter(r *request, class waiterClass, size int) bool {
 		return true
 	}
 	limit, usage := budget.limits[class], budget.usages[class].Load()
+	if class != smallWaiters {
+		limit = heaplimit.ScaleLimit(limit)
+	}
 	hasRoom := usage+int64(size) <= limit
 	switch class {
 	case smallWaiters: // The waiters of other shards must not cause the refusal of all of this one's.

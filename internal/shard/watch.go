@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
@@ -110,7 +111,10 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	}
 }
 
-func (l *leader) hasWatchMemory() bool { return l.config.Budgets.freeWatchBytes.Load() > 0 }
+func (l *leader) hasWatchMemory() bool {
+	budgets := l.config.Budgets
+	return 2*budgets.limit-budgets.freeWatchBytes.Load() < heaplimit.ScaleLimit(2*budgets.limit)
+}
 
 // chargeWatchMemory adds delta bytes, which may be negative, to the watches and sessions of the node.
 func (l *leader) chargeWatchMemory(delta int) { l.config.Budgets.freeWatchBytes.Add(-int64(delta)) }

@@ -71,7 +71,7 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{
 		config: config, ctx: ctx, abortAll: abortAll, connections: map[*acceptedConnection]struct{}{},
 		receiveBudget: bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
-		handlerBudget: bufferbudget.NewOrdered(config.BufferLimit / handlerBudgetDivisor),
+		handlerBudget: bufferbudget.NewScaled(config.BufferLimit / handlerBudgetDivisor),
 	}
 	if config.Pool != nil {
 		config.Pool.server.Store(s)

@@ -19,7 +19,6 @@ import (
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/internal/server"
 	"github.com/primakv/primakv/primakvtest"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -170,8 +169,7 @@ func TestRestartWithALowerLimitStaysNearIt(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, restarted.Stop()) })
 	putLargeValues(t, openClient(t, restarted.Endpoints()), 1, 1, 9)
-	require.NoError(t, checkPeakMemory(t, restarted, server.MinMemoryLimit*5/4))
-	knownbug.ExpectRace(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
 }
 
 // The leader admits more locks than the follower has memory for.

@@ -16,13 +16,12 @@ import (
 	"github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/server"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
 // Each kind of load has its own budget, and their sum exceeds the limit.
 func TestMixedLoadsStayWithinTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectRace(t, runMixedLoads(t, 32, 3000))
+	require.NoError(t, runMixedLoads(t, 32, 3000))
 }
 
 // Each transaction is one entry, which exceeds the share of each replica in the budgets.

@@ -1,0 +1,53 @@
+package heaplimit
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The budgets of a node add up to more than its heap, so that one kind of load can use much of it. While several
+// kinds together fill the heap, all budgets shrink by one factor. Each still admits one request, so nothing deadlocks.
+
+const (
+	// The scale of the budgets is in units of 1/fullScale.
+	fullScale = 1 << 10
+	minScale  = fullScale / 4
+	// recheckInterval bounds the time for which the budgets of an idle process, which has no collections, stay reduced.
+	recheckInterval = 2 * time.Second
+)
+
+var (
+	scaleReduction atomic.Int64 // fullScale less the scale.
+
+	recheckMutex sync.Mutex
+	recheckTimer *time.Timer // Guarded by recheckMutex.
+)
+
+// ScaleLimit returns the part of a budget of limit bytes that new work may use now, which is at least a quarter.
+func ScaleLimit(limit int64) int64 { return limit - limit*scaleReduction.Load()/fullScale }
+
+// RecordCollection adjusts ScaleLimit so that the live heap tends to at most 3/4 of the limit of debug.SetMemoryLimit.
+// A process calls it after each garbage collection, or never.
+func RecordCollection() {
+	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	recheckMutex.Lock()
+	defer recheckMutex.Unlock()
+	scale := computeScale(fullScale-scaleReduction.Load(), samples[0].Value.Uint64()/4*3, samples[1].Value.Uint64())
+	scaleReduction.Store(fullScale - scale)
+	if recheckTimer != nil {
+		recheckTimer.Stop()
+	}
+	if scale < fullScale {
+		recheckTimer = time.AfterFunc(recheckInterval, runtime.GC)
+	}
+}
+
+// computeScale returns the successor of scale after a collection that found liveSize bytes.
+func computeScale(scale int64, targetSize, liveSize uint64) int64 {
+	factor := min(float64(targetSize)/float64(max(liveSize, 1)), 2)
+	return min(max(int64(float64(scale)*factor), minScale), fullScale)
+}
