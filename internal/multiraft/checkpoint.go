@@ -148,7 +148,9 @@ func (r *replica) truncateLog(end wal.Position) {
 	if s.findOldestRecord(s.baseIndex, end) >= subtractBytes(end, retention) {
 		return
 	}
-	replicatedIndex, snapshotIndex := s.lastIndex(), s.lastIndex()
+	// Raft learns only of whole messages that are applied, and a campaign reads the log from there.
+	appliedIndex := r.raft.BasicStatus().Applied
+	replicatedIndex, snapshotIndex := appliedIndex, appliedIndex
 	if r.leadership != nil {
 		for _, p := range r.leadership.peers {
 			replicatedIndex = min(replicatedIndex, r.getProgress(p.id).Match)
@@ -159,5 +161,5 @@ func (r *replica) truncateLog(end wal.Position) {
 	}
 	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
 	s.truncatePrefix(snapshotIndex, subtractBytes(end, retention*laggingRetentionFactor))
-	s.truncatePrefix(s.lastIndex(), subtractBytes(end, retention*snapshotRetentionFactor))
+	s.truncatePrefix(appliedIndex, subtractBytes(end, retention*snapshotRetentionFactor))
 }
