@@ -48,6 +48,8 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Behind a full send buffer, the progress of a slow HTTP caller would stay invisible for minutes.
+	_ = setSendLimits(tcp, 0, maxKernelBacklog) // It fails only on a closed socket.
 	socket := &limitedSocket{TCPConn: tcp, limiter: l.limiter}
 	if evicted := l.limiter.addSocket(socket); evicted != nil {
 		_ = evicted.Close() // Its owner sees the error.
