@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -11,36 +10,38 @@ import (
 )
 
 // The engine keys of a checkpoint depend on the timing of the earlier ones. Its exported records do not, so an Importer
-// can combine ranges of the records of several replicas. The first byte of a key is one of these sections, or the prefix
-// of an outcome table, which a StartTS follows.
+// can combine ranges of the records of several replicas. The first byte of a key is one of these sections, lockValuePrefix
+// as in the engine, or the prefix of an outcome table, which a StartTS follows.
 const (
 	headerSection  = 'a'        // The bounds of the store, and the caller's state.
-	historySection = dataPrefix // + key: a keyState at the safe point, and the later writes, newest first.
+	historySection = dataPrefix // A part of the history of a key. See makeHistoryKey.
 )
 
-// The kinds of write in a record of historySection.
-const (
-	writeDelete = iota
-	writePut
-	writeDelta
-)
+// exportedPrefixes are those of the engine keys whose contents the records preserve, or that an Importer derives from them.
+// A checkpoint with any other key is not exported.
+var exportedPrefixes = []byte{
+	deferredPrefix, dataPrefix, lockValuePrefix, manifestPrefix, primaryOutcomePrefix, primaryOutcomePrefix + 1,
+	secondaryOutcomePrefix, secondaryOutcomePrefix + 1, purgePrefix, undoPrefix,
+}
 
 // privateBudgetBytes is the memory of the store of an Exporter or an Importer.
 const privateBudgetBytes = 16 << 20
 
 // TakeChanges visits ranges that contain the key of each exported record that has changed since the previous call, or since Open.
+// It must precede BeginCheckpoint, and follow the calls to PutLockValue for that checkpoint.
 func (s *Store) TakeChanges(visit func(start, end []byte)) {
 	visit([]byte{headerSection}, []byte{headerSection + 1})
 	for index, step := range s.changedKeys {
 		end := []byte{historySection + 1}
 		if stepEnd := s.changedKeys.GetEnd(index); stepEnd != nil {
-			end = appendDataKey(nil, stepEnd)
+			end = makeHistoryKey(stepEnd, allParts)
 		}
 		if step.Version > 0 {
-			visit(appendDataKey(nil, step.Start), end)
+			visit(makeHistoryKey(step.Start, allParts), end)
 		}
 	}
 	s.changedKeys = keyspace.NewChangeMap(0)
+	s.lockValues.visitRanges(visit)
 	for _, table := range []*outcomeTable{&s.primaryOutcomes, &s.secondaryOutcomes} {
 		if table.changedFrom != never {
 			visit(makeKey(table.prefix, table.changedFrom), []byte{table.prefix + 1})
@@ -58,6 +59,8 @@ type Exporter struct {
 
 	deferredStates map[string]keyState // nil until they are read.
 	deferredKeys   []string            // In ascending order.
+
+	lastHistory historyParts
 }
 
 // NewExporter reads nothing yet.
@@ -68,17 +71,20 @@ func NewExporter(space engine.Space) *Exporter { return &Exporter{space: space} 
 func (e *Exporter) Export(start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
 	end = start
 	_ = engine.CatchDamage(func() { // The engine records the damage.
-		for _, section := range []byte{headerSection, historySection, primaryOutcomePrefix, secondaryOutcomePrefix} {
+		for _, section := range []byte{headerSection, historySection, lockValuePrefix, primaryOutcomePrefix, secondaryOutcomePrefix} {
 			switch {
 			case bytes.Compare(start, []byte{section + 1}) >= 0:
 				continue
 			case bytes.Compare(start, []byte{section}) < 0:
 				end = []byte{section}
+			case section == headerSection && hasUnknownKeys(e.space):
 			case section == headerSection:
 				e.exportHeader(start, visit)
 				end = []byte{section + 1}
 			case section == historySection:
 				end = e.exportHistories(start, maxSize, visit)
+			case section == lockValuePrefix:
+				end = exportLockValues(e.space, start, maxSize, visit)
 			default:
 				end = exportOutcomes(e.space, start, maxSize, visit)
 			}
@@ -87,6 +93,21 @@ func (e *Exporter) Export(start []byte, maxSize int, visit func(key, value []byt
 		end = []byte{0xff}
 	})
 	return end
+}
+
+// hasUnknownKeys reports whether a readable key of space lacks one of exportedPrefixes. The prefixes 0 and 0xff are not the store's.
+func hasUnknownKeys(space engine.Space) (found bool) {
+	start := []byte{1}
+	for _, prefix := range append(slices.Sorted(slices.Values(exportedPrefixes)), 0xff) {
+		if start[0] < prefix {
+			engine.ScanIntact(space, start, []byte{prefix}, func(_, _ []byte) bool {
+				found = true
+				return false
+			})
+		}
+		start = []byte{prefix + 1}
+	}
+	return found
 }
 
 func (e *Exporter) loadManifest() {
@@ -104,71 +125,16 @@ func (e *Exporter) exportHeader(start []byte, visit func(key, value []byte)) {
 	}
 }
 
-func (e *Exporter) loadDeferredItems() {
-	if e.deferredStates == nil {
-		states := map[string]keyState{}
-		readDeferredItems(e.space, func(deferred deferredItem) {
-			deferred.state.value = bytes.Clone(deferred.state.value)
-			states[string(appendDataKey(nil, deferred.key))] = deferred.state
-		})
-		e.deferredStates, e.deferredKeys = states, slices.Sorted(maps.Keys(states))
-	}
-}
-
-// exportHistories merges the data keys with the deferred items, which override them.
-func (e *Exporter) exportHistories(start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
-	e.loadManifest()
-	e.loadDeferredItems()
-	var record []byte
-	tryExport := func(key []byte, state keyState) bool {
-		if maxSize <= 0 || engine.CatchDamage(func() { record = e.appendHistory(record[:0], key[1:], state) }) != nil {
-			end = bytes.Clone(key)
+// exportLockValues copies the engine keys, which depend only on the undecided transactions.
+func exportLockValues(space engine.Space, start []byte, maxSize int, visit func(key, value []byte)) (end []byte) {
+	return engine.ScanIntact(space, start, []byte{lockValuePrefix + 1}, func(key, value []byte) bool {
+		if maxSize <= 0 {
 			return false
 		}
-		maxSize -= len(key) + len(record)
-		visit(key, record)
+		maxSize -= len(key) + len(value)
+		visit(key, value)
 		return true
-	}
-	nextDeferred, _ := slices.BinarySearch(e.deferredKeys, string(start))
-	tryExportDeferred := func(below []byte) bool {
-		for ; nextDeferred < len(e.deferredKeys) && e.deferredKeys[nextDeferred] < string(below); nextDeferred++ {
-			if key := e.deferredKeys[nextDeferred]; !tryExport([]byte(key), e.deferredStates[key]) {
-				return false
-			}
-		}
-		return true
-	}
-	scanEnd := engine.ScanIntact(e.space, start, []byte{historySection + 1}, func(key, value []byte) bool {
-		_, isDeferred := e.deferredStates[string(key)]
-		return tryExportDeferred(key) && (isDeferred || tryExport(key, decodeKeyState(value)))
 	})
-	if end == nil && tryExportDeferred(scanEnd) {
-		end = scanEnd
-	}
-	return end
-}
-
-// appendHistory encodes the record of key, whose latest state is state.
-func (e *Exporter) appendHistory(buffer, key []byte, state keyState) []byte {
-	var writes []byte
-	for state.commitTS > e.store.safePoint {
-		record := e.store.undo.read(state.undo)
-		writes = binary.AppendUvarint(writes, record.commitTS)
-		switch {
-		case record.isDelta:
-			writes = binary.LittleEndian.AppendUint64(append(writes, writeDelta), record.delta)
-		case state.isLive:
-			writes = appendBytes(append(writes, writePut), state.value)
-		default:
-			writes = append(writes, writeDelete)
-		}
-		if record.isBlind {
-			state = readBlindBase(e.space, key, state.undo)
-		} else {
-			state = record.previous
-		}
-	}
-	return append(appendKeyState(buffer, state.trim(e.store.safePoint)), writes...)
 }
 
 // exportOutcomes merges the blocks of the table with the prefix start[0] with its late outcomes. It includes dropped outcomes.

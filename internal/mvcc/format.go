@@ -8,7 +8,7 @@ import (
 // formatVersion is the first byte of the manifest and covers all keys of the space.
 const formatVersion = 1
 
-// The first byte of each engine key. Integers in keys are big-endian.
+// The first byte of each engine key. Integers in keys are big-endian. See also exportedPrefixes.
 const (
 	deferredPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
 	dataPrefix      = 'd' // + key: a keyState.

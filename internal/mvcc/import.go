@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -18,6 +19,9 @@ type Importer struct {
 	store     *Store // nil before the header. Its safe point stays 0 until Finish, since a record may have writes below the header's.
 	safePoint Timestamp
 	state     []byte
+
+	lastKey      []byte    // Of the last part of a history.
+	lastCommitTS Timestamp // The highest of its writes so far, or baseCommitTS.
 }
 
 // NewImporter reads and writes nothing yet.
@@ -35,25 +39,43 @@ func (i *Importer) Import(key, value []byte) {
 		s.DropOutcomes(input.readUvarint(), input.readUvarint())
 		i.state = bytes.Clone(input)
 	case historySection:
-		i.importHistory(key[1:], input)
-	default:
+		i.importHistory(key, input)
+	case lockValuePrefix:
+		s.PutLockValue(binary.BigEndian.Uint64(key[1:]), uint32(binary.BigEndian.Uint64(key[9:])), bytes.Clone(value))
+	case primaryOutcomePrefix, secondaryOutcomePrefix:
 		outcome := decodeOutcome(input, binary.BigEndian.Uint64(key[1:]))
 		outcome.IsPrimary = key[0] == primaryOutcomePrefix
 		s.PutOutcome(outcome)
+	default:
+		panic(fmt.Sprintf("mvcc: the record %q belongs to no known section", key))
 	}
-	if s.NeedsCheckpoint() {
+	if s.NeedsCheckpoint() || s.lockValues.addedBytes > privateBudgetBytes/2 {
 		i.commitCheckpoint()
 	}
 }
 
-func (i *Importer) importHistory(key []byte, input decoder) {
+func (i *Importer) importHistory(recordKey []byte, input decoder) {
 	s := i.store
-	if base := input.readKeyState(); base.isLive {
-		s.Put(key, base.value, baseCommitTS)
+	key, _ := parseHistoryKey(recordKey)
+	hasOlderParts := bytes.Equal(key, i.lastKey)
+	if !hasOlderParts {
+		i.lastKey, i.lastCommitTS = key, baseCommitTS
 	}
+	baseTS := i.lastCommitTS
 	var writes []func()
 	for len(input) > 0 {
-		switch commitTS := input.readUvarint(); input.readByte() {
+		kind := input.readByte()
+		if kind == writeBase {
+			if base := input.readKeyState(); base.isLive {
+				s.Put(key, base.value, baseTS)
+			} else if hasOlderParts {
+				s.Delete(key, baseTS)
+			}
+			continue
+		}
+		commitTS := input.readUvarint()
+		i.lastCommitTS = max(i.lastCommitTS, commitTS)
+		switch kind {
 		case writeDelta:
 			delta := int64(input.readUint64())
 			writes = append(writes, func() { s.Add(key, delta, commitTS) })
@@ -67,6 +89,15 @@ func (i *Importer) importHistory(key []byte, input decoder) {
 	for _, write := range slices.Backward(writes) {
 		write()
 	}
+}
+
+// GetState returns the caller's state in the checkpoint.
+func (i *Importer) GetState() []byte { return i.state }
+
+// HasLockValue reports whether the checkpoint has that argument of Store.PutLockValue. It must follow Finish.
+func (i *Importer) HasLockValue(startTS Timestamp, index uint32) bool {
+	_, found := i.space.Get(makeKey(lockValuePrefix, startTS, uint64(index)), nil)
+	return found
 }
 
 // Finish commits the last batch of the checkpoint.

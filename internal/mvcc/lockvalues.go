@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
 )
@@ -42,6 +43,17 @@ func (s *Store) GetLockValue(startTS Timestamp, index uint32) []byte {
 		panic(fmt.Sprintf("mvcc: the checkpoint lacks the value of mutation %d of txn %d", index, startTS))
 	}
 	return value
+}
+
+// visitRanges visits the range of keys of each transaction that has a change.
+func (c *lockValueChanges) visitRanges(visit func(start, end []byte)) {
+	startTSs := slices.Clone(c.removed)
+	for _, added := range c.added {
+		startTSs = append(startTSs, added.startTS)
+	}
+	for _, startTS := range slices.Compact(startTSs) {
+		visit(makeKey(lockValuePrefix, startTS), makeKey(lockValuePrefix, startTS+1))
+	}
 }
 
 func (c *lockValueChanges) write(batch engine.Batch) {

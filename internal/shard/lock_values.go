@@ -132,19 +132,26 @@ func (s *Shard) hasContendedLockValues() bool {
 	return oldest != nil && s.config.Loop.Now()-oldest.Value.(*preparedTxn).createdAt >= maxContendedLockAge && s.config.Budgets.locks.HasWaiters()
 }
 
+// putLockValues adds the values that no checkpoint has captured to the store's next one.
+func (s *Shard) putLockValues() {
+	for _, txn := range s.locks.txns {
+		if values := txn.values; values != nil && !values.isCheckpointed {
+			values.isCheckpointed = true
+			for _, index := range values.indexes {
+				s.store.PutLockValue(txn.prewrite.StartTs, index, txn.prewrite.Mutations[index].Value)
+			}
+		}
+	}
+}
+
 // checkpointLocks adds the prepared transactions to state, and their new values to the store's next checkpoint.
 func (s *Shard) checkpointLocks(state *wire.ShardState) {
+	s.putLockValues()
 	for _, txn := range s.locks.txns {
 		prewrite, values := &txn.prewrite.PrewriteRequest, txn.values
 		if values == nil {
 			state.Prepared = append(state.Prepared, prewrite)
 			continue
-		}
-		if !values.isCheckpointed {
-			values.isCheckpointed = true
-			for _, index := range values.indexes {
-				s.store.PutLockValue(prewrite.StartTs, index, prewrite.Mutations[index].Value)
-			}
 		}
 		var withoutValues decode.Prewrite
 		withoutValues.CopyFrom(prewrite, values.indexes...)

@@ -54,6 +54,7 @@ func (s *simulation) injectFaults() {
 	if random.IntN(8) == 0 {
 		enabled = s.addTableDamage(enabled)
 	}
+	enabled = append(enabled, s.extraFaults...)
 	activeCount := 0
 	for start := s.scheduler.Now(); s.scheduler.Now() < start+s.settings.duration; {
 		for _, m := range s.machines {

@@ -85,6 +85,7 @@ type simulation struct {
 	operator *client // Sends the administrative requests and the final checks. It has no faults.
 
 	generateBody      func(*rand.Rand) []step
+	extraFaults       []fault // Enabled in addition to the drawn ones.
 	history           history.History
 	writers           []coordinator.TxnID            // The attempts that began to commit.
 	deadlines         map[uint64]*retentionDeadlines // By StartTS.

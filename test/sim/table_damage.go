@@ -42,8 +42,12 @@ func (s *simulation) damageTable(target *machine, victims map[keyspace.GroupID]*
 
 // damageEntries makes one stored entry of each replica of a shard unreadable.
 func (s *simulation) damageEntries(*machine) func() {
+	return s.damageEntriesOf(s.listCheckpoints(keyspace.GroupID(1 + s.scheduler.Rand().IntN(s.settings.shardCount))))
+}
+
+// damageEntriesOf returns the function that starts the scrubs.
+func (s *simulation) damageEntriesOf(checkpoints []checkpoint) func() {
 	random := s.scheduler.Rand()
-	checkpoints := s.listCheckpoints(keyspace.GroupID(1 + random.IntN(s.settings.shardCount)))
 	for _, c := range checkpoints {
 		var keys [][]byte
 		engine.ScanIntact(c.copySpace(false), []byte{1}, []byte{0xff}, func(key, _ []byte) bool {
