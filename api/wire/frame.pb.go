@@ -1224,6 +1224,8 @@ type Error struct {
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// With NOT_LEADER, the address of the presumed leader. Empty if the node knows none.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	// With QUEUED: the request is a read or scan that waits for a lock, and so causes no load.
+	IsLockWait    bool `protobuf:"varint,5,opt,name=is_lock_wait,json=isLockWait,proto3" json:"is_lock_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1286,13 @@ func (x *Error) GetLeaderAddress() string {
 		return x.LeaderAddress
 	}
 	return ""
+}
+
+func (x *Error) GetIsLockWait() bool {
+	if x != nil {
+		return x.IsLockWait
+	}
+	return false
 }
 
 var File_wire_frame_proto protoreflect.FileDescriptor
@@ -1369,12 +1378,14 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\v2\x13.primakv.wire.ErrorR\x05cause\x12\x1f\n" +
 	"\vcause_group\x18\x04 \x01(\rR\n" +
 	"causeGroup\x12\x1b\n" +
-	"\tunused_ts\x18\x05 \x01(\x04R\bunusedTs\"\x87\x01\n" +
+	"\tunused_ts\x18\x05 \x01(\x04R\bunusedTs\"\xa9\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress*\xfe\x02\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12 \n" +
+	"\fis_lock_wait\x18\x05 \x01(\bR\n" +
+	"isLockWait*\xfe\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -30,6 +30,8 @@ type Router interface {
 	rpc.Caller
 	// Cancel ends the Call of request with UNAVAILABLE, unless it has ended.
 	Cancel(request *wire.Request)
+	// NotifyOnLockWait calls notify once if the Call of request is reported to wait for a lock.
+	NotifyOnLockWait(request *wire.Request, notify func())
 	// Poll sends request once to the presumed leader, which may hold it until shortly before timeout.
 	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// IsUnreachable reports whether the search for the leader of group keeps failing.

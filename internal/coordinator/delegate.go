@@ -118,11 +118,20 @@ func (d *Delegate) HandleCall(call rpc.Call) {
 		d.startCommit(request, d.trackCall(call, request, size))
 	case request.GetGetTimestamps() != nil:
 		d.forwardTimestamp(call.Responder, timeout, d.trackCall(call, request, size))
-	case isEarlyRead(request):
-		router.Call(request, timeout, d.holdForTimestamp(call.Responder, d.trackCall(call, request, size)))
+	case request.GetRead() != nil || request.GetScan() != nil:
+		d.forwardRead(call, request, timeout, d.trackCall(call, request, size))
 	default:
 		router.Call(request, timeout, d.trackCall(call, request, size))
 	}
+}
+
+// forwardRead also passes on the leader's report that the read or scan waits for a lock.
+func (d *Delegate) forwardRead(call rpc.Call, request *wire.Request, timeout time.Duration, respond func(*wire.Response)) {
+	if isEarlyRead(request) {
+		respond = d.holdForTimestamp(call.Responder, respond)
+	}
+	d.coordinator.router.Call(request, timeout, respond)
+	d.coordinator.router.NotifyOnLockWait(request, func() { call.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true}) })
 }
 
 func isEarlyRead(request *wire.Request) bool {

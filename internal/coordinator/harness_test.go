@@ -82,6 +82,8 @@ func (h *harness) Cancel(request *wire.Request) {
 	}
 }
 
+func (*harness) NotifyOnLockWait(*wire.Request, func()) {}
+
 func (h *harness) GetWindow(group keyspace.GroupID) *loadcontrol.Window { return h.windows[group] }
 
 func (h *harness) Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {

@@ -29,14 +29,16 @@ func (w *ClientWindow) SetReadCounter(countWaitingReads func() int) {
 	w.countWaitingReads = countWaitingReads
 }
 
+// scheduleReadCheck leaves a small limit of a client with a delegate to checkStall. Only an overload by many such
+// clients causes one, and their few reads then often all wait for locks.
 func (w *ClientWindow) scheduleReadCheck() {
-	if w.isDirect && w.countWaitingReads != nil && !w.isReadCheckScheduled && w.HasWaiters() {
+	if (w.isDirect || w.limit >= initialTxnLimit) && w.countWaitingReads != nil && !w.isReadCheckScheduled && w.HasWaiters() {
 		w.isReadCheckScheduled = true
 		w.loop.After(idleTimeout, w.checkReads)
 	}
 }
 
-// checkReads raises a limit whose steps all wait for locks at leaders that have answered later requests.
+// checkReads raises a limit whose steps are all reads that have left their leaders' queues, and wait for locks.
 func (w *ClientWindow) checkReads() {
 	if w.activeStepCount > 0 && w.countWaitingReads() >= w.activeStepCount {
 		w.doubleLimit()
@@ -81,6 +83,7 @@ func (w *ClientWindow) checkStall() {
 	if w.loop.Now()-w.lastLeaveAt >= stallTimeout {
 		w.doubleLimit()
 	}
+	w.scheduleReadCheck()
 	w.isStallCheckScheduled = false
 	w.scheduleStallCheck()
 }

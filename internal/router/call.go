@@ -34,7 +34,8 @@ type call struct {
 	isInWindow  bool // route.window counts the call.
 
 	hasEnteredWindow bool
-	isWaitingRead    bool // route.window counts the call as such.
+	isWaitingRead    bool   // route.window counts the call as such.
+	onLockWait       func() // See NotifyOnLockWait.
 
 	upload upload
 }
@@ -104,6 +105,10 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			route.recordCallAnswer(address, call.sentAt, now, call.isQueued)
 			call.isQueued = code == wire.ErrorCode_QUEUED
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
+			if response.Error.IsLockWait {
+				call.resendAt = 0 // The next response follows within rpc.MaxWait.
+				call.recordLockWait()
+			}
 			if code == wire.ErrorCode_BLOCKED {
 				call.upload = upload{}
 				r.dispatch(call)

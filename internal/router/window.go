@@ -42,10 +42,32 @@ func (c *call) recordDequeue(response *wire.Response) {
 // leaveQueue is leaveWindow for a call that may continue to wait.
 func (c *call) leaveQueue() {
 	if c.isInWindow && c.request.GetPrewrite() == nil {
+		c.beginReadWait()
+	}
+	c.leaveWindow()
+}
+
+// NotifyOnLockWait calls notify once if the Call of request is reported to wait for a lock.
+func (r *Router) NotifyOnLockWait(request *wire.Request, notify func()) {
+	if call := r.calls.find(request.Id); call != nil && call.request == request {
+		call.onLockWait = notify
+	}
+}
+
+// recordLockWait also counts a forwarded read, which is in no window.
+func (c *call) recordLockWait() {
+	c.beginReadWait()
+	if notify := c.onLockWait; notify != nil {
+		c.onLockWait = nil
+		notify()
+	}
+}
+
+func (c *call) beginReadWait() {
+	if !c.isWaitingRead {
 		c.isWaitingRead = true
 		c.route.window.BeginReadWait()
 	}
-	c.leaveWindow()
 }
 
 func (c *call) endReadWait() {

@@ -44,6 +44,8 @@ const (
 )
 
 type harness struct {
+	lockWaitLabels []string // Of the requests that were reported to wait for a lock.
+
 	t                *testing.T
 	loop             *eventloop.Scheduler
 	leader, follower *Shard
@@ -123,6 +125,10 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 }
 
 func (h *harness) Respond(response *wire.Response) {
+	if response.Error.GetIsLockWait() { // It ends no request, and would make a script depend on its durations.
+		h.lockWaitLabels = append(h.lockWaitLabels, h.labels[response.Id-1])
+		return
+	}
 	h.output = append(h.output, h.labels[response.Id-1]+": "+describeResponse(response))
 }
 

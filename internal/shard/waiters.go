@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -10,6 +11,9 @@ import (
 
 // maxWaiterCount bounds the requests that wait on one leader.
 const maxWaiterCount = 16 << 10
+
+// lockWaitReportDelay exceeds most waits for a commit in progress, which therefore cost no second response.
+const lockWaitReportDelay = 25 * time.Millisecond
 
 // park inserts r into waiters at index, possibly without its body, or refuses it if the leader is full.
 func (l *leader) park(waiters *[]request, index int, r request) {
@@ -37,8 +41,22 @@ func (l *leader) wake(waiters *[]request) {
 
 func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
 
+// reportLockWaits answers QUEUED once to each read and scan of waiters that has waited lockWaitReportDelay for a lock.
+// Its sender could not otherwise tell it from one in a backlog, and would start no other transaction. No other
+// report to a request with a body is due before its deadline.
+func (l *leader) reportLockWaits(waiters []request) {
+	now := l.config.Loop.Now()
+	for index := range waiters {
+		if r := &waiters[index]; r.nextReportAt != 0 && r.nextReportAt <= now && now < r.deadline && !r.isDropped() {
+			r.nextReportAt = r.deadline
+			r.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true})
+		}
+	}
+}
+
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
 func (l *leader) expireWaiters(waiters *[]request) {
+	l.reportLockWaits(*waiters)
 	*waiters = slices.DeleteFunc(*waiters, func(r request) bool {
 		if r.deadline > l.config.Loop.Now() {
 			return false
@@ -57,6 +75,9 @@ func (l *leader) expireWaiters(waiters *[]request) {
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
 	l.contention.record(held.mutation.Key, l.config.Loop.Now())
+	if r.nextReportAt == 0 && (r.Request.GetRead() != nil || r.Request.GetScan() != nil) {
+		r.nextReportAt = l.config.Loop.Now() + lockWaitReportDelay
+	}
 	if l.reserveWaiter(&r, largeLockWaiters) {
 		l.insertWaiter(&held.txn.waiters, len(held.txn.waiters), r)
 	}

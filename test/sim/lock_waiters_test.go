@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // measureWriteBehindLockWaiters returns the latency of a write of a new client, which has first started readCount reads
@@ -57,11 +55,7 @@ func TestSteadyReadsBehindALockDelayNoWriteOfANewClient(t *testing.T) {
 func TestBurstOfReadsBehindALockDelaysNoWriteOfANewClient(t *testing.T) {
 	for name, share := range map[string]int{"direct": neverDelegate, "delegating": alwaysDelegate} {
 		t.Run(name, func(t *testing.T) {
-			var violation error
-			if latency := measureWriteBehindLockWaiters(t, share, 1000, 0); latency >= time.Second {
-				violation = fmt.Errorf("a write of another key took %v, expected less than 1s", latency)
-			}
-			knownbug.Expect(t, violation)
+			require.Less(t, measureWriteBehindLockWaiters(t, share, 1000, 0), time.Second)
 		})
 	}
 }
