@@ -30,10 +30,13 @@ type Gate struct {
 	loop          eventloop.Loop
 	limit         float64 // Invariant: at least 1.
 	inFlightCount int
+	pausedCount   int // See pauseSlot.
 
 	waiters         []waiter     // In order of arrival.
 	waiterCount     atomic.Int64 // Invariant: len(waiters).
 	isStartDeferred bool
+	isStartOverdue  bool          // The next waiter needs no room.
+	lastStartAt     time.Duration // Of a waiter.
 	lastLeaveAt     time.Duration
 	trend           trend
 }
@@ -71,7 +74,7 @@ func (t *trend) recordArrival(now time.Duration) {
 }
 
 // GetUsage returns the ratio of the work in flight to its limit.
-func (g *Gate) GetUsage() float64 { return float64(g.inFlightCount) / g.limit }
+func (g *Gate) GetUsage() float64 { return float64(g.inFlightCount+g.pausedCount) / g.limit }
 
 // CountDemand returns the work in flight plus the waiting transactions.
 func (g *Gate) CountDemand() int { return g.inFlightCount + len(g.waiters) }
@@ -79,7 +82,7 @@ func (g *Gate) CountDemand() int { return g.inFlightCount + len(g.waiters) }
 // IsOpen reports whether a transaction may proceed without calling Wait.
 func (g *Gate) IsOpen() bool { return len(g.waiters) == 0 && g.hasRoom() }
 
-func (g *Gate) hasRoom() bool { return float64(g.inFlightCount+1) <= g.limit }
+func (g *Gate) hasRoom() bool { return float64(g.inFlightCount+g.pausedCount+1) <= g.limit }
 
 // HasWaiters may be called from any goroutine.
 func (g *Gate) HasWaiters() bool { return g.waiterCount.Load() > 0 }
@@ -111,6 +114,23 @@ func (g *Gate) Leave() {
 	g.deferStart()
 }
 
+// pauseSlot lowers the limit by one for duration.
+func (g *Gate) pauseSlot(duration time.Duration) {
+	g.pausedCount++
+	g.loop.After(duration, func() {
+		g.pausedCount--
+		g.deferStart()
+	})
+}
+
+// startOverdueWaiter starts the first waiter, even without room, if it has been the first for timeout.
+func (g *Gate) startOverdueWaiter(timeout time.Duration) {
+	if len(g.waiters) > 0 && g.loop.Now()-max(g.lastStartAt, g.waiters[0].arrivedAt) > timeout {
+		g.isStartOverdue = true
+		g.deferStart()
+	}
+}
+
 // FailWaiters passes failure to the waiting transactions.
 func (g *Gate) FailWaiters(failure *wire.Error) {
 	failed := g.waiters
@@ -139,7 +159,7 @@ func (g *Gate) deferStart() {
 
 func (g *Gate) startWaiters() {
 	g.isStartDeferred = false
-	for len(g.waiters) > 0 && g.hasRoom() {
+	for len(g.waiters) > 0 && (g.isStartOverdue || g.hasRoom()) {
 		next := g.waiters[0]
 		g.waiters[0] = waiter{}
 		g.setWaiters(g.waiters[1:])
@@ -148,9 +168,11 @@ func (g *Gate) startWaiters() {
 			next.start(Refusal)
 		} else {
 			g.trend.startCount++
+			g.isStartOverdue, g.lastStartAt = false, g.loop.Now()
 			next.start(nil)
 		}
 	}
+	g.isStartOverdue = false
 }
 
 func (g *Gate) isShedding(timeout time.Duration) bool {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -23,6 +22,9 @@ type model struct {
 	*fakeServer
 	roundTrip time.Duration
 	isDown    bool
+	// isFIFO bypasses the Queue, whose polling of thousands of declined flows would make a test slow.
+	isFIFO    bool
+	busyUntil time.Duration
 }
 
 func startModel(roundTrip time.Duration) *model {
@@ -37,6 +39,10 @@ func startModel(roundTrip time.Duration) *model {
 	}
 	refill()
 	return m
+}
+
+func startFIFOModel(roundTrip time.Duration) *model {
+	return &model{fakeServer: newFakeServer(0), roundTrip: roundTrip, isFIFO: true}
 }
 
 type senderCounts struct{ waited, refused, completed int }
@@ -81,7 +87,13 @@ func (m *model) startSender(rate float64) *modelSender {
 func (s *modelSender) startTxn() {
 	s.window.Enter()
 	s.sendTimes = append(s.sendTimes, s.Now())
-	s.send(newRead(1), s)
+	if !s.isFIFO {
+		s.send(newRead(1), s)
+		return
+	}
+	delay := max(s.busyUntil-s.Now(), 0)
+	s.busyUntil = s.Now() + delay + time.Second/modelCapacity
+	s.After(delay, func() { s.Respond(&wire.Response{QueueDelayUs: uint32(delay.Microseconds())}) })
 }
 
 func (s *modelSender) Respond(response *wire.Response) {
@@ -130,22 +142,88 @@ func TestOverloadKeepsTheCapacityAndSharesItEqually(t *testing.T) {
 			}
 			require.InEpsilon(t, modelCapacity, total, 0.02)
 			require.InEpsilon(t, slices.Min(completed), slices.Max(completed), 0.3)
-			var violation error
-			if inFlightCount >= modelCapacity/20 {
-				violation = fmt.Errorf("the leader's queue is %d ms, expected less than 50 ms", inFlightCount*1000/modelCapacity)
-			}
-			if senderCount == 200 {
-				require.LessOrEqual(t, inFlightCount, senderCount*minLimit)
-				knownbug.Expect(t, violation)
-			} else {
-				require.NoError(t, violation)
-			}
+			require.Less(t, inFlightCount, modelCapacity/20, "the leader's queue exceeds 50 ms")
 			require.Positive(t, senders[0].refused)
 			require.Zero(t, m.refusalCount)
 			require.False(t, senders[0].window.TryRefuse(0))
 			require.True(t, senders[len(senders)-1].window.TryRefuse(modelTimeout))
 		})
 	}
+}
+
+// Each sender has a few requests per second, so its limit and its share take many seconds to settle.
+func TestLeaderQueueIsBoundedForThousandsOfSenders(t *testing.T) {
+	const measuredSeconds = 10
+	for senderCount, maxDelay := range map[int]time.Duration{1000: 50 * time.Millisecond, 4000: 100 * time.Millisecond} {
+		t.Run(fmt.Sprint(senderCount), func(t *testing.T) {
+			m := startFIFOModel(3 * time.Millisecond)
+			var senders []*modelSender
+			for index := range senderCount {
+				senders = append(senders, m.startSender(float64(2+2*(index%2))*modelCapacity/float64(senderCount)))
+			}
+			m.Advance(30 * time.Second)
+			for _, s := range senders {
+				s.senderCounts = senderCounts{}
+			}
+			for range 10 * measuredSeconds {
+				m.Advance(time.Second / 10)
+				require.Less(t, m.busyUntil-m.Now(), maxDelay)
+			}
+			var completed []int
+			total := 0
+			for _, s := range senders {
+				completed, total = append(completed, s.completed), total+s.completed
+			}
+			require.InEpsilon(t, measuredSeconds*modelCapacity, total, 0.02)
+			require.Greater(t, slices.Min(completed), total/senderCount/4)
+		})
+	}
+}
+
+// Transactions that have waited for another shard send their requests without a wait.
+func TestRequestsThatBypassAWindowStarveNoWaiter(t *testing.T) {
+	for _, senderCount := range []int{0, 200} {
+		t.Run(fmt.Sprint(senderCount), func(t *testing.T) {
+			m := startFIFOModel(30 * time.Millisecond)
+			for range senderCount {
+				m.startSender(3 * modelCapacity / float64(senderCount))
+			}
+			s := m.startSender(2)
+			m.Advance(modelTimeout)
+			for range 10_000 {
+				for s.window.inFlightCount < 2*baseLimit {
+					s.startTxn()
+				}
+				m.Advance(time.Millisecond)
+			}
+			require.Positive(t, s.waited)
+			require.Zero(t, s.refused)
+			require.Less(t, len(s.window.waiters), 5)
+		})
+	}
+}
+
+func TestLimitRecoversAfterAnOverloadByManySenders(t *testing.T) {
+	m := startFIFOModel(3 * time.Millisecond)
+	s := m.startSender(100)
+	for range 1000 {
+		other := &modelSender{model: m, window: NewWindow(m)}
+		var sendRequests func()
+		sendRequests = func() {
+			if other.window.inFlightCount == 0 {
+				other.startTxn()
+			}
+			if m.Now() < 5*time.Second {
+				m.After(10*time.Millisecond, sendRequests)
+			}
+		}
+		sendRequests()
+	}
+	m.Advance(5 * time.Second)
+	require.Less(t, s.window.activeLimit.value, 1.0)
+	m.Advance(3 * time.Second)
+	require.True(t, s.window.IsOpen())
+	require.GreaterOrEqual(t, s.window.activeLimit.value, 16.0)
 }
 
 func TestBacklogOfAnOutageDrainsWithoutRefusals(t *testing.T) {
