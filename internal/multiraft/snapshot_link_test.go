@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 )
+
+var linkSeedCount = flag.Uint64("link-seeds", 1, "number of seeds for each case of TestSnapshotUsesItsLinkWithoutDelayingHeartbeats")
 
 // shapedLink delivers the messages for node 4 in order, at a limited bandwidth, in simulated time.
 type shapedLink struct {
@@ -50,8 +53,8 @@ func (l *shapedLink) install(c *testCluster) {
 }
 
 // transferPaddedSnapshot moves a replica to node 4 after extending valueCount stored values to valueSize bytes.
-func transferPaddedSnapshot(t *testing.T, link *shapedLink, valueCount, valueSize int) {
-	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+func transferPaddedSnapshot(t *testing.T, seed uint64, link *shapedLink, valueCount, valueSize int) {
+	c := startCluster(t, seed, Timing{}, 4, threeNodes)
 	c.write(0, valueCount+c.memoryLimit)
 	getValue := func(nodeID uint32, key []byte) []byte {
 		value, found := c.getNode(nodeID).engine.Space(c.getReplica(nodeID, 0).store.space).Get(key, nil)
@@ -76,7 +79,7 @@ func transferPaddedSnapshot(t *testing.T, link *shapedLink, valueCount, valueSiz
 
 func TestSnapshotSplitsAValueAboveTheFrameLimit(t *testing.T) {
 	link := &shapedLink{bitsPerSecond: 10e9}
-	transferPaddedSnapshot(t, link, 1, 36<<20)
+	transferPaddedSnapshot(t, 1, link, 1, 36<<20)
 	require.Less(t, link.maxMessageSize, 64<<10)
 }
 
@@ -94,14 +97,16 @@ func TestSnapshotUsesItsLinkWithoutDelayingHeartbeats(t *testing.T) {
 		{shapedLink{bitsPerSecond: 1e9, roundTrip: 3 * time.Millisecond, jitter: 20 * time.Millisecond}, 64 << 20, 0.1, 25 * time.Millisecond},
 		{shapedLink{bitsPerSecond: 100e6, roundTrip: 60 * time.Millisecond}, 64 << 20, 0.6, 70 * time.Millisecond},
 	} {
-		link := &test.link
-		t.Run(fmt.Sprintf("%d Mbit, %v, jitter %v", link.bitsPerSecond/1e6, link.roundTrip, link.jitter), func(t *testing.T) {
-			transferPaddedSnapshot(t, link, 256, test.size/256)
-			utilization := float64(8*test.size) / (link.lastChunkAt - link.firstChunkAt).Seconds() / float64(link.bitsPerSecond)
-			t.Logf("utilization %.2f, longest heartbeat delay %v, sent %.2f times", utilization, slices.Max(link.heartbeatDelays), float64(link.chunkBytes)/float64(test.size))
-			require.InEpsilon(t, test.size, link.chunkBytes, 0.01, "no chunk is sent twice")
-			require.Greater(t, utilization, test.minUtilization)
-			require.Less(t, slices.Max(link.heartbeatDelays), test.maxDelay)
-		})
+		for seed := uint64(1); seed <= *linkSeedCount; seed++ {
+			link := test.link
+			t.Run(fmt.Sprintf("%d Mbit, %v, jitter %v, seed %d", link.bitsPerSecond/1e6, link.roundTrip, link.jitter, seed), func(t *testing.T) {
+				transferPaddedSnapshot(t, seed, &link, 256, test.size/256)
+				utilization := float64(8*test.size) / (link.lastChunkAt - link.firstChunkAt).Seconds() / float64(link.bitsPerSecond)
+				t.Logf("utilization %.2f, longest heartbeat delay %v, sent %.2f times", utilization, slices.Max(link.heartbeatDelays), float64(link.chunkBytes)/float64(test.size))
+				require.InEpsilon(t, test.size, link.chunkBytes, 0.01, "no chunk is sent twice")
+				require.Greater(t, utilization, test.minUtilization)
+				require.Less(t, slices.Max(link.heartbeatDelays), test.maxDelay)
+			})
+		}
 	}
 }

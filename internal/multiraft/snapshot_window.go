@@ -32,6 +32,8 @@ type sendWindow struct {
 	baseRoundTrip time.Duration
 	// baseAge counts the chunks that were added since the window was last empty.
 	baseAge int
+	// isDraining lasts until the window is empty, even if its size grows. It would otherwise refill in one burst.
+	isDraining bool
 	// delayedCount counts the consecutive chunks whose round trip exceeded the target.
 	delayedCount int
 }
@@ -45,7 +47,7 @@ func (w *sendWindow) getSize() int { return 1 + int(w.extraSlots) }
 
 func (w *sendWindow) countFreeSlots() int {
 	size := w.getSize()
-	if len(w.inFlight) > 0 && w.baseAge >= drainPeriod*size {
+	if len(w.inFlight) > 0 && w.isDraining {
 		return 0
 	}
 	if len(w.inFlight) == 0 || w.inFlight[0].wasWindowEmpty {
@@ -59,8 +61,9 @@ func (w *sendWindow) countFreeSlots() int {
 func (w *sendWindow) addChunk(chunk *wire.SnapshotChunk, now time.Duration) {
 	chunk.Sequence, chunk.SendTime = w.acknowledgedCount+uint64(len(w.inFlight)), int64(now)
 	if w.baseAge++; len(w.inFlight) == 0 {
-		w.baseAge = 0
+		w.baseAge, w.isDraining = 0, false
 	}
+	w.isDraining = w.isDraining || w.baseAge >= drainPeriod*w.getSize()
 	w.inFlight = append(w.inFlight, sentChunk{SnapshotChunk: chunk, wasWindowEmpty: len(w.inFlight) == 0})
 }
 
