@@ -8,6 +8,8 @@
   A peer's first response may take 2 s.
 - Cost: a node whose round trips take 100 ms or more is judged slow that much later.
 - Not changed: a sudden rise by 750 ms is a silence on all links, which followers cannot tell from a lost leader.
-- Open: in 1 of 60 seeds, a node still judges itself slow right after such a rise, probably because probes that were in transit measure it long before the peers can report it.
-  Counting the round trips of unreachable peers for the confirmation only delayed that verdict. Expected failure: `TestNoNodeIsSlowAfterASuddenRiseOfAllRoundTrips`.
-- Test: `TestNoNodeIsSlowAtAUniformLongRoundTrip`.
+- A sudden rise still caused a verdict in 8 of 200 runs: `round trips to most of its peers took 726ms, against a reference of 3ms from its peers`, also at 300 ms.
+  A probe in transit measures half of the rise a whole round trip before a peer's report of it can arrive, and the confirmation used the latest round trip, which was that half, or 0 for silent peers.
+  It now uses the age of the median peer's report, taken from the latest answered probe, plus up to two ticks and at most 1.4 s. All runs of 250 seeds pass.
+- Failed attempts: counting the round trips of unreachable peers only delayed the verdict. The age alone left 5 of 600 runs. A response to a probe of the node's previous process made the age negative.
+- Tests: `TestNoNodeIsSlowAtAUniformLongRoundTrip`, `TestNoNodeIsSlowAfterASuddenRiseOfAllRoundTrips`.

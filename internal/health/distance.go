@@ -37,8 +37,24 @@ func (w distanceWindow) summarize() summary {
 	return summary{sustained: min(recent, overall), peak: max(recent, overall)}
 }
 
-// countTransitTicks returns the latest round trip to the median peer, in ticks. The limit of half a window
-// leaves the time to confirm a delay before it has left the window.
+// countTransitTicks returns the latest round trip to the median peer, in ticks, up to half a window.
 func (m *Monitor) countTransitTicks() int {
 	return min(int(m.distances[len(m.distances)-1]/m.config.Interval), windowLength/2)
+}
+
+// maxReportAgeTicks leaves the time to confirm a delay before it has left the window.
+const maxReportAgeTicks = windowLength - briefIntervalCount - confirmationTicks
+
+// countReportAgeTicks returns an upper bound of the age of the median peer's report. Unlike the latest round
+// trip, it grows from the moment at which the round trips rise.
+func (m *Monitor) countReportAgeTicks(now time.Duration) int {
+	var ages []time.Duration
+	for _, p := range m.peers {
+		if p.hasResponded && p.unansweredTicks <= windowLength {
+			ages = append(ages, now-p.answeredSentAt)
+		}
+	}
+	// Rounding, and the phase of the peer's ticks, hide up to one tick each. A report of the current tick needs no allowance.
+	ticks := int(computeLowerMedian(ages) / m.config.Interval)
+	return min(ticks+min(ticks, 2), maxReportAgeTicks)
 }

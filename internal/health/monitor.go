@@ -138,10 +138,11 @@ func (m *Monitor) Tick() {
 	m.updateReadings(now)
 	m.trackOracle()
 	m.trackLinkLoad()
-	next := &assessment{own: m.assessLocalNode(), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
+	reportAgeTicks := m.countReportAgeTicks(now)
+	next := &assessment{own: m.assessLocalNode(reportAgeTicks), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
 	for _, p := range m.peers {
-		p.tracker.recordTick(m.findPeerExcess(p, now), m.countTransitTicks())
+		p.tracker.recordTick(m.findPeerExcess(p, now), reportAgeTicks)
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
 		if p.isReachable() {
 			next.roundTrips[p.nodeID] = p.latestRoundTrip
@@ -209,9 +210,9 @@ func (m *Monitor) collectDelays(scale timescale, now time.Duration) (delays node
 	return delays
 }
 
-func (m *Monitor) assessLocalNode() *wire.NodeHealth {
+func (m *Monitor) assessLocalNode(reportAgeTicks int) *wire.NodeHealth {
 	current, intermittent, previous := m.findExcess(currentStalls), cmp.Or(m.findExcess(recurringStalls), m.findExcess(distance)), m.GetHealth()
-	m.tracker.recordTick(getDelay(current), m.countTransitTicks())
+	m.tracker.recordTick(getDelay(current), reportAgeTicks)
 	blockage := m.findBlockage()
 	if intermittent != nil || blockage != nil {
 		m.tracker.restartCooldown()

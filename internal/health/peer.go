@@ -17,6 +17,7 @@ type peer struct {
 
 	roundTrips      history
 	latestRoundTrip time.Duration
+	answeredSentAt  time.Duration // When the latest probe that has a response was sent. report is newer.
 	unansweredTicks int
 	hasResponded    bool
 	// connectedAt is the end of the last outage. Probes from before it measure the outage, not the link.
@@ -30,7 +31,7 @@ func (p *peer) recordResponse(sentAt, now time.Duration, isDelayedByLoad bool) {
 	if p.unansweredTicks > windowLength {
 		p.connectedAt = now
 	}
-	p.unansweredTicks, p.hasResponded = 0, true
+	p.unansweredTicks, p.hasResponded, p.answeredSentAt = 0, true, min(sentAt, now) // An earlier process may have sent it.
 	if sentAt >= p.connectedAt && !isDelayedByLoad {
 		p.roundTrips.recordDelay(sentAt, now)
 		p.latestRoundTrip = now - sentAt

@@ -12,7 +12,6 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startIdleCluster returns a healthy cluster without a workload.
@@ -101,16 +100,19 @@ func TestNoNodeIsSlowAtAUniformLongRoundTrip(t *testing.T) {
 
 // The verdict depends on the phases of the probes at the rise, and so on the seed.
 func TestNoNodeIsSlowAfterASuddenRiseOfAllRoundTrips(t *testing.T) {
-	s := startIdleCluster(t, 17, 3, 3)
-	s.setRoundTrip(750 * time.Millisecond)
-	s.scheduler.Advance(5 * time.Second)
-	var violation error
-	for _, m := range s.machines {
-		if description := health.DescribeHealth(m.node.GetStatus().Report.GetHealth()); description != "" {
-			violation = fmt.Errorf("%s %s", m.address, description)
-		}
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 750 * time.Millisecond, time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			for seed := range max(*degradationSeedCount, 100) {
+				s := startIdleCluster(t, seed, 3, 3)
+				s.setRoundTrip(roundTrip)
+				s.scheduler.Advance(5 * time.Second)
+				for _, m := range s.machines {
+					require.Empty(t, health.DescribeHealth(m.node.GetStatus().Report.GetHealth()), "%s with seed %d", m.address, seed)
+				}
+			}
+		})
 	}
-	knownbug.ExpectRace(t, violation)
 }
 
 func TestVoterThatCannotBeDialedIsReplaced(t *testing.T) {
