@@ -46,8 +46,15 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		if target := getClientTxn(txn); target != nil {
 			target.CheckShardsOnFailure(q.iterateNeededKeys(entries...))
 		}
-		if jobs, err := q.readBatch(ctx, txn, tenant, entries, latest); err != nil || len(jobs) > 0 {
-			return jobs, err
+		jobs, err := q.readBatch(ctx, txn, tenant, entries, latest)
+		if err != nil {
+			return nil, err
+		}
+		if len(jobs) > 0 {
+			lastKey = jobs[len(jobs)-1].entry.key // The batch may end before the last entry.
+		}
+		if jobs = filter.passExpiringJobs(getClientTxn(txn), jobs, latest); len(jobs) > 0 {
+			return jobs, nil
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.
 	}

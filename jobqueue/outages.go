@@ -2,6 +2,7 @@ package jobqueue
 
 import (
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,7 +77,7 @@ type outageFilter struct {
 func (q *Queue) startOutageFilter(txn Txn, prefix []byte) (filter outageFilter, start []byte) {
 	target := getClientTxn(txn)
 	if target == nil || q.config.Plain || !target.GetClient().MayHaveOutage() {
-		return outageFilter{}, prefix
+		return outageFilter{queue: q}, prefix
 	}
 	filter = outageFilter{queue: q, target: target, prefix: prefix, head: q.passedHeads.getHead(prefix)}
 	if filter.head.resumeKey == nil {
@@ -91,14 +92,39 @@ func (f *outageFilter) acceptsEntry(entry storedEntry) bool {
 	}
 	for key := range f.queue.iterateNeededKeys(entry) {
 		if f.target.GetClient().IsUnavailable(key) {
-			if f.passedCount++; !f.hasAccepted { // The operation may leave an accepted entry in the index.
-				f.head.resumeKey, f.head.passedCount = keyspace.Successor(entry.key), f.head.passedCount+1
-			}
+			f.passEntry(entry)
 			return false
 		}
 	}
 	f.hasAccepted = true
 	return true
+}
+
+func (f *outageFilter) passEntry(entry storedEntry) {
+	if f.passedCount++; !f.hasAccepted { // The operation may leave an accepted entry in the index.
+		f.head.resumeKey, f.head.passedCount = keyspace.Successor(entry.key), f.head.passedCount+1
+	}
+}
+
+// passExpiringJobs removes the accepted jobs that cannot run at now, and whose partition of the Dead index is
+// unavailable. Only their records show that they need it. txn may be nil.
+func (f *outageFilter) passExpiringJobs(txn *client.Txn, jobs []indexedJob, now time.Time) []indexedJob {
+	if txn == nil {
+		return jobs
+	}
+	f.hasAccepted = false
+	return slices.DeleteFunc(jobs, func(indexed indexedJob) bool {
+		if entry := indexed.entry; (entry.State == Ready || entry.State == Running) && !indexed.job.canRunAt(now) {
+			key := f.queue.appendIndexPrefix(nil, Dead, entry.Tenant, f.queue.LocateEntry(Entry{State: Dead, JobID: entry.JobID}))
+			if f.target != nil && f.target.GetClient().IsUnavailable(key) {
+				f.passEntry(entry)
+				return true
+			}
+			txn.CheckShardsOnFailure(slices.Values([][]byte{key}))
+		}
+		f.hasAccepted = true
+		return false
+	})
 }
 
 // recordHead lets the next operations skip the passed entries.
@@ -115,7 +141,7 @@ func (f *outageFilter) recordHead() {
 	f.queue.passedHeads.setHead(f.prefix, f.head)
 }
 
-// iterateNeededKeys yields a key of each further shard that taking entries from their index writes, unless a job expires.
+// iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.
 func (q *Queue) iterateNeededKeys(entries ...storedEntry) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, entry := range entries {

@@ -12,7 +12,17 @@ where those end. A worker does not watch a partition for 250 ms after it had onl
 
 **Cost.** Each client first loses one request timeout per unavailable shard. Passed jobs lose their order until the shard returns.
 
-**Open.** The Python and Node.js workers cannot tell a key's shard, and must repeat a `Commit` of unknown outcome. They still stop at such a job (`TestExampleWorkersPassJobsOnAnUnavailableShard`).
-So do a `Plain` queue, and a `Txn` that does not wrap the Go client.
+**Expired jobs.** The claim of an expired job writes the Dead index, which the first fix did not check. `WaitAndClaim` ended with `context deadline exceeded` after 90 s.
+Such a job is now passed once its record is read.
 
-**Test.** `TestClaimsPassJobsOnAnUnavailableShard`.
+**The Python and Node.js workers** cannot tell a key's shard, and stopped at the head job: `job 01000000000000000000000000000003 is ready after 30s`. After a sign of an outage they now probe
+each job's shards with a `Read` that has a short timeout, and pass the job if it fails. They settle a `Commit` that gets `unavailable` with `Abort`, and give up an attempt that they cannot end once its lease has expired.
+Each passed job costs a worker about 0.3 s.
+
+Two first versions failed. One resumed after the last passed entry for a minute, and so also skipped entries that were only reserved at that time. The other waited for a
+repeated `Commit` to return `aborted`, while it kept returning `unavailable`.
+
+**Open.** A `Plain` queue, and a `Txn` that does not wrap the Go client, still stop at such a job.
+
+**Tests.** `TestClaimsPassJobsOnAnUnavailableShard`, `TestClaimsPassAnExpiredJobWhoseDeadIndexIsUnavailable`, `TestExampleWorkersPassJobsOnAnUnavailableShard`,
+`TestExampleWorkersLeaveAJobWhoseCommitNeedsAnUnavailableShard`.

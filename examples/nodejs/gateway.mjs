@@ -7,6 +7,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 const callTimeoutMs = 20_000; // Above the gateway's own limit of 15 s.
 const retryDelayMs = 20;
 const nextTxnLifetimeMs = 10_000;
+// The timeout of probeKeys is baseProbeTimeoutMs plus probeLatencyFactor times the latency of the latest Read or Scan.
+const baseProbeTimeoutMs = 250;
+const probeLatencyFactor = 4;
 
 /** An error response. retryToken is undefined unless a Commit was aborted. */
 export class GatewayError extends Error {
@@ -17,11 +20,16 @@ export class GatewayError extends Error {
   }
 }
 
-function postJSON(url, body) {
+/** Resolves to { response, content }, or to { isTimedOut: true }. */
+function postJSON(url, body, timeout) {
   return new Promise((resolve, reject) => {
-    const request = http.request(url, { method: "POST", headers: { "Content-Type": "application/json" }, timeout: callTimeoutMs });
+    const request = http.request(url, { method: "POST", headers: { "Content-Type": "application/json" }, timeout });
     request.on("response", (response) => text(response).then((content) => resolve({ response, content }), reject));
-    request.on("timeout", () => request.destroy()).on("error", reject).end(body);
+    request.on("timeout", () => {
+      resolve({ isTimedOut: true });
+      request.destroy();
+    });
+    request.on("error", reject).end(body);
   });
 }
 
@@ -30,6 +38,7 @@ export class Gateway {
   #urls;
   #urlIndex;
   #nextTxn;
+  #readLatencyMs = 0;
 
   constructor(endpoints) {
     this.#urls = endpoints.map((endpoint) => new URL(`http://${endpoint}/primakv.gateway.v1.Gateway/`));
@@ -41,41 +50,53 @@ export class Gateway {
     return this.repeatCall(method, () => request);
   }
 
-  /** Like callMethod for a Read or Scan, but returns undefined if a node answers "unavailable". */
+  /** Like callMethod, but returns undefined if a node answers "unavailable". */
   tryCall(method, request) {
     return this.repeatCall(method, () => request, { isOptional: true });
   }
 
-  /** Like callMethod, with a new result of buildRequest() for each attempt. */
-  async repeatCall(method, buildRequest, { isOptional = false } = {}) {
+  /** Returns whether the shards of keys answer, without waiting seconds for the code "unavailable". */
+  async probeKeys(keys) {
+    const request = { keysBytes: keys.map((key) => key.toString("base64")), format: "BYTES" };
+    const probeTimeoutMs = Math.ceil(baseProbeTimeoutMs + probeLatencyFactor * this.#readLatencyMs);
+    return Boolean(await this.runTransaction(() => this.repeatCall("Read", () => request, { isOptional: true, probeTimeoutMs })));
+  }
+
+  /** Like callMethod, with a new result of buildRequest() for each attempt. Returns undefined after probeTimeoutMs. */
+  async repeatCall(method, buildRequest, { isOptional = false, probeTimeoutMs } = {}) {
     for (;;) {
       const body = JSON.stringify(buildRequest());
+      const [url, startTime] = [new URL(method, this.#urls[this.#urlIndex]), performance.now()];
       // A missing response is equivalent to the code "unavailable".
-      const { response, content } = await postJSON(new URL(method, this.#urls[this.#urlIndex]), body).catch(() => ({}));
+      const { response, content, isTimedOut } = await postJSON(url, body, probeTimeoutMs ?? callTimeoutMs).catch(() => ({}));
       if (response) {
         if (response.headers["content-type"] !== "application/json") {
           throw new GatewayError("unknown", `HTTP status ${response.statusCode}: ${content}`);
         }
         const reply = JSON.parse(content);
-        if (response.statusCode === 200) return reply;
+        if (response.statusCode === 200) {
+          if (method === "Read" || method === "Scan") this.#readLatencyMs = performance.now() - startTime;
+          return reply;
+        }
         if (reply.code !== "unavailable") throw new GatewayError(reply.code, reply.message, response.headers["primakv-retry-token"]);
       }
       this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
       await sleep(retryDelayMs);
-      if (response && isOptional) return undefined;
+      if (isOptional && (response || (isTimedOut && probeTimeoutMs))) return undefined;
     }
   }
 
   /**
-   * Returns body(txn), and reruns it with a new txn while it is aborted.
+   * Returns body(txn), and reruns it with a new txn while it is aborted, unless checkRerun() throws.
    * A Read or Scan with an empty txn begins the transaction, which saves the call of Begin.
    */
-  async runTransaction(body, txn = "") {
+  async runTransaction(body, txn = "", checkRerun = undefined) {
     for (;;) {
       try {
         return await body(txn);
       } catch (error) {
         if (error.code !== "aborted") throw error;
+        await checkRerun?.();
         ({ txn } = await this.callMethod("Begin", { retryToken: error.retryToken }));
       }
     }
@@ -84,15 +105,26 @@ export class Gateway {
   /** Calls Commit. nextPrimary, if given, is a key that the next commitWrites is likely to write. */
   async commitTransaction(request, nextPrimary) {
     const expiry = performance.now() + nextTxnLifetimeMs;
-    const { nextTxn } = await this.callMethod("Commit", { ...request, nextPrimaryBytes: nextPrimary?.toString("base64") });
-    this.#nextTxn = { txn: nextTxn, expiry };
+    const commit = { ...request, nextPrimaryBytes: nextPrimary?.toString("base64") };
+    let outcome;
+    while (!(outcome = await this.tryCall("Commit", commit))) await this.#decideTransaction(request.txn);
+    this.#nextTxn = { txn: outcome.nextTxn, expiry };
+  }
+
+  /** Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. */
+  async #decideTransaction(txn) {
+    try {
+      await this.callMethod("Abort", { txn });
+    } catch (error) {
+      if (error.code !== "failed_precondition") throw error;
+    }
   }
 
   /** Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two. */
-  async commitWrites(mutations, nextPrimary) {
+  async commitWrites(mutations, nextPrimary, checkRerun) {
     const next = this.#nextTxn;
     this.#nextTxn = undefined;
     const first = next?.txn && performance.now() < next.expiry ? next : await this.callMethod("Begin", {});
-    await this.runTransaction((txn) => this.commitTransaction({ txn, noReads: true, mutations }, nextPrimary), first.txn);
+    await this.runTransaction((txn) => this.commitTransaction({ txn, noReads: true, mutations }, nextPrimary), first.txn, checkRerun);
   }
 }

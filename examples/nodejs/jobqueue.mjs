@@ -9,13 +9,15 @@ const leaseVersion = 2;
 const jobHeaderSize = 38;
 const idSize = 16;
 const guessPauseMs = 60_000; // After a shard was unavailable, claims follow only watches, which do not fire there.
+const reprobeMs = 60_000; // All passed jobs are probed again this long after the latest one.
+const passedHeadPollMs = 250;
 const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
 const sharedPartitionCount = 1024;
 const partitionRefreshMs = 10_000;
 const maxPartitionCount = 10_000;
 const maxUnsizedPayloadSize = 4096;
 
-/** The lease was revoked or has ended. Nothing was written. */
+/** The lease was revoked or has ended, or has expired during an outage. Nothing was written. */
 export class LeaseLostError extends Error {}
 
 const convertToNanoseconds = (milliseconds) => BigInt(Math.round(milliseconds)) * 1_000_000n;
@@ -77,6 +79,10 @@ export class Queue {
   #discoveryTime = 0; // Infinite once the counters have been scanned.
   #guessTime = 0;
   #sequence = 0n;
+  #unavailableKeys; // Those of the latest passed job, until their shards answer.
+  #passedEntryKeys = new Set(); // In base64.
+  #resumeKeys = new Map(); // By partition: the successor of its last passed entry.
+  #reprobeTime = 0;
 
   constructor(gateway, prefix, tenant, leaseMs = 30_000) {
     if (!tenant || /[{}]/.test(prefix + tenant)) {
@@ -120,7 +126,7 @@ export class Queue {
       buildDelete(this.#encodeEntryKey(State.running, lease.expiry, id)),
       this.#buildEntry(State.running, expiry, id),
     ];
-    await this.#commitUnderLease(mutations, leaseKey);
+    await this.#commitUnderLease(lease, State.running, mutations, leaseKey);
     lease.expiry = expiry;
   }
 
@@ -143,6 +149,27 @@ export class Queue {
     const read = await this.#gateway.runTransaction((txn) => this.#gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
     this.#partitionCount = Math.max(this.#partitionCount, Number(read?.entries[0].integer ?? 1));
     this.#partitionRefreshTime = performance.now() + partitionRefreshMs;
+    await this.#checkOutage();
+  }
+
+  /** Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones. */
+  async #checkOutage() {
+    this.#resumeKeys.clear();
+    if (this.#unavailableKeys && (await this.#gateway.probeKeys(this.#unavailableKeys))) this.#unavailableKeys = undefined;
+    if (!this.#unavailableKeys || performance.now() >= this.#reprobeTime) this.#passedEntryKeys.clear();
+  }
+
+  #passEntry(partition, entryKey, unavailableKeys) {
+    this.#passedEntryKeys.add(encodeBase64(entryKey));
+    this.#resumeKeys.set(partition, concatenateBytes(entryKey, [0]));
+    this.#unavailableKeys = unavailableKeys;
+    this.#reprobeTime = performance.now() + reprobeMs;
+  }
+
+  /** Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states. */
+  #listShardKeys(id, ...states) {
+    const prefixes = [this.#formatCounterPrefix(id), ...states.map((state) => this.#formatIndexPrefix(state, id))];
+    return [this.#encodeJobKey(id), this.#encodeLeaseKey(id), ...prefixes.map((prefix) => Buffer.from(prefix))];
   }
 
   /** Finds the partitions of the first version, which stored no count but left a counter in each. */
@@ -182,21 +209,45 @@ export class Queue {
 
   /** Returns a Wait request with the current time, which ends when the partition count expires. */
   #buildWait() {
-    const nowNs = String(readClock());
-    const watches = Array.from({ length: this.#partitionCount }, (_, partition) => ({ prefix: this.#formatReadyPrefix(partition), nowNs }));
-    return { watches, timeoutMs: 1 + Math.max(0, Math.floor(this.#partitionRefreshTime - performance.now())) };
+    const now = readClock();
+    const watches = Array.from({ length: this.#partitionCount }, (_, partition) => this.#buildWatch(partition, now));
+    const timeoutMs = 1 + Math.max(0, Math.floor(this.#partitionRefreshTime - performance.now()));
+    return { watches, timeoutMs: this.#resumeKeys.size ? Math.min(timeoutMs, passedHeadPollMs) : timeoutMs };
   }
 
-  /** Returns undefined if no entry is due, or if the first one was invalid or its job has expired. */
+  #buildWatch(partition, now) {
+    // nowNs requires the whole prefix, for which the passed entries would fire.
+    if (this.#resumeKeys.has(partition)) return this.#buildDueRange(partition, now);
+    return { prefix: this.#formatReadyPrefix(partition), nowNs: String(now) };
+  }
+
+  /** Returns the range of the entries that are due at now and follow the passed ones. */
+  #buildDueRange(partition, now) {
+    const prefix = Buffer.from(this.#formatReadyPrefix(partition));
+    const start = this.#resumeKeys.get(partition) ?? prefix;
+    const [, end] = [concatenateBytes(prefix, encodeTime(now + 1n)), concatenateBytes(start, [0])].sort(Buffer.compare);
+    return { startBytes: encodeBase64(start), endBytes: encodeBase64(end) };
+  }
+
+  /** Returns undefined if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard. */
   async #claimJob(initialTxn, partition) {
     // The end of the current millisecond: the scan must include the entry for which a watch has fired.
     const entry = await this.#scanFirstEntry(initialTxn, partition, readClock() + 999_999n);
     if (!entry) return undefined;
     const { txn } = entry;
     const id = entry.key.subarray(-idSize);
-    const read = await this.#gateway.callMethod("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
+    // A rerun has an initialTxn. Its Commit may have been aborted for an unavailable shard.
+    const suspectsOutage = initialTxn || this.#unavailableKeys || this.#discoveryTime !== Infinity;
+    const keys = this.#listShardKeys(id, State.running, State.finished);
+    if (suspectsOutage && !(await this.#gateway.probeKeys(keys))) return this.#passEntry(partition, entry.key, keys);
+    const read = await this.#gateway.tryCall("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
+    if (!read) return this.#passEntry(partition, entry.key, keys);
     // The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
     const { lease, mutations } = this.#buildClaim(id, read.entries[0], entry.readyAt, readClock() + 999_999n);
+    if (suspectsOutage && !lease) {
+      const deadKeys = this.#listShardKeys(id, State.dead);
+      if (!(await this.#gateway.probeKeys(deadKeys))) return this.#passEntry(partition, entry.key, deadKeys);
+    }
     mutations.push(...this.#buildRemoval(State.ready, entry.key));
     await this.#gateway.commitTransaction({ txn, readTokens: [entry.readToken, read.readToken], mutations }, this.#encodeLeaseKey(id));
     return lease;
@@ -204,17 +255,18 @@ export class Queue {
 
   /** Returns { txn, readToken, key, readyAt }, or undefined if no entry is due. */
   async #scanFirstEntry(txn, partition, now) {
-    const start = this.#formatReadyPrefix(partition);
-    const endBytes = encodeBase64(concatenateBytes(start, encodeTime(now + 1n)));
-    const request = { txn, start, endBytes, limit: 1, skipLocked: true, format: "BYTES" };
+    const prefixSize = Buffer.byteLength(this.#formatReadyPrefix(partition));
+    const request = { txn, ...this.#buildDueRange(partition, now), limit: 1, skipLocked: true, format: "BYTES" };
     for (;;) {
       const scan = await this.#gateway.tryCall("Scan", request);
       if (!scan) this.#guessTime = performance.now() + guessPauseMs;
       if (!scan?.entries.length) return undefined;
       const key = Buffer.from(scan.entries[0].keyBytes, "base64");
-      const suffix = key.subarray(Buffer.byteLength(start));
-      if (readySuffixSizes.includes(suffix.length)) return { txn: scan.txn, readToken: scan.readToken, key, readyAt: suffix.readBigUInt64BE() };
-      Object.assign(request, { txn: scan.txn, cursor: scan.cursor }); // The key belongs to a queue with a shorter prefix.
+      const suffix = key.subarray(prefixSize);
+      const isEntry = readySuffixSizes.includes(suffix.length); // Any other key belongs to a queue with a shorter prefix.
+      if (this.#passedEntryKeys.has(encodeBase64(key))) this.#resumeKeys.set(partition, concatenateBytes(key, [0]));
+      else if (isEntry) return { txn: scan.txn, readToken: scan.readToken, key, readyAt: suffix.readBigUInt64BE() };
+      Object.assign(request, { txn: scan.txn, cursor: scan.cursor });
     }
   }
 
@@ -236,7 +288,7 @@ export class Queue {
   }
 
   async #endAttempt(lease, job) {
-    await this.#commitUnderLease([
+    await this.#commitUnderLease(lease, job.state, [
       buildPut(this.#encodeJobKey(job.id), encodeJob(job)),
       buildDelete(this.#encodeLeaseKey(job.id), { expectedBytes: encodeBase64(encodeLease(lease)) }),
       ...this.#buildRemoval(State.running, this.#encodeEntryKey(State.running, lease.expiry, job.id)),
@@ -244,9 +296,16 @@ export class Queue {
     ]);
   }
 
-  async #commitUnderLease(mutations, nextPrimary) {
+  async #commitUnderLease(lease, nextState, mutations, nextPrimary) {
+    const checkRerun = async () => {
+      const keys = this.#listShardKeys(lease.job.id, State.running, nextState);
+      if (readClock() > lease.expiry && !(await this.#gateway.probeKeys(keys))) {
+        this.#unavailableKeys = keys;
+        throw new LeaseLostError("the lease has expired while a shard of its job is unavailable");
+      }
+    };
     try {
-      await this.#gateway.commitWrites(mutations, nextPrimary);
+      await this.#gateway.commitWrites(mutations, nextPrimary, checkRerun);
     } catch (error) {
       throw error.code === "failed_precondition" ? new LeaseLostError(error.message, { cause: error }) : error;
     }
@@ -267,7 +326,7 @@ export class Queue {
   }
 
   #buildCounterAdd(state, id, delta) {
-    return { key: `${this.#prefix}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}${stateLetters[state]}`, add: delta };
+    return { key: this.#formatCounterPrefix(id) + stateLetters[state], add: delta };
   }
 
   #encodeJobKey(id) {
@@ -282,12 +341,18 @@ export class Queue {
     return `${this.#prefix}{r${partition}:${this.#tenant}}`;
   }
 
+  #formatCounterPrefix(id) {
+    return `${this.#prefix}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}`;
+  }
+
+  #formatIndexPrefix(state, id) {
+    if (state === State.ready) return this.#formatReadyPrefix(selectPartition(id, this.#partitionCount));
+    return `${this.#prefix}{${stateLetters[state]}${selectPartition(id, sharedPartitionCount)}}`;
+  }
+
   #encodeEntryKey(state, time, id) {
-    if (state === State.ready) {
-      const prefix = this.#formatReadyPrefix(selectPartition(id, this.#partitionCount));
-      return concatenateBytes(prefix, encodeTime(time), encodeTime(this.#advanceSequence()), id);
-    }
-    return concatenateBytes(`${this.#prefix}{${stateLetters[state]}${selectPartition(id, sharedPartitionCount)}}`, encodeTime(time), id);
+    const sequence = state === State.ready ? encodeTime(this.#advanceSequence()) : [];
+    return concatenateBytes(this.#formatIndexPrefix(state, id), encodeTime(time), sequence, id);
   }
 
   #advanceSequence() {

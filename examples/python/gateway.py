@@ -9,6 +9,9 @@ import time
 CALL_TIMEOUT_SECONDS = 20  # Above the gateway's own limit of 15 s.
 RETRY_DELAY_SECONDS = 0.02
 NEXT_TXN_LIFETIME_SECONDS = 10
+# The timeout of probe_keys is PROBE_TIMEOUT_SECONDS plus PROBE_LATENCY_FACTOR times the latency of the latest Read or Scan.
+PROBE_TIMEOUT_SECONDS = 0.25
+PROBE_LATENCY_FACTOR = 4
 
 
 class GatewayError(Exception):
@@ -28,46 +31,59 @@ class Gateway:
     """A connection to one node at a time. Each thread needs its own."""
 
     def __init__(self, endpoints):
-        self._connections = [http.client.HTTPConnection(endpoint, timeout=CALL_TIMEOUT_SECONDS) for endpoint in endpoints]
+        self._connections = [http.client.HTTPConnection(endpoint) for endpoint in endpoints]
         random.shuffle(self._connections)
         self._next_txn = ""
         self._next_txn_expiry = 0
+        self._read_latency = 0
 
     def call_method(self, method, request):
         """Sends request, and repeats it on the next node until one answers."""
         return self.repeat_call(method, lambda: request)
 
     def try_call(self, method, request):
-        """Like call_method for a Read or Scan, but returns None if a node answers "unavailable"."""
+        """Like call_method, but returns None if a node answers "unavailable"."""
         return self.repeat_call(method, lambda: request, is_optional=True)
 
-    def repeat_call(self, method, build_request, is_optional=False):
-        """Like call_method, with a new result of build_request() for each attempt."""
+    def probe_keys(self, keys):
+        """Returns whether the shards of keys answer, without waiting seconds for the code "unavailable"."""
+        request = {"keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"}
+        timeout = PROBE_TIMEOUT_SECONDS + PROBE_LATENCY_FACTOR * self._read_latency
+        return bool(self.run_transaction(lambda _: self.repeat_call("Read", lambda: request, is_optional=True, probe_timeout=timeout)))
+
+    def repeat_call(self, method, build_request, is_optional=False, probe_timeout=None):
+        """Like call_method, with a new result of build_request() for each attempt. Returns None after probe_timeout."""
         while True:
             body = json.dumps(build_request()).encode()
-            connection = self._connections[0]
+            connection, start_time = self._connections[0], time.monotonic()
+            connection.timeout = probe_timeout or CALL_TIMEOUT_SECONDS
+            if connection.sock:
+                connection.sock.settimeout(connection.timeout)
             try:
                 connection.request("POST", f"/primakv.gateway.v1.Gateway/{method}", body, {"Content-Type": "application/json"})
                 response = connection.getresponse()
                 content = response.read()
-            except (OSError, http.client.HTTPException):
-                reply = None  # Equivalent to the code "unavailable".
+            except (OSError, http.client.HTTPException) as error:
+                is_unavailable = probe_timeout and isinstance(error, TimeoutError)  # Otherwise the node has failed.
             else:
                 if response.getheader("Content-Type") != "application/json":
                     raise GatewayError("unknown", f"HTTP status {response.status}: {content!r}", "")
                 reply = json.loads(content)
                 if response.status == http.HTTPStatus.OK:
+                    if method in ("Read", "Scan"):
+                        self._read_latency = time.monotonic() - start_time
                     return reply
                 if reply["code"] != "unavailable":
                     raise GatewayError(reply["code"], reply.get("message"), response.getheader("primakv-retry-token", ""))
+                is_unavailable = True
             connection.close()
             self._connections.append(self._connections.pop(0))
             time.sleep(RETRY_DELAY_SECONDS)
-            if reply and is_optional:
+            if is_unavailable and is_optional:
                 return None
 
-    def run_transaction(self, body, txn=""):
-        """Returns body(txn), and reruns it with a new txn while it is aborted.
+    def run_transaction(self, body, txn="", check_rerun=lambda: None):
+        """Returns body(txn), and reruns it with a new txn while it is aborted, unless check_rerun() raises an exception.
 
         A Read or Scan with an empty txn begins the transaction, which saves the call of Begin.
         """
@@ -77,18 +93,31 @@ class Gateway:
             except GatewayError as error:
                 if error.code != "aborted":
                     raise
+                check_rerun()
                 txn = self.call_method("Begin", {"retryToken": error.retry_token})["txn"]
 
     def commit_transaction(self, request, next_primary=b""):
         """Calls Commit. next_primary is a key that the next commit_writes is likely to write."""
         self._next_txn = ""
         self._next_txn_expiry = time.monotonic() + NEXT_TXN_LIFETIME_SECONDS
-        self._next_txn = self.call_method("Commit", {**request, "nextPrimaryBytes": encode_base64(next_primary)})["nextTxn"]
+        request = {**request, "nextPrimaryBytes": encode_base64(next_primary)}
+        while not (outcome := self.try_call("Commit", request)):
+            self._decide_transaction(request["txn"])
+        self._next_txn = outcome["nextTxn"]
 
-    def commit_writes(self, mutations, next_primary=b""):
+    def _decide_transaction(self, txn):
+        """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again."""
+        try:
+            self.call_method("Abort", {"txn": txn})
+        except GatewayError as error:
+            if error.code != "failed_precondition":
+                raise
+
+    def commit_writes(self, mutations, next_primary=b"", check_rerun=lambda: None):
         """Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two."""
         has_next_txn = self._next_txn and time.monotonic() < self._next_txn_expiry
         self.run_transaction(
             lambda txn: self.commit_transaction({"txn": txn, "noReads": True, "mutations": mutations}, next_primary),
             self._next_txn if has_next_txn else self.call_method("Begin", {})["txn"],
+            check_rerun,
         )

@@ -20,6 +20,8 @@ JOB_VERSION, LEASE_VERSION = 1, 2
 JOB_HEADER = struct.Struct(">BBIIQQQI")
 ID_SIZE = 16
 GUESS_PAUSE_SECONDS = 60  # After a shard was unavailable, claims follow only watches, which do not fire there.
+REPROBE_SECONDS = 60  # All passed jobs are probed again this long after the latest one.
+PASSED_HEAD_POLL_MS = 250
 READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
 SHARED_PARTITION_COUNT = 1024
 PARTITION_REFRESH_SECONDS = 10
@@ -28,7 +30,7 @@ MAX_UNSIZED_PAYLOAD_SIZE = 4096
 
 
 class LeaseLostError(Exception):
-    """The lease was revoked or has ended. Nothing was written."""
+    """The lease was revoked or has ended, or has expired during an outage. Nothing was written."""
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,10 @@ class Queue:
         self._discovery_time = time.monotonic()  # Infinite once the counters have been scanned.
         self._guess_time = time.monotonic()
         self._sequence = 0
+        self._unavailable_keys = []  # Those of the latest passed job, until their shards answer.
+        self._passed_entry_keys = set()
+        self._resume_keys = {}  # By partition: the successor of its last passed entry.
+        self._reprobe_time = 0
 
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
         """Stores a ready job with a random ID, and returns it."""
@@ -134,7 +140,7 @@ class Queue:
             build_delete(self._encode_entry_key(RUNNING, lease.expiry, job_id)),
             self._build_entry(RUNNING, renewed.expiry, job_id),
         ]
-        self._commit_under_lease(mutations, lease_key)
+        self._commit_under_lease(lease, RUNNING, mutations, lease_key)
         lease.expiry = renewed.expiry
 
     def complete_job(self, lease):
@@ -158,6 +164,25 @@ class Queue:
         if read:
             self._partition_count = max(self._partition_count, int(read["entries"][0].get("integer", 1)))
         self._partition_refresh_time = time.monotonic() + PARTITION_REFRESH_SECONDS
+        self._check_outage()
+
+    def _check_outage(self):
+        """Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones."""
+        self._resume_keys = {}
+        if self._unavailable_keys and self._gateway.probe_keys(self._unavailable_keys):
+            self._unavailable_keys = []
+        if not self._unavailable_keys or time.monotonic() >= self._reprobe_time:
+            self._passed_entry_keys = set()
+
+    def _pass_entry(self, partition, entry_key, unavailable_keys):
+        self._passed_entry_keys.add(entry_key)
+        self._resume_keys[partition] = entry_key + b"\0"
+        self._unavailable_keys, self._reprobe_time = unavailable_keys, time.monotonic() + REPROBE_SECONDS
+
+    def _list_shard_keys(self, job_id, *states):
+        """Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states."""
+        prefixes = [self._encode_index_prefix(state, job_id) for state in states]
+        return [self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_counter_prefix(job_id), *prefixes]
 
     def _discover_partitions(self):
         """Finds the partitions of the first version, which stored no count but left a counter in each."""
@@ -193,23 +218,39 @@ class Queue:
 
     def _build_wait(self):
         """Returns a Wait request with the current time, which ends when the partition count expires."""
-        watches = [
-            {"prefixBytes": encode_base64(self._encode_ready_prefix(partition)), "nowNs": str(time.time_ns())}
-            for partition in range(self._partition_count)
-        ]
-        return {"watches": watches, "timeoutMs": 1 + max(0, int((self._partition_refresh_time - time.monotonic()) * 1000))}
+        watches = [self._build_watch(partition, time.time_ns()) for partition in range(self._partition_count)]
+        timeout_ms = 1 + max(0, int((self._partition_refresh_time - time.monotonic()) * 1000))
+        return {"watches": watches, "timeoutMs": min(timeout_ms, PASSED_HEAD_POLL_MS) if self._resume_keys else timeout_ms}
+
+    def _build_watch(self, partition, now):
+        if partition in self._resume_keys:  # nowNs requires the whole prefix, for which the passed entries would fire.
+            return self._build_due_range(partition, now)
+        return {"prefixBytes": encode_base64(self._encode_ready_prefix(partition)), "nowNs": str(now)}
+
+    def _build_due_range(self, partition, now):
+        """Returns the range of the entries that are due at now and follow the passed ones."""
+        prefix = self._encode_ready_prefix(partition)
+        start = self._resume_keys.get(partition, prefix)
+        return {"startBytes": encode_base64(start), "endBytes": encode_base64(max(prefix + encode_time(now + 1), start + b"\0"))}
 
     def _claim_job(self, txn, partition):
-        """Returns None if no entry is due, or if the first one was invalid or its job has expired."""
+        """Returns None if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard."""
         scan, entry_key, ready_at = self._scan_first_entry(txn, partition, time.time_ns())
         if not entry_key:
             return None
         job_id = entry_key[-ID_SIZE:]
-        read = self._gateway.call_method(
-            "Read", {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
-        )
+        # A rerun has a txn. Its Commit may have been aborted for an unavailable shard.
+        suspects_outage = txn or self._unavailable_keys or self._discovery_time != math.inf
+        keys = self._list_shard_keys(job_id, RUNNING, FINISHED)
+        request = {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
+        if (suspects_outage and not self._gateway.probe_keys(keys)) or not (read := self._gateway.try_call("Read", request)):
+            self._pass_entry(partition, entry_key, keys)
+            return None
         # The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
         lease, mutations = self._build_claim(job_id, read["entries"][0], ready_at, time.time_ns())
+        if suspects_outage and not lease and not self._gateway.probe_keys(keys := self._list_shard_keys(job_id, DEAD)):
+            self._pass_entry(partition, entry_key, keys)
+            return None
         mutations += self._build_removal(READY, entry_key)
         self._gateway.commit_transaction(
             {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations},
@@ -220,13 +261,15 @@ class Queue:
     def _scan_first_entry(self, txn, partition, now):
         """Returns the Scan response, with the key and READY_AT of its entry or else None for both."""
         prefix = self._encode_ready_prefix(partition)
-        request = {"startBytes": encode_base64(prefix), "endBytes": encode_base64(prefix + encode_time(now + 1))}
+        request = self._build_due_range(partition, now)
         request.update(txn=txn, limit=1, skipLocked=True, format="BYTES")
         while (scan := self._gateway.try_call("Scan", request)) and scan["entries"]:
             key = base64.b64decode(scan["entries"][0]["keyBytes"])
-            if len(key) - len(prefix) in READY_SUFFIX_SIZES:
+            if key in self._passed_entry_keys:
+                self._resume_keys[partition] = key + b"\0"
+            elif len(key) - len(prefix) in READY_SUFFIX_SIZES:  # Any other key belongs to a queue with a shorter prefix.
                 return scan, key, struct.unpack_from(">Q", key, len(prefix))[0]
-            request.update(txn=scan["txn"], cursor=scan["cursor"])  # The key belongs to a queue with a shorter prefix.
+            request.update(txn=scan["txn"], cursor=scan["cursor"])
         if not scan:
             self._guess_time = time.monotonic() + GUESS_PAUSE_SECONDS
         return scan, None, None
@@ -258,11 +301,17 @@ class Queue:
             *self._build_removal(RUNNING, self._encode_entry_key(RUNNING, lease.expiry, job.id)),
             *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id, len(job.payload)),
         ]
-        self._commit_under_lease(mutations)
+        self._commit_under_lease(lease, job.state, mutations)
 
-    def _commit_under_lease(self, mutations, next_primary=b""):
+    def _commit_under_lease(self, lease, next_state, mutations, next_primary=b""):
+        def check_rerun():
+            keys = self._list_shard_keys(lease.job.id, RUNNING, next_state)
+            if time.time_ns() > lease.expiry and not self._gateway.probe_keys(keys):
+                self._unavailable_keys = keys
+                raise LeaseLostError("the lease has expired while a shard of its job is unavailable")
+
         try:
-            self._gateway.commit_writes(mutations, next_primary)
+            self._gateway.commit_writes(mutations, next_primary, check_rerun)
         except GatewayError as error:
             if error.code == "failed_precondition":
                 raise LeaseLostError(str(error)) from error
@@ -280,9 +329,10 @@ class Queue:
         return build_put(self._encode_entry_key(state, entry_time, job_id), header + self._tenant)
 
     def _build_counter_add(self, state, job_id, delta):
-        partition = select_partition(job_id, self._partition_count)
-        key = b"%b{c%d:%b}%b" % (self._prefix, partition, self._tenant, STATE_LETTERS[state])
-        return {"keyBytes": encode_base64(key), "add": delta}
+        return {"keyBytes": encode_base64(self._encode_counter_prefix(job_id) + STATE_LETTERS[state]), "add": delta}
+
+    def _encode_counter_prefix(self, job_id):
+        return b"%b{c%d:%b}" % (self._prefix, select_partition(job_id, self._partition_count), self._tenant)
 
     def _encode_job_key(self, job_id):
         return self._prefix + b"j" + job_id
@@ -293,12 +343,14 @@ class Queue:
     def _encode_ready_prefix(self, partition):
         return b"%b{r%d:%b}" % (self._prefix, partition, self._tenant)
 
-    def _encode_entry_key(self, state, entry_time, job_id):
+    def _encode_index_prefix(self, state, job_id):
         if state == READY:
-            prefix = self._encode_ready_prefix(select_partition(job_id, self._partition_count))
-            return prefix + encode_time(entry_time) + encode_time(self._advance_sequence()) + job_id
-        prefix = b"%b{%b%d}" % (self._prefix, STATE_LETTERS[state], select_partition(job_id, SHARED_PARTITION_COUNT))
-        return prefix + encode_time(entry_time) + job_id
+            return self._encode_ready_prefix(select_partition(job_id, self._partition_count))
+        return b"%b{%b%d}" % (self._prefix, STATE_LETTERS[state], select_partition(job_id, SHARED_PARTITION_COUNT))
+
+    def _encode_entry_key(self, state, entry_time, job_id):
+        sequence = encode_time(self._advance_sequence()) if state == READY else b""
+        return self._encode_index_prefix(state, job_id) + encode_time(entry_time) + sequence + job_id
 
     def _advance_sequence(self):
         self._sequence = max(self._sequence + 1, time.time_ns())

@@ -12,15 +12,49 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
-// startOutageWithBacklog enqueues jobCount jobs in one partition, and then makes some shards unavailable. claimable
-// holds the jobs whose claims need none of those, in their order. The first job is not among them.
-func startOutageWithBacklog(t *testing.T, jobCount int) (queue sharedQueue, endpoints []string, cli cli, claimable []jobqueue.ID) {
+// queueOutage is a queue with one partition on a cluster of which some shards are unavailable.
+type queueOutage struct {
+	sharedQueue
+	cluster     *localcluster.Cluster
+	cli         cli
+	isAvailable func(key string) bool
+	// claimable holds the jobs whose claims need no such shard, in their order. The first job is not among them.
+	claimable []jobqueue.ID
+}
+
+// isIndexAvailable takes the state of an index that all tenants share, and its letter.
+func (o queueOutage) isIndexAvailable(state jobqueue.State, letter rune, id jobqueue.ID) bool {
+	return o.isAvailable(fmt.Sprintf("{%c%d}", letter, o.LocateEntry(jobqueue.Entry{State: state, JobID: id})))
+}
+
+// enqueueExpiredJobAtHead adds a job of whose keys only the entry in the Dead index is on an unavailable shard.
+func (o queueOutage) enqueueExpiredJobAtHead() {
+	id := jobqueue.NewID()
+	for !o.isClaimable(id) || !o.isIndexAvailable(jobqueue.Finished, 'f', id) || o.isIndexAvailable(jobqueue.Dead, 'd', id) {
+		id = jobqueue.NewID()
+	}
+	o.enqueueJobWithID(jobqueue.Job{ID: id, ReadyAt: time.Unix(1, 0), Deadline: time.Unix(2, 0)})
+}
+
+func (o queueOutage) enqueueJobWithID(job jobqueue.Job) {
+	job.Tenant = queueTenant
+	o.requireCommit(func(txn *primakv.Txn) error {
+		_, err := o.Enqueue(o.t.Context(), txn, job)
+		return err
+	})
+}
+
+func (o queueOutage) isClaimable(id jobqueue.ID) bool {
+	return o.isAvailable(queuePrefix+"j"+string(id[:])) && o.isAvailable(queuePrefix+"l"+string(id[:])) && o.isIndexAvailable(jobqueue.Running, 'x', id)
+}
+
+// startOutageWithBacklog enqueues jobCount jobs before the outage.
+func startOutageWithBacklog(t *testing.T, jobCount int) queueOutage {
 	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
-	queue = openSharedQueue(t, cluster.Endpoints())
+	queue := openSharedQueue(t, cluster.Endpoints())
 	var err error
 	queue.Queue, err = jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: time.Hour})
 	require.NoError(t, err)
@@ -34,16 +68,14 @@ func startOutageWithBacklog(t *testing.T, jobCount int) (queue sharedQueue, endp
 	})
 	queue.getCounts()
 	isAvailable := killMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")
-	claimable = slices.DeleteFunc(slices.Clone(ids), func(id jobqueue.ID) bool {
-		running := fmt.Sprintf("{x%d}", queue.LocateEntry(jobqueue.Entry{State: jobqueue.Running, JobID: id}))
-		return !isAvailable(queuePrefix+"j"+string(id[:])) || !isAvailable(queuePrefix+"l"+string(id[:])) || !isAvailable(running)
-	})
-	for index := 0; claimable[0] == ids[index]; index++ {
+	o := queueOutage{sharedQueue: queue, cluster: cluster, cli: cli, isAvailable: isAvailable}
+	o.claimable = slices.DeleteFunc(slices.Clone(ids), func(id jobqueue.ID) bool { return !o.isClaimable(id) })
+	for index := 0; o.claimable[0] == ids[index]; index++ {
 		_, err := queue.WaitAndClaim(newContext(t), queue.client, queueTenant, 1)
 		require.NoError(t, err)
-		claimable = claimable[1:]
+		o.claimable = o.claimable[1:]
 	}
-	return queue, cluster.Endpoints(), cli, claimable
+	return o
 }
 
 func TestClaimsPassJobsOnAnUnavailableShard(t *testing.T) {
@@ -52,7 +84,8 @@ func TestClaimsPassJobsOnAnUnavailableShard(t *testing.T) {
 	for name, callTimeout := range map[string]time.Duration{"long calls": time.Minute, "short calls": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			queue, _, _, expected := startOutageWithBacklog(t, 300)
+			outage := startOutageWithBacklog(t, 300)
+			queue, expected := outage.sharedQueue, outage.claimable
 			claimJobs := func() ([]jobqueue.ClaimedJob, error) {
 				ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 				defer cancel()
@@ -80,20 +113,94 @@ func TestClaimsPassJobsOnAnUnavailableShard(t *testing.T) {
 	}
 }
 
+func TestClaimsPassAnExpiredJobWhoseDeadIndexIsUnavailable(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	outage := startOutageWithBacklog(t, 50)
+	outage.enqueueExpiredJobAtHead()
+	claimed, err := outage.WaitAndClaim(newContext(t), outage.client, queueTenant, 1)
+	require.NoError(t, err)
+	require.Equal(t, outage.claimable[0], claimed[0].Job.ID)
+}
+
 func TestExampleWorkersPassJobsOnAnUnavailableShard(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	skipUnlessInstalled(t, "python3")
-	queue, endpoints, cli, claimable := startOutageWithBacklog(t, 50)
-	worker := startExampleWorker(cli, "python3", "run", endpoints)
-	violation := fmt.Errorf("job %v is still ready after 30 s", claimable[0])
-	for deadline := time.Now().Add(30 * time.Second); violation != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if queue.getJob(claimable[0]).State != jobqueue.Ready {
-			violation = nil
-		}
+	const jobCount = 50
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			t.Parallel()
+			skipUnlessInstalled(t, interpreter)
+			outage := startOutageWithBacklog(t, jobCount)
+			requireFinishedWithin := func(timeout time.Duration, id jobqueue.ID) {
+				for deadline := time.Now().Add(timeout); outage.getJob(id).State != jobqueue.Finished; time.Sleep(100 * time.Millisecond) {
+					require.True(t, time.Now().Before(deadline), "job %v is %v after %v", id, outage.getJob(id).State, timeout)
+				}
+			}
+			finishable := slices.DeleteFunc(outage.claimable, func(id jobqueue.ID) bool { return !outage.isIndexAvailable(jobqueue.Finished, 'f', id) })
+			require.NotEmpty(t, finishable)
+			outage.enqueueExpiredJobAtHead()
+			worker := startExampleWorker(outage.cli, interpreter, "run", outage.cluster.Endpoints())
+			for _, id := range finishable {
+				requireFinishedWithin(30*time.Second, id)
+			}
+
+			// The passed jobs must not keep the worker busy.
+			waitUntil(t, "the worker has passed the last job", func() bool {
+				calls := worker.proxy.listCalls()
+				return !slices.ContainsFunc(calls[len(calls)-4:], func(call gatewayCall) bool { return call.method != "Wait" })
+			})
+
+			for index := range outage.cluster.Endpoints() {
+				if !outage.cluster.IsRunning(index) {
+					require.NoError(t, outage.cluster.Restart(index))
+				}
+			}
+			waitUntil(t, "the passed jobs are claimed", func() bool { return outage.getCounts()[jobqueue.Ready] == 0 })
+		})
 	}
-	require.True(t, slices.ContainsFunc(worker.proxy.listCalls(), func(call gatewayCall) bool {
-		return call.method == "Read" && !isPartitionCountRead(t, call)
-	}), "the worker has read the record of a job")
-	knownbug.Expect(t, violation)
+}
+
+func TestExampleWorkersLeaveAJobWhoseCommitNeedsAnUnavailableShard(t *testing.T) {
+	t.Parallel()
+	t.Run("claim", func(t *testing.T) {
+		requireWorkersFinishSecondJob(t, func(o queueOutage, id jobqueue.ID) bool {
+			return o.isAvailable(queuePrefix+"j"+string(id[:])) && !o.isIndexAvailable(jobqueue.Running, 'x', id)
+		})
+	})
+	t.Run("complete", func(t *testing.T) {
+		requireWorkersFinishSecondJob(t, func(o queueOutage, id jobqueue.ID) bool {
+			return o.isClaimable(id) && !o.isIndexAvailable(jobqueue.Finished, 'f', id)
+		})
+	})
+}
+
+// requireWorkersFinishSecondJob enqueues a job that satisfies isFirstJob, and then one that needs only available shards.
+func requireWorkersFinishSecondJob(t *testing.T, isFirstJob func(queueOutage, jobqueue.ID) bool) {
+	slowtest.Require(t)
+	t.Parallel()
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			t.Parallel()
+			skipUnlessInstalled(t, interpreter)
+			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+			queue := openSharedQueue(t, cluster.Endpoints())
+			var err error
+			queue.Queue, err = jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: time.Hour})
+			require.NoError(t, err)
+			// The worker has seen no outage, so it claims the first job without a probe.
+			waitUntil(t, "the worker waits on a watch", startExampleWorker(cli, interpreter, "run", cluster.Endpoints()).proxy.isClientWaiting)
+			outage := queueOutage{sharedQueue: queue, isAvailable: killMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")}
+			id := jobqueue.NewID()
+			for !isFirstJob(outage, id) {
+				id = jobqueue.NewID()
+			}
+			outage.enqueueJobWithID(jobqueue.Job{ID: id, Payload: []byte(`[]`)})
+			for !outage.isClaimable(id) || !outage.isIndexAvailable(jobqueue.Finished, 'f', id) {
+				id = jobqueue.NewID()
+			}
+			outage.enqueueJobWithID(jobqueue.Job{ID: id, Payload: []byte(`[]`)})
+			waitUntil(t, "the second job is finished", func() bool { return queue.getJob(id).State == jobqueue.Finished })
+		})
+	}
 }
