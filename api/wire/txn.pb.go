@@ -1642,7 +1642,10 @@ type AcquireTurnRequest struct {
 	// With open: the time from the start of the sender's commit to its conflict.
 	CommitDurationUs uint32 `protobuf:"varint,9,opt,name=commit_duration_us,json=commitDurationUs,proto3" json:"commit_duration_us,omitempty"`
 	// Set by the leader that has received an open request. The request then applies to other_keys and ranges, and key is unused.
-	Inferred      *InferredRetry `protobuf:"bytes,10,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	Inferred *InferredRetry `protobuf:"bytes,10,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// With a turn on ranges: the lowest shard of the ranges has granted it. That shard refuses with CONFLICT during
+	// the pause after an overlapping turn, and the others follow its decision.
+	IsGranted     bool `protobuf:"varint,11,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1750,13 @@ func (x *AcquireTurnRequest) GetInferred() *InferredRetry {
 	return nil
 }
 
+func (x *AcquireTurnRequest) GetIsGranted() bool {
+	if x != nil {
+		return x.IsGranted
+	}
+	return false
+}
+
 // InferredRetry describes a failed attempt that seems to belong to a retry loop without a ticket. If the timeout_ms
 // of its request is not 0, the next attempt gets a turn.
 type InferredRetry struct {
@@ -1810,9 +1820,12 @@ type ReleaseTurnRequest struct {
 	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A release that arrives after the AcquireTurnRequest of a later attempt has no effect.
-	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// If not 0, the turn on ranges continues, but admits the prewrite that waits for it with this start timestamp.
+	// Sent by the leader of a shard on which that transaction already has a lock in the ranges.
+	AdmittedStartTs uint64 `protobuf:"varint,4,opt,name=admitted_start_ts,json=admittedStartTs,proto3" json:"admitted_start_ts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseTurnRequest) Reset() {
@@ -1862,6 +1875,13 @@ func (x *ReleaseTurnRequest) GetTicket() uint64 {
 func (x *ReleaseTurnRequest) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ReleaseTurnRequest) GetAdmittedStartTs() uint64 {
+	if x != nil {
+		return x.AdmittedStartTs
 	}
 	return 0
 }
@@ -2239,7 +2259,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
 	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xd9\x02\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xf8\x02\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
@@ -2253,16 +2273,19 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06ranges\x18\b \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12,\n" +
 	"\x12commit_duration_us\x18\t \x01(\rR\x10commitDurationUs\x127\n" +
 	"\binferred\x18\n" +
-	" \x01(\v2\x1b.primakv.wire.InferredRetryR\binferred\"N\n" +
+	" \x01(\v2\x1b.primakv.wire.InferredRetryR\binferred\x12\x1d\n" +
+	"\n" +
+	"is_granted\x18\v \x01(\bR\tisGranted\"N\n" +
 	"\rInferredRetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\rR\n" +
 	"durationUs\x12\x1c\n" +
 	"\n" +
-	"min_age_us\x18\x02 \x01(\rR\bminAgeUs\"X\n" +
+	"min_age_us\x18\x02 \x01(\rR\bminAgeUs\"\x84\x01\n" +
 	"\x12ReleaseTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"K\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12*\n" +
+	"\x11admitted_start_ts\x18\x04 \x01(\x04R\x0fadmittedStartTs\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xc6\x01\n" +

@@ -579,6 +579,7 @@ func (m *AcquireTurnRequest) CloneVT() *AcquireTurnRequest {
 	r.Attempt = m.Attempt
 	r.CommitDurationUs = m.CommitDurationUs
 	r.Inferred = m.Inferred.CloneVT()
+	r.IsGranted = m.IsGranted
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -636,6 +637,7 @@ func (m *ReleaseTurnRequest) CloneVT() *ReleaseTurnRequest {
 	r := new(ReleaseTurnRequest)
 	r.Ticket = m.Ticket
 	r.Attempt = m.Attempt
+	r.AdmittedStartTs = m.AdmittedStartTs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2183,6 +2185,16 @@ func (m *AcquireTurnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsGranted {
+		i--
+		if m.IsGranted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Inferred != nil {
 		size, err := m.Inferred.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2336,6 +2348,11 @@ func (m *ReleaseTurnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdmittedStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmittedStartTs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Attempt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
@@ -3167,6 +3184,9 @@ func (m *AcquireTurnRequest) SizeVT() (n int) {
 		l = m.Inferred.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsGranted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3202,6 +3222,9 @@ func (m *ReleaseTurnRequest) SizeVT() (n int) {
 	}
 	if m.Attempt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
+	}
+	if m.AdmittedStartTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmittedStartTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6998,6 +7021,26 @@ func (m *AcquireTurnRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGranted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGranted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7206,6 +7249,25 @@ func (m *ReleaseTurnRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedStartTs", wireType)
+			}
+			m.AdmittedStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmittedStartTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11414,6 +11476,26 @@ func (m *AcquireTurnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGranted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGranted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11619,6 +11701,25 @@ func (m *ReleaseTurnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedStartTs", wireType)
+			}
+			m.AdmittedStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdmittedStartTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

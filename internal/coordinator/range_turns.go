@@ -58,6 +58,7 @@ func (t *Txn) chooseRetryRanges(conflictKey []byte) (ranges []KeyRange) {
 
 // extendTo returns a range that contains r and next. A bound that has moved outward, such as the current time or
 // the last key of a limited scan, will move again, so the result covers the common prefix of its two values.
+// The end of a prefix of next.Start stays as it is, because the keys above it belong to other tenants or shards.
 func (r KeyRange) extendTo(next KeyRange) KeyRange {
 	if bytes.Compare(next.Start, r.Start) < 0 {
 		if r.Start = getCommonPrefix(r.Start, next.Start); len(r.Start) == 0 {
@@ -65,11 +66,16 @@ func (r KeyRange) extendTo(next KeyRange) KeyRange {
 		}
 	}
 	if next.endsAfter(r) {
-		if r.End = keyspace.PrefixEnd(getCommonPrefix(r.End, next.End)); len(r.End) == 0 {
+		if r.End = keyspace.PrefixEnd(getCommonPrefix(r.End, next.End)); len(r.End) == 0 || next.endsWithPrefixOfStart() {
 			r.End = next.End
 		}
 	}
 	return r
+}
+
+// endsWithPrefixOfStart reports whether r.End is the PrefixEnd of a prefix of r.Start.
+func (r KeyRange) endsWithPrefixOfStart() bool {
+	return len(r.End) <= len(r.Start) && bytes.Equal(r.End, keyspace.PrefixEnd(r.Start[:len(r.End)]))
 }
 
 func getCommonPrefix(a, b []byte) []byte {
@@ -91,31 +97,46 @@ func (c *Coordinator) groupRangesByShard(ranges []KeyRange) map[keyspace.GroupID
 	return byShard
 }
 
-// acquireRangeTurns follows the turns of keys, and asks all shards at once: it waits for no other turn. The attempt
-// also starts if a shard refuses.
+// acquireRangeTurns follows the turns of keys, and waits for no other turn. The lowest shard decides whether the ranges get a
+// turn now, because one on only some shards would delay their writers in vain. The attempt also starts if a shard refuses.
 func (t *Txn) acquireRangeTurns(done func(error)) {
-	c, retry := t.coordinator, t.options.Retry
-	byShard := c.groupRangesByShard(retry.Ranges)
-	pendingCount := len(byShard)
+	c := t.coordinator
+	byShard := c.groupRangesByShard(t.options.Retry.Ranges)
+	shards := slices.Sorted(maps.Keys(byShard))
 	if len(t.turn.heldKeys) == 0 {
 		t.turn.firstGrantAt = c.loop.Now()
 	}
 	t.turn.holdsRanges = true
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		body := &wire.AcquireTurnRequest{Ranges: byShard[shard], Ticket: retry.Ticket, Attempt: uint32(retry.Attempt), TimeoutMs: countMilliseconds(retry.getTurnTimeout())}
-		c.call(&wire.Request{Group: shard, Body: &wire.Request_AcquireTurn{AcquireTurn: body}}, func(*wire.Response) {
-			if pendingCount--; pendingCount > 0 {
-				return
-			}
-			// An earlier release may have overtaken these requests.
-			t.turn.holdsRanges, t.turn.ageAtLastGrant = true, c.loop.Now()-t.turn.firstGrantAt
-			if t.isReleased {
-				t.failStart(ErrClosed, done)
-			} else {
-				t.start(done)
-			}
-		})
+	pendingCount := 1
+	countResponse := func(*wire.Response) {
+		if pendingCount--; pendingCount > 0 {
+			return
+		}
+		// An earlier release may have overtaken these requests.
+		t.turn.holdsRanges, t.turn.ageAtLastGrant = true, c.loop.Now()-t.turn.firstGrantAt
+		if t.isReleased {
+			t.failStart(ErrClosed, done)
+		} else {
+			t.start(done)
+		}
 	}
+	c.call(t.newRangeTurnRequest(shards[0], byShard[shards[0]], false), func(response *wire.Response) {
+		if response.Error == nil && !t.isReleased {
+			pendingCount += len(shards) - 1
+			for _, shard := range shards[1:] {
+				c.call(t.newRangeTurnRequest(shard, byShard[shard], true), countResponse)
+			}
+		}
+		countResponse(response)
+	})
+}
+
+func (t *Txn) newRangeTurnRequest(shard keyspace.GroupID, ranges []*wire.KeyRange, isGranted bool) *wire.Request {
+	retry := t.options.Retry
+	body := &wire.AcquireTurnRequest{
+		Ranges: ranges, Ticket: retry.Ticket, Attempt: uint32(retry.Attempt), TimeoutMs: countMilliseconds(retry.getTurnTimeout()), IsGranted: isGranted,
+	}
+	return &wire.Request{Group: shard, Body: &wire.Request_AcquireTurn{AcquireTurn: body}}
 }
 
 func (c *Coordinator) sendRangeReleases(retry RetryState) {

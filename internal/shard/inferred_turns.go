@@ -34,7 +34,8 @@ type inferredTurn struct {
 
 // isHeldBy reports whether prewrite uses the inferred turn t.
 func (l *leader) isHeldBy(t *rangeTurn, prewrite *wire.PrewriteRequest) bool {
-	if t.inferred == nil || prewrite.TurnTicket != 0 || prewrite.FailFast {
+	// A prewrite that has waited for t only seems slow.
+	if _, hasWaited := t.isAdmitted[prewrite.StartTs]; hasWaited || t.inferred == nil || prewrite.TurnTicket != 0 || prewrite.FailFast {
 		return false
 	}
 	now, minAge := l.config.Loop.Now(), t.inferred.minAge

@@ -40,6 +40,7 @@ type leader struct {
 	turns        turnTable
 	openTurns    recentKeyTable[openTurn]
 	rangeTurns   []*rangeTurn // In ascending order of ticket.
+	rangePauses  rangePauseTable
 	retrySeries  seriesTable
 	timestamps   timestampHistory
 	reservations reservationTable

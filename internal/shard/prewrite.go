@@ -39,8 +39,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		return
 	}
 	ticket := l.getTurnTicket(prewrite)
-	if key := l.findExcludedKey(prewrite, ticket); key != nil {
-		l.refuse(r, newConflictError(prewrite.StartTs, key, "is in a range on which an older transaction has a turn"))
+	if l.excludeFromRangeTurns(r, prewrite, ticket) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {

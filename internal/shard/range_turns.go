@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // A transaction that scans a range conflicts on another key each time while others insert there, so no key's
-// queue helps it. A range turn refuses the writes of all younger transactions in its ranges.
+// queue helps it. A range turn delays the writes of all younger transactions in its ranges.
 
 // maxRangeTurnCount bounds the cost of checking a prewrite. The youngest turn above it ends.
 const maxRangeTurnCount = 64
@@ -24,8 +25,10 @@ type rangeTurn struct {
 	expiresAt time.Duration
 	// acquires are the holder's requests, which wait for the writes that were admitted before the turn.
 	acquires []request
-	waiters  []request     // The AcquireTurn requests of younger transactions for keys in ranges.
-	inferred *inferredTurn // Nil if a coordinator holds the turn.
+	waiters  []request // The AcquireTurn and Prewrite requests of younger transactions for keys in ranges.
+	// isAdmitted has the start timestamp of each prewrite that has waited, and is true if it may pass after all.
+	isAdmitted map[keyspace.Timestamp]bool
+	inferred   *inferredTurn // Nil if a coordinator holds the turn.
 }
 
 func containsKey(keyRange *wire.KeyRange, key []byte) bool {
@@ -73,7 +76,7 @@ func (l *leader) startRangeTurn(acquire *wire.AcquireTurnRequest, ranges []*wire
 	case index == maxRangeTurnCount:
 		return nil
 	case turn == nil:
-		turn = &rangeTurn{ticket: acquire.Ticket}
+		turn = &rangeTurn{ticket: acquire.Ticket, isAdmitted: map[keyspace.Timestamp]bool{}}
 		l.rangeTurns = slices.Insert(l.rangeTurns, index, turn)
 	}
 	l.counters.Turns++
@@ -90,6 +93,12 @@ func (l *leader) startRangeTurn(acquire *wire.AcquireTurnRequest, ranges []*wire
 }
 
 func (l *leader) acquireRangeTurn(r request, acquire *wire.AcquireTurnRequest) {
+	current, _ := l.findRangeTurn(acquire.Ticket)
+	isRepeat := current != nil && current.attempt >= acquire.Attempt
+	if !isRepeat && !acquire.IsGranted && !l.rangePauses.tryStartTurn(acquire, l.config.Loop.Now()) {
+		r.Fail(newConflictError(acquire.Ticket, acquire.Ranges[0].GetStart(), "starts a range that has had a turn recently"))
+		return
+	}
 	if turn := l.startRangeTurn(acquire, acquire.Ranges); turn != nil && l.hasWriteInProgress(turn) {
 		l.park(&turn.acquires, len(turn.acquires), r)
 	} else {
@@ -111,21 +120,7 @@ func (l *leader) hasWriteInProgress(turn *rangeTurn) bool {
 	})
 }
 
-// findExcludedKey returns a key of prewrite in the range turn of a transaction that is older than ticket, or nil.
-// A ticket of 0 is younger than all.
-func (l *leader) findExcludedKey(prewrite *wire.PrewriteRequest, ticket uint64) []byte {
-	for _, turn := range l.rangeTurns {
-		if ticket != 0 && ticket <= turn.ticket {
-			break
-		}
-		if key := turn.findWrittenKey(prewrite); key != nil {
-			return key
-		}
-	}
-	return nil
-}
-
-// waitForRangeTurn parks r and returns true if an older range turn would refuse the write that acquire precedes.
+// waitForRangeTurn parks r and returns true if an older range turn would delay the write that acquire precedes.
 func (l *leader) waitForRangeTurn(r request, acquire *wire.AcquireTurnRequest) bool {
 	for _, turn := range l.rangeTurns {
 		if turn.ticket < acquire.Ticket && turn.coversKey(acquire.Key) {
@@ -138,6 +133,10 @@ func (l *leader) waitForRangeTurn(r request, acquire *wire.AcquireTurnRequest) b
 
 // releaseRangeTurn ends the range turn that release names, or else its wait for another transaction's.
 func (l *leader) releaseRangeTurn(release *wire.ReleaseTurnRequest) {
+	if release.AdmittedStartTs != 0 {
+		l.admitWaitingPrewrite(release)
+		return
+	}
 	if len(release.Key) == 0 {
 		l.endRangeTurns(func(turn *rangeTurn) bool { return turn.ticket == release.Ticket && turn.attempt <= release.Attempt })
 		return
@@ -145,7 +144,7 @@ func (l *leader) releaseRangeTurn(release *wire.ReleaseTurnRequest) {
 	for _, turn := range l.rangeTurns {
 		turn.waiters = slices.DeleteFunc(turn.waiters, func(r request) bool {
 			acquire := r.Request.GetAcquireTurn()
-			isReleased := acquire.Ticket == release.Ticket && acquire.Attempt <= release.Attempt && bytes.Equal(acquire.Key, release.Key)
+			isReleased := acquire != nil && acquire.Ticket == release.Ticket && acquire.Attempt <= release.Attempt && bytes.Equal(acquire.Key, release.Key)
 			if isReleased {
 				l.withdrawWaiter(r, release)
 			}
@@ -160,12 +159,13 @@ func (l *leader) endRangeTurns(shouldEnd func(*rangeTurn) bool) {
 		if !shouldEnd(turn) {
 			return false
 		}
+		l.rangePauses.recordEnd(turn.ticket, l.config.Loop.Now())
 		l.answerAcquires(turn)
 		waiters = append(waiters, turn.waiters...)
 		return true
 	})
 	slices.SortStableFunc(waiters, func(a, b request) int {
-		return cmp.Compare(a.Request.GetAcquireTurn().Ticket, b.Request.GetAcquireTurn().Ticket)
+		return cmp.Compare(a.Request.GetAcquireTurn().GetTicket(), b.Request.GetAcquireTurn().GetTicket())
 	})
 	l.wake(&waiters)
 }
@@ -184,6 +184,7 @@ func (l *leader) sweepRangeTurns() {
 		if len(turn.acquires) > 0 && !l.hasWriteInProgress(turn) {
 			l.answerAcquires(turn)
 		}
+		l.requestAdmissions(turn)
 		l.expireWaiters(&turn.acquires)
 		l.expireWaiters(&turn.waiters)
 		if turn.inferred != nil {

@@ -33,8 +33,12 @@ type contender struct {
 	*client
 	keys [][]byte
 	// write buffers the mutation of one key. Nil selects a read followed by a put.
-	write        func(txn *coordinator.Txn, key []byte) error
-	scanPrefix   []byte // The function first scans this prefix, unless it is nil.
+	write      func(txn *coordinator.Txn, key []byte) error
+	scanPrefix []byte // The function first scans this prefix, unless it is nil.
+	// getScanEnd returns the end of that scan. Nil selects the end of scanPrefix.
+	getScanEnd func() []byte
+	// nested makes one call after each scan, unless it is nil. The function continues when that has ended.
+	nested       *contender
 	functionTime time.Duration
 	timeout      time.Duration // 0 means none.
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
@@ -49,6 +53,7 @@ type contenderCall struct {
 	*contender
 	cancel  func() // Cancels the current step.
 	isEnded bool
+	onEnd   func() // Starts what follows the call.
 }
 
 func makeCounterKeys(count int) (keys [][]byte) {
@@ -65,11 +70,13 @@ func (c *contender) startWorkers(workerCount int) *contender {
 	return c
 }
 
-func (c *contender) startCall() {
+func (c *contender) startCall() { c.runCall(c.startCall) }
+
+func (c *contender) runCall(onEnd func()) {
 	if c.isStopped {
 		return
 	}
-	call := &contenderCall{contender: c}
+	call := &contenderCall{contender: c, onEnd: onEnd}
 	if c.timeout > 0 {
 		c.After(c.timeout, func() {
 			if !call.isEnded {
@@ -113,7 +120,11 @@ func (c *contenderCall) startBody(txn *coordinator.Txn) {
 		c.runBody(txn, c.keys)
 		return
 	}
-	scan, err := txn.NewScan(coordinator.KeyRange{Start: c.scanPrefix, End: keyspace.PrefixEnd(c.scanPrefix)}, coordinator.ScanOptions{})
+	keyRange := coordinator.KeyRange{Start: c.scanPrefix, End: keyspace.PrefixEnd(c.scanPrefix)}
+	if c.getScanEnd != nil {
+		keyRange.End = c.getScanEnd()
+	}
+	scan, err := txn.NewScan(keyRange, coordinator.ScanOptions{})
 	mustSucceed(err)
 	c.consumeScan(txn, scan)
 }
@@ -128,7 +139,11 @@ func (c *contenderCall) consumeScan(txn *coordinator.Txn, scan *coordinator.Scan
 			scan.Fetch(c.continueWith(&txn, func() { c.consumeScan(txn, scan) }))
 			return
 		case coordinator.Exhausted:
-			c.runBody(txn, c.keys)
+			if c.nested == nil {
+				c.runBody(txn, c.keys)
+			} else {
+				c.nested.runCall(func() { c.runBody(txn, c.keys) })
+			}
 			return
 		}
 	}
@@ -166,7 +181,7 @@ func (c *contenderCall) handleFailure(txn *coordinator.Txn, err error) {
 	case !txn.IsRetryable():
 		c.endCall(err)
 	case c.ownRetryDelay > 0:
-		c.After(c.ownRetryDelay, c.startCall)
+		c.After(c.ownRetryDelay, func() { c.runCall(c.onEnd) })
 	default:
 		c.beginAttempt(txn.Retry)
 	}
@@ -178,7 +193,7 @@ func (c *contenderCall) endCall(err error) {
 	} else {
 		c.failureCount++
 	}
-	c.After(time.Microsecond, c.startCall)
+	c.After(time.Microsecond, c.onEnd)
 }
 
 // measureRate returns the commits per second during the next two seconds.

@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// A write in the range of a turn has no conflict of its own, and its caller may have no retry loop. It therefore waits for
+// the end of the turn. The holder may wait for that writer's locks in the range on another shard, whose leader then admits it here.
+
+// excludeFromRangeTurns parks or refuses r, and returns true, if its prewrite writes in the range turn of a transaction
+// that is older than ticket. A ticket of 0 is younger than all.
+func (l *leader) excludeFromRangeTurns(r request, prewrite *wire.PrewriteRequest, ticket uint64) bool {
+	for _, turn := range l.rangeTurns {
+		if ticket != 0 && ticket <= turn.ticket {
+			break
+		}
+		key := turn.findWrittenKey(prewrite)
+		switch {
+		case key == nil, turn.isAdmitted[prewrite.StartTs]:
+			continue
+		case turn.isInferredOnKey(key):
+			l.refuse(r, newConflictError(prewrite.StartTs, key, "is needed by an older transaction that has a turn"))
+		default:
+			turn.isAdmitted[prewrite.StartTs] = false
+			l.park(&turn.waiters, len(turn.waiters), r)
+		}
+		return true
+	}
+	return false
+}
+
+// isInferredOnKey reports whether t stands for the turn of the single key, which refuses writers as its retry queue does.
+func (t *rangeTurn) isInferredOnKey(key []byte) bool {
+	return t.inferred != nil && slices.ContainsFunc(t.ranges, func(keyRange *wire.KeyRange) bool {
+		return bytes.Equal(keyRange.Start, key) && bytes.Equal(keyRange.End, keyspace.Successor(key))
+	})
+}
+
+// requestAdmissions lets each transaction with an undecided lock in the ranges of turn pass that turn on its other shards.
+// Each sweep repeats it, so a request may be lost, or precede the prewrite.
+func (l *leader) requestAdmissions(turn *rangeTurn) {
+	isRequested := map[*preparedTxn]bool{}
+	for _, keyRange := range turn.ranges {
+		for held := range l.locks.iterateRange(keyRange.Start, keyRange.End) {
+			if held.txn.release != nil || isRequested[held.txn] {
+				continue
+			}
+			isRequested[held.txn] = true
+			for _, shard := range l.listOtherShards(held.txn.prewrite.Participants) {
+				body := &wire.ReleaseTurnRequest{Ticket: turn.ticket, AdmittedStartTs: held.txn.prewrite.StartTs}
+				l.config.Caller.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
+			}
+		}
+	}
+}
+
+// admitWaitingPrewrite wakes all waiters of the turn, because a parked prewrite may have dropped its body.
+func (l *leader) admitWaitingPrewrite(release *wire.ReleaseTurnRequest) {
+	turn, _ := l.findRangeTurn(release.Ticket)
+	if turn == nil {
+		return
+	}
+	if isAdmitted, hasWaited := turn.isAdmitted[release.AdmittedStartTs]; hasWaited && !isAdmitted {
+		turn.isAdmitted[release.AdmittedStartTs] = true
+		l.wake(&turn.waiters)
+	}
+}
