@@ -56,7 +56,9 @@ func requireCallsPerOperation(t *testing.T, calls []gatewayCall) map[string]int 
 
 func isPartitionCountRead(t *testing.T, call gatewayCall) bool {
 	if call.method == "Scan" {
-		return decodeMessage(t, call.request, &gateway.ScanRequest{}).KeysOnly // Of the counters.
+		// The scan for the counters of all partitions but the first.
+		scan := decodeMessage(t, call.request, &gateway.ScanRequest{})
+		return scan.KeysOnly && scan.Start+string(scan.StartBytes) == queuePrefix+"{c1" && scan.End+string(scan.EndBytes) == queuePrefix+"{c:"
 	}
 	if call.method != "Read" {
 		return false
