@@ -737,9 +737,12 @@ type FenceRequest struct {
 	// Raises Watermarks.restore_end to this value.
 	RestoreEnd uint64 `protobuf:"varint,3,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	// For the metadata group: the sender's epoch. Leaders of that shard in earlier epochs then get no timestamp.
-	SenderEpoch   *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SenderEpoch *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
+	// Raise Watermarks.restore_load, and name its backup.
+	RestoreLoad     uint64 `protobuf:"varint,31,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	RestoreChecksum uint64 `protobuf:"fixed64,32,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
@@ -800,6 +803,90 @@ func (x *FenceRequest) GetSenderEpoch() *ShardEpoch {
 	return nil
 }
 
+func (x *FenceRequest) GetRestoreLoad() uint64 {
+	if x != nil {
+		return x.RestoreLoad
+	}
+	return 0
+}
+
+func (x *FenceRequest) GetRestoreChecksum() uint64 {
+	if x != nil {
+		return x.RestoreChecksum
+	}
+	return 0
+}
+
+// FenceResponse has the fields of a shard's Watermarks with the same names.
+type FenceResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RestoreEnd      uint64                 `protobuf:"varint,1,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
+	RestoreLoad     uint64                 `protobuf:"varint,2,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	RestoreChecksum uint64                 `protobuf:"fixed64,3,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
+	// The shard has had a forced election, so it may have lost later values.
+	MayLackEntries bool `protobuf:"varint,4,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FenceResponse) Reset() {
+	*x = FenceResponse{}
+	mi := &file_wire_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceResponse) ProtoMessage() {}
+
+func (x *FenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceResponse.ProtoReflect.Descriptor instead.
+func (*FenceResponse) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FenceResponse) GetRestoreEnd() uint64 {
+	if x != nil {
+		return x.RestoreEnd
+	}
+	return 0
+}
+
+func (x *FenceResponse) GetRestoreLoad() uint64 {
+	if x != nil {
+		return x.RestoreLoad
+	}
+	return 0
+}
+
+func (x *FenceResponse) GetRestoreChecksum() uint64 {
+	if x != nil {
+		return x.RestoreChecksum
+	}
+	return 0
+}
+
+func (x *FenceResponse) GetMayLackEntries() bool {
+	if x != nil {
+		return x.MayLackEntries
+	}
+	return false
+}
+
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
 type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -816,14 +903,17 @@ type Watermarks struct {
 	// The latest epoch of this shard for which every shard has raised its recovery_fence.
 	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
 	// RestoreState.load_start_ts plus 1, once that restore has written all keys on all shards. Only a shard has it.
-	RestoreEnd    uint64 `protobuf:"varint,7,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreEnd uint64 `protobuf:"varint,7,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
+	// The same value, from before that restore writes a key on any shard, and RestoreState.checksum. Only a shard has them.
+	RestoreLoad     uint64 `protobuf:"varint,30,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	RestoreChecksum uint64 `protobuf:"fixed64,31,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +925,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +938,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -900,6 +990,20 @@ func (x *Watermarks) GetRestoreEnd() uint64 {
 	return 0
 }
 
+func (x *Watermarks) GetRestoreLoad() uint64 {
+	if x != nil {
+		return x.RestoreLoad
+	}
+	return 0
+}
+
+func (x *Watermarks) GetRestoreChecksum() uint64 {
+	if x != nil {
+		return x.RestoreChecksum
+	}
+	return 0
+}
+
 type GetClusterMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The response is empty unless the map has more nodes than this, removed ones included.
@@ -910,7 +1014,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1026,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1039,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
@@ -966,7 +1070,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1082,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1095,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -1056,7 +1160,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1172,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1185,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1124,7 +1228,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1240,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1253,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -1188,7 +1292,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1304,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1317,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1412,7 +1516,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1528,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1541,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1570,7 +1674,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1686,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1699,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1635,7 +1739,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1751,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1764,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1738,7 +1842,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1854,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1867,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1783,7 +1887,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1899,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1912,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1829,7 +1933,7 @@ type CancelPreparationRequest struct {
 
 func (x *CancelPreparationRequest) Reset() {
 	*x = CancelPreparationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1945,7 @@ func (x *CancelPreparationRequest) String() string {
 func (*CancelPreparationRequest) ProtoMessage() {}
 
 func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1958,7 @@ func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
 func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelPreparationRequest) GetClusterId() string {
@@ -1878,7 +1982,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1994,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2007,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1944,7 +2048,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2060,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2073,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetNodeReportRequest) GetNodeId() uint32 {
@@ -1999,7 +2103,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2115,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2128,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -2087,7 +2191,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2203,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2216,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -2157,7 +2261,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2273,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2286,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -2322,7 +2426,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2438,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2451,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2375,7 +2479,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2491,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2504,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2431,7 +2535,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2547,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2560,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2505,7 +2609,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2621,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2634,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2562,7 +2666,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2678,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2691,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2629,7 +2733,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2745,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2758,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2682,7 +2786,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2798,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2811,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2737,7 +2841,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2853,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2866,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverRequest) GetDryRun() bool {
@@ -2791,7 +2895,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2907,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2920,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
@@ -2844,7 +2948,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2960,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2973,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -2897,7 +3001,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3013,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3026,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -2947,7 +3051,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3063,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3076,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 type ClusterStatus struct {
@@ -2999,7 +3103,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3115,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3128,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -3119,7 +3223,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3235,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3248,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3231,7 +3335,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3347,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3360,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3327,7 +3431,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3443,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3456,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3381,14 +3485,16 @@ type MetadataState struct {
 	Restore     *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	Downtimes   *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
 	// The highest epoch that each shard has announced, if any. An entry has only those that it raises.
-	ShardEpochs   []*ShardEpoch `protobuf:"bytes,30,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardEpochs []*ShardEpoch `protobuf:"bytes,30,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
+	// The latest epoch of the metadata group in which restore has been compared with the shards.
+	RestoreCheckedEpoch uint64 `protobuf:"varint,40,opt,name=restore_checked_epoch,json=restoreCheckedEpoch,proto3" json:"restore_checked_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3506,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3519,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3465,6 +3571,13 @@ func (x *MetadataState) GetShardEpochs() []*ShardEpoch {
 	return nil
 }
 
+func (x *MetadataState) GetRestoreCheckedEpoch() uint64 {
+	if x != nil {
+		return x.RestoreCheckedEpoch
+	}
+	return 0
+}
+
 // NodeDowntimes is what the next leader needs to replace a dead node on time.
 type NodeDowntimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3476,7 +3589,7 @@ type NodeDowntimes struct {
 
 func (x *NodeDowntimes) Reset() {
 	*x = NodeDowntimes{}
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3601,7 @@ func (x *NodeDowntimes) String() string {
 func (*NodeDowntimes) ProtoMessage() {}
 
 func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3614,7 @@ func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntimes.ProtoReflect.Descriptor instead.
 func (*NodeDowntimes) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeDowntimes) GetNodes() []*NodeDowntime {
@@ -3522,7 +3635,7 @@ type NodeDowntime struct {
 
 func (x *NodeDowntime) Reset() {
 	*x = NodeDowntime{}
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3647,7 @@ func (x *NodeDowntime) String() string {
 func (*NodeDowntime) ProtoMessage() {}
 
 func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3660,7 @@ func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntime.ProtoReflect.Descriptor instead.
 func (*NodeDowntime) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeDowntime) GetNodeId() uint32 {
@@ -3582,7 +3695,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3707,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3720,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -3655,7 +3768,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3780,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3793,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -3743,14 +3856,22 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\x19\n" +
 	"\bfirst_ts\x18\x14 \x01(\x04R\afirstTs\x12\"\n" +
-	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\x9d\x01\n" +
+	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\xeb\x01\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
 	"isRecovery\x12\x1f\n" +
 	"\vrestore_end\x18\x03 \x01(\x04R\n" +
 	"restoreEnd\x12;\n" +
-	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\"\x84\x02\n" +
+	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\x12!\n" +
+	"\frestore_load\x18\x1f \x01(\x04R\vrestoreLoad\x12)\n" +
+	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\xa8\x01\n" +
+	"\rFenceResponse\x12\x1f\n" +
+	"\vrestore_end\x18\x01 \x01(\x04R\n" +
+	"restoreEnd\x12!\n" +
+	"\frestore_load\x18\x02 \x01(\x04R\vrestoreLoad\x12)\n" +
+	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12(\n" +
+	"\x10may_lack_entries\x18\x04 \x01(\bR\x0emayLackEntries\"\xd2\x02\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -3761,7 +3882,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x0erecovery_fence\x18\x05 \x01(\x04R\rrecoveryFence\x12'\n" +
 	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\x12\x1f\n" +
 	"\vrestore_end\x18\a \x01(\x04R\n" +
-	"restoreEnd\"@\n" +
+	"restoreEnd\x12!\n" +
+	"\frestore_load\x18\x1e \x01(\x04R\vrestoreLoad\x12)\n" +
+	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
 	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\x88\x02\n" +
 	"\n" +
@@ -3958,7 +4081,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xfe\x02\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xb2\x03\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
@@ -3967,7 +4090,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
 	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x12;\n" +
-	"\fshard_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\"A\n" +
+	"\fshard_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\x122\n" +
+	"\x15restore_checked_epoch\x18( \x01(\x04R\x13restoreCheckedEpoch\"A\n" +
 	"\rNodeDowntimes\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
 	"\fNodeDowntime\x12\x17\n" +
@@ -4014,7 +4138,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
@@ -4028,46 +4152,47 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*ReplicatedPin)(nil),            // 9: primakv.wire.ReplicatedPin
 	(*RestoreState)(nil),             // 10: primakv.wire.RestoreState
 	(*FenceRequest)(nil),             // 11: primakv.wire.FenceRequest
-	(*Watermarks)(nil),               // 12: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),     // 13: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),               // 14: primakv.wire.ClusterMap
-	(*Node)(nil),                     // 15: primakv.wire.Node
-	(*Placement)(nil),                // 16: primakv.wire.Placement
-	(*AdminRequest)(nil),             // 17: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),            // 18: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),             // 19: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),            // 20: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),    // 21: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),   // 22: primakv.wire.ActivateClusterRequest
-	(*CancelPreparationRequest)(nil), // 23: primakv.wire.CancelPreparationRequest
-	(*NodeIdentity)(nil),             // 24: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),     // 25: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),               // 26: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),            // 27: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),              // 28: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),         // 29: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),                // 30: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                  // 31: primakv.wire.OldLock
-	(*ContendedKey)(nil),             // 32: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),           // 33: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 34: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 35: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),           // 36: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),          // 37: primakv.wire.RecoverResponse
-	(*GetChecksumRequest)(nil),       // 38: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),             // 39: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil),  // 40: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 41: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),               // 42: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),              // 43: primakv.wire.GroupStatus
-	(*Problem)(nil),                  // 44: primakv.wire.Problem
-	(*MetadataState)(nil),            // 45: primakv.wire.MetadataState
-	(*NodeDowntimes)(nil),            // 46: primakv.wire.NodeDowntimes
-	(*NodeDowntime)(nil),             // 47: primakv.wire.NodeDowntime
-	(*RetentionState)(nil),           // 48: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 49: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),               // 50: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 51: primakv.wire.ReplicaStatus
+	(*FenceResponse)(nil),            // 12: primakv.wire.FenceResponse
+	(*Watermarks)(nil),               // 13: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 14: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 15: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 16: primakv.wire.Node
+	(*Placement)(nil),                // 17: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 18: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 19: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 20: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 21: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 22: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 23: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 24: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 25: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 26: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 27: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 28: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 29: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 30: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 31: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 32: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 33: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 34: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 35: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 36: primakv.wire.SetNodeStateRequest
+	(*RecoverRequest)(nil),           // 37: primakv.wire.RecoverRequest
+	(*RecoverResponse)(nil),          // 38: primakv.wire.RecoverResponse
+	(*GetChecksumRequest)(nil),       // 39: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 40: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 41: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 42: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 43: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 44: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 45: primakv.wire.Problem
+	(*MetadataState)(nil),            // 46: primakv.wire.MetadataState
+	(*NodeDowntimes)(nil),            // 47: primakv.wire.NodeDowntimes
+	(*NodeDowntime)(nil),             // 48: primakv.wire.NodeDowntime
+	(*RetentionState)(nil),           // 49: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 50: primakv.wire.TimestampSample
+	(*NodeHealth)(nil),               // 51: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 52: primakv.wire.ReplicaStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	4,  // 0: primakv.wire.GetTimestampsRequest.leader_epochs:type_name -> primakv.wire.ShardEpoch
@@ -4075,63 +4200,63 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	4,  // 2: primakv.wire.GetTimestampsResponse.later_epochs:type_name -> primakv.wire.ShardEpoch
 	0,  // 3: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
 	4,  // 4: primakv.wire.FenceRequest.sender_epoch:type_name -> primakv.wire.ShardEpoch
-	15, // 5: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	16, // 6: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	16, // 5: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	17, // 6: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
 	1,  // 7: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	19, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	21, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	22, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	25, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	36, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	38, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	23, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	26, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	34, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	35, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	40, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	20, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	26, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	37, // 21: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	39, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	33, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	14, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	20, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	22, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	23, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	26, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	37, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	39, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	24, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	27, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	35, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	36, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	41, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	21, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	27, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	38, // 21: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	40, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	34, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	15, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
 	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	14, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	15, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
 	2,  // 28: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	14, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	27, // 30: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	50, // 31: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	51, // 32: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	28, // 33: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	29, // 34: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	31, // 35: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	32, // 36: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	30, // 37: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	30, // 38: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	30, // 39: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	12, // 40: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	14, // 41: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	15, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	28, // 30: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	51, // 31: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	52, // 32: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	29, // 33: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	30, // 34: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	32, // 35: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	33, // 36: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	31, // 37: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	31, // 38: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	31, // 39: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	13, // 40: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	15, // 41: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
 	1,  // 42: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	51, // 43: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	42, // 44: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 45: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 46: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	12, // 47: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 48: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	52, // 43: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	43, // 44: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 45: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 46: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	13, // 47: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 48: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
 	1,  // 49: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	50, // 50: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	51, // 51: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	28, // 52: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	14, // 53: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 54: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	51, // 50: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	52, // 51: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	29, // 52: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	15, // 53: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 54: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
 	10, // 55: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 56: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	47, // 56: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
 	4,  // 57: primakv.wire.MetadataState.shard_epochs:type_name -> primakv.wire.ShardEpoch
-	47, // 58: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	12, // 59: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 60: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 61: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	48, // 58: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	13, // 59: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	50, // 60: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	50, // 61: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
 	9,  // 62: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
 	63, // [63:63] is the sub-list for method output_type
 	63, // [63:63] is the sub-list for method input_type
@@ -4147,7 +4272,7 @@ func file_wire_cluster_proto_init() {
 	}
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
-	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -4160,7 +4285,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[16].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Recover)(nil),
@@ -4175,7 +4300,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

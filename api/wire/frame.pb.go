@@ -798,7 +798,7 @@ type Response struct {
 	//	*Response_Term
 	//	*Response_Watch
 	//	*Response_RestoreState
-	//	*Response_RestoreEnd
+	//	*Response_Fence
 	//	*Response_DelegateCommit
 	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -961,13 +961,13 @@ func (x *Response) GetRestoreState() *RestoreState {
 	return nil
 }
 
-func (x *Response) GetRestoreEnd() uint64 {
+func (x *Response) GetFence() *FenceResponse {
 	if x != nil {
-		if x, ok := x.Body.(*Response_RestoreEnd); ok {
-			return x.RestoreEnd
+		if x, ok := x.Body.(*Response_Fence); ok {
+			return x.Fence
 		}
 	}
-	return 0
+	return nil
 }
 
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
@@ -1032,9 +1032,8 @@ type Response_RestoreState struct {
 	RestoreState *RestoreState `protobuf:"bytes,30,opt,name=restore_state,json=restoreState,proto3,oneof"`
 }
 
-type Response_RestoreEnd struct {
-	// To a FenceRequest: the shard's Watermarks.restore_end.
-	RestoreEnd uint64 `protobuf:"varint,31,opt,name=restore_end,json=restoreEnd,proto3,oneof"`
+type Response_Fence struct {
+	Fence *FenceResponse `protobuf:"bytes,31,opt,name=fence,proto3,oneof"`
 }
 
 type Response_DelegateCommit struct {
@@ -1066,7 +1065,7 @@ func (*Response_Watch) isResponse_Body() {}
 
 func (*Response_RestoreState) isResponse_Body() {}
 
-func (*Response_RestoreEnd) isResponse_Body() {}
+func (*Response_Fence) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1342,7 +1341,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04body\"\r\n" +
-	"\vPingRequest\"\xe2\x06\n" +
+	"\vPingRequest\"\xf4\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1361,9 +1360,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
 	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12A\n" +
-	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x12!\n" +
-	"\vrestore_end\x18\x1f \x01(\x04H\x00R\n" +
-	"restoreEnd\x12O\n" +
+	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x123\n" +
+	"\x05fence\x18\x1f \x01(\v2\x1b.primakv.wire.FenceResponseH\x00R\x05fence\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
 	"\x04body\"l\n" +
@@ -1469,7 +1467,8 @@ var file_wire_frame_proto_goTypes = []any{
 	(*AdminResponse)(nil),              // 39: primakv.wire.AdminResponse
 	(*ReplicaTerm)(nil),                // 40: primakv.wire.ReplicaTerm
 	(*WatchResponse)(nil),              // 41: primakv.wire.WatchResponse
-	(TxnState)(0),                      // 42: primakv.wire.TxnState
+	(*FenceResponse)(nil),              // 42: primakv.wire.FenceResponse
+	(TxnState)(0),                      // 43: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1512,15 +1511,16 @@ var file_wire_frame_proto_depIdxs = []int32{
 	40, // 37: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
 	41, // 38: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
 	29, // 39: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	7,  // 40: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	42, // 41: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 42: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 43: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	42, // 40: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	7,  // 41: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	43, // 42: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 43: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 44: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1571,7 +1571,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Term)(nil),
 		(*Response_Watch)(nil),
 		(*Response_RestoreState)(nil),
-		(*Response_RestoreEnd)(nil),
+		(*Response_Fence)(nil),
 		(*Response_DelegateCommit)(nil),
 		(*Response_Forwarded)(nil),
 	}

@@ -460,12 +460,12 @@ func (m *Response_RestoreState) CloneVT() isResponse_Body {
 	return r
 }
 
-func (m *Response_RestoreEnd) CloneVT() isResponse_Body {
+func (m *Response_Fence) CloneVT() isResponse_Body {
 	if m == nil {
-		return (*Response_RestoreEnd)(nil)
+		return (*Response_Fence)(nil)
 	}
-	r := new(Response_RestoreEnd)
-	r.RestoreEnd = m.RestoreEnd
+	r := new(Response_Fence)
+	r.Fence = m.Fence.CloneVT()
 	return r
 }
 
@@ -1528,18 +1528,25 @@ func (m *Response_RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Response_RestoreEnd) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Response_Fence) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Response_RestoreEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Response_Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreEnd))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0xf8
+	if m.Fence != nil {
+		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Response_DelegateCommit) MarshalToVT(dAtA []byte) (int, error) {
@@ -2304,13 +2311,16 @@ func (m *Response_RestoreState) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Response_RestoreEnd) SizeVT() (n int) {
+func (m *Response_Fence) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreEnd))
+	if m.Fence != nil {
+		l = m.Fence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Response_DelegateCommit) SizeVT() (n int) {
@@ -4385,10 +4395,10 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
 			}
-			var v uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4398,12 +4408,33 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Body = &Response_RestoreEnd{RestoreEnd: v}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_Fence); ok {
+				if err := oneof.Fence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FenceResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_Fence{Fence: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegateCommit", wireType)
@@ -7015,10 +7046,10 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
 			}
-			var v uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7028,12 +7059,33 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Body = &Response_RestoreEnd{RestoreEnd: v}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_Fence); ok {
+				if err := oneof.Fence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FenceResponse{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_Fence{Fence: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegateCommit", wireType)

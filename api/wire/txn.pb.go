@@ -249,9 +249,11 @@ type AbortReason struct {
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Key    []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// True if an ADD found no integer at key, and false if the condition on key failed.
-	IsAdd         bool `protobuf:"varint,3,opt,name=is_add,json=isAdd,proto3" json:"is_add,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAdd bool `protobuf:"varint,3,opt,name=is_add,json=isAdd,proto3" json:"is_add,omitempty"`
+	// The locks are removed, but a forced election may have discarded a commit. Requests get NOT_PREPARED instead of the record.
+	IsOutcomeUnknown bool `protobuf:"varint,30,opt,name=is_outcome_unknown,json=isOutcomeUnknown,proto3" json:"is_outcome_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AbortReason) Reset() {
@@ -301,6 +303,13 @@ func (x *AbortReason) GetKey() []byte {
 func (x *AbortReason) GetIsAdd() bool {
 	if x != nil {
 		return x.IsAdd
+	}
+	return false
+}
+
+func (x *AbortReason) GetIsOutcomeUnknown() bool {
+	if x != nil {
+		return x.IsOutcomeUnknown
 	}
 	return false
 }
@@ -2154,11 +2163,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
 	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12#\n" +
 	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\x12(\n" +
-	"\x10is_below_horizon\x18\x1e \x01(\bR\x0eisBelowHorizon\"N\n" +
+	"\x10is_below_horizon\x18\x1e \x01(\bR\x0eisBelowHorizon\"|\n" +
 	"\vAbortReason\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
-	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\"t\n" +
+	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\x12,\n" +
+	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"t\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +

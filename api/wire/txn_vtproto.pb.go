@@ -56,6 +56,7 @@ func (m *AbortReason) CloneVT() *AbortReason {
 	r := new(AbortReason)
 	r.Digest = m.Digest
 	r.IsAdd = m.IsAdd
+	r.IsOutcomeUnknown = m.IsOutcomeUnknown
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -920,6 +921,18 @@ func (m *AbortReason) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutcomeUnknown {
+		i--
+		if m.IsOutcomeUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsAdd {
 		i--
@@ -2666,6 +2679,9 @@ func (m *AbortReason) SizeVT() (n int) {
 	if m.IsAdd {
 		n += 2
 	}
+	if m.IsOutcomeUnknown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3701,6 +3717,26 @@ func (m *AbortReason) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAdd = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutcomeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutcomeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8213,6 +8249,26 @@ func (m *AbortReason) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAdd = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutcomeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutcomeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ func (c *Coordinator) FenceShards(restoreEnd keyspace.Timestamp, done func(Fence
 				shard := keyspace.GroupID(index + 1)
 				c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {
 					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
-					fence.RestoreEnd = max(fence.RestoreEnd, response.GetRestoreEnd())
+					fence.RestoreEnd = max(fence.RestoreEnd, response.GetFence().GetRestoreEnd())
 					if pendingCount--; pendingCount == 0 {
 						done(fence, firstErr)
 					}

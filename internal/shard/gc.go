@@ -26,6 +26,9 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
 	current.RestoreFence = max(current.RestoreFence, watermarks.GetRestoreFence())
 	current.RestoreEnd = max(current.RestoreEnd, watermarks.GetRestoreEnd())
+	if watermarks.GetRestoreLoad() > current.RestoreLoad {
+		current.RestoreLoad, current.RestoreChecksum = watermarks.RestoreLoad, watermarks.RestoreChecksum
+	}
 	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())

@@ -30,6 +30,10 @@ type announcement struct {
 	reportedFence, provisionalFence keyspace.Timestamp
 }
 
+func (s *Shard) hasHadForcedElection() bool {
+	return recovery.GetEpoch(s.config.Replica.GetTerm().Term) != 0
+}
+
 func (l *leader) prepareAnnouncement() {
 	l.announcement.provisionalFence = math.MaxUint64
 	if epoch := recovery.GetEpoch(l.config.Replica.GetTerm().Term); epoch > l.watermarks.AnnouncedEpoch {

@@ -8,7 +8,7 @@ import (
 
 // handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.
 func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
-	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreEnd: fence.RestoreEnd}
+	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreEnd: fence.RestoreEnd, RestoreLoad: fence.RestoreLoad, RestoreChecksum: fence.RestoreChecksum}
 	if fence.IsRecovery {
 		watermarks = &wire.Watermarks{RecoveryFence: fence.Ts}
 	}
@@ -16,11 +16,10 @@ func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 }
 
 func (s *Shard) newFenceResponse() *wire.Response {
-	response := new(wire.Response)
-	if end := s.watermarks.RestoreEnd; end != 0 {
-		response.Body = &wire.Response_RestoreEnd{RestoreEnd: end}
-	}
-	return response
+	return &wire.Response{Body: &wire.Response_Fence{Fence: &wire.FenceResponse{
+		RestoreEnd: s.watermarks.RestoreEnd, RestoreLoad: s.watermarks.RestoreLoad, RestoreChecksum: s.watermarks.RestoreChecksum,
+		MayLackEntries: s.hasHadForcedElection(),
+	}}}
 }
 
 // decidePrewrite is txnstate.DecidePrewrite, but creates no record below the restore fence.
