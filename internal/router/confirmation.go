@@ -13,8 +13,6 @@ const (
 	minRoundTrip = time.Millisecond
 	// minSharedCount timestamps share those messages well enough at any round trip.
 	minSharedCount = 16
-	// termTimeout bounds the delay of a timestamp while only the oracle's leader is reachable.
-	termTimeout = 100 * time.Millisecond
 	// confirmationPause is how long a router relies on the oracle after a failed confirmation.
 	confirmationPause = 2 * time.Second
 )
@@ -47,7 +45,8 @@ func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Dur
 		if address != route.leader {
 			c.pendingTermCount++
 			getTerm := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTerm{GetTerm: &wire.GetTermRequest{}}}
-			r.CallNode(address, getTerm, termTimeout, c.handleTerm)
+			// The timeout delays a timestamp while only the oracle's leader is reachable.
+			r.CallNode(address, getTerm, r.getSuspicionDelay(), c.handleTerm)
 		}
 	}
 }

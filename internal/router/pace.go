@@ -6,7 +6,8 @@ import (
 )
 
 // A client's timer and pings are budgeted by its rate of calls. An outage or an overload thus adds work in
-// proportion to the load, and not to the number of clients that share it. See journal/load-control.md.
+// proportion to the load, and not to the number of clients that share it. A node's pings have the same budget,
+// and at least an equal share of nodeRoundRate. See journal/load-control.md.
 const (
 	// callRateTimeConstant outlasts an election, during which a client may make no call.
 	callRateTimeConstant = 2 * time.Second
@@ -15,6 +16,8 @@ const (
 	minCallRate     = 4
 	// callsPerSearchRound is the number of calls for which a client may send one more round of pings.
 	callsPerSearchRound = 8
+	// nodeRoundRate is the rounds per second that one router of each node may send together, whatever their calls.
+	nodeRoundRate = 2000
 	// maxRoundDelay leaves each search a few rounds before its calls time out.
 	maxRoundDelay = 1500 * time.Millisecond
 	// maxBaseLatency bounds Router.baseLatency, and so the time for which a past overload can hide a failure.
@@ -59,19 +62,19 @@ func (r *Router) getTickInterval() time.Duration {
 func (r *Router) getMinRoundDelay() time.Duration {
 	searchCount := 0
 	for _, route := range r.routes {
-		if r.isClient && route.isSearching {
+		if route.isSearching {
 			searchCount++
 		}
 	}
 	roundRate := max(r.callRate.update(0, r.loop.Now())/callsPerSearchRound, minCallRate)
+	if !r.isClient {
+		roundRate = max(roundRate, nodeRoundRate/float64(max(len(r.maps.nodeAddresses), 1)))
+	}
 	return max(min(time.Duration(float64(searchCount)/roundRate*float64(time.Second)), maxRoundDelay), 2*r.baseLatency)
 }
 
-// getSuspicionDelay keeps the clients of a cluster that is slow as a whole from pinging all of its leaders.
+// getSuspicionDelay keeps the clients and nodes of a cluster that is slow as a whole from pinging all of its leaders.
 func (r *Router) getSuspicionDelay() time.Duration {
-	if !r.isClient {
-		return suspectAfter
-	}
 	return max(suspectAfter, min(4*r.averageLatency, unreachableAfter-2*suspectAfter), 4*r.baseLatency)
 }
 

@@ -12,8 +12,6 @@ import (
 // a replica that still reaches that leader. See journal/blocked-links.md.
 
 const (
-	// relayAfter is the time without an answer after which a node's search also pings through other replicas.
-	relayAfter = 2 * suspectAfter
 	// directPingInterval is how often a route with a relay looks for a direct path.
 	directPingInterval = time.Second
 	// relayTimeout bounds a relay's wait for a response. It exceeds rpc.MaxQueueTime and rpc.WatchPollTimeout.
@@ -96,7 +94,7 @@ func newPing(route *route) *wire.Request {
 func (r *Router) needsRelay(route *route, leaderAddress string) bool {
 	now := r.loop.Now()
 	if !r.isClient {
-		return r.usesRelays && now-route.awaitedSince >= relayAfter
+		return r.usesRelays && now-route.awaitedSince >= r.getSuspicionDelay()+suspectAfter
 	}
 	return r.usesRelays && now-max(route.awaitedSince, r.responseTimes[leaderAddress]) >= r.getUnreachableDelay()
 }
