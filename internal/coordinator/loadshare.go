@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
 const (
@@ -13,9 +14,6 @@ const (
 	historyLength = 4096
 	// maxGapWeight is the most consecutive timestamps that one gap outweighs.
 	maxGapWeight = historyLength / 16
-	// minSkippedGap is the gap, in timestamps, from which the oracle has presumably skipped a range, as at a
-	// leader change.
-	minSkippedGap = 1 << 20
 	// maxDelegatedTxns running or waiting transactions fill a client's own batches, and would flood one node.
 	maxDelegatedTxns = 1024
 )
@@ -56,7 +54,7 @@ func (s *LoadShare) recordTimestamp(ts keyspace.Timestamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	gap := int64((max(ts, s.highestTS) - s.highestTS) / keyspace.TimestampStep)
-	if gap >= minSkippedGap || s.highestTS == 0 {
+	if gap >= loadcontrol.MinSkippedGap || s.highestTS == 0 {
 		gap = 2 * s.thresholdGap // Only a series of such gaps shows a client that is nearly idle.
 	}
 	excess, limit := min(gap-s.thresholdGap, maxGapWeight*s.thresholdGap), historyLength*s.thresholdGap

@@ -19,6 +19,10 @@ const (
 	roundTripsPerStep = 8
 	// txnsPerNode, in progress in all clients together, fill the batches of a node.
 	txnsPerNode = 512
+	// maxSlowTxnCount, in progress in all clients together, is the most for which a latency above directTargetLatency
+	// does not count as load. Each slow transaction adds heartbeats, status queries and pings for as long as it lasts,
+	// so with txnsPerNode of them a large cluster that has fallen behind would complete ever fewer.
+	maxSlowTxnCount = 3 * txnsPerNode
 	// initialTxnLimit keeps thousands of new clients from flooding the cluster before their first steps end.
 	initialTxnLimit = 16
 	// baseTxnLimit transactions fill the batches of a client.
@@ -30,7 +34,8 @@ const (
 //
 // That covers the queues that no leader can measure, such as those for a processor or a link. Latency may
 // have other causes than load, so it counts only while the whole cluster has more than txnsPerNode
-// transactions per node in progress. The progress of the timestamps tells that to all clients alike.
+// transactions per node in progress, or more than maxSlowTxnCount slow ones. The progress of the timestamps
+// tells that to all clients alike.
 type ClientWindow struct {
 	Gate
 	activeLimit adaptiveLimit
@@ -42,14 +47,7 @@ type ClientWindow struct {
 	lowestRoundTrip                     time.Duration // Of roundTripCount requests to the oracle, which bypass the nodes' queues.
 	roundTripCount, pendingRequestCount int
 
-	clusterTxnLimit uint64
-	// turnoverTime is the time in which the cluster starts clusterTxnLimit transactions. By Little's law,
-	// it has more in progress if their latency is higher. It is the lower of two measurements, because the
-	// pause after a burst would otherwise raise the limits for the next burst.
-	turnoverTime, latestTurnoverTime time.Duration
-	// The measurement of the next turnoverTime began with this timestamp.
-	firstTS   keyspace.Timestamp
-	firstTSAt time.Duration
+	turnover, slowTurnover turnoverMeter // Of txnsPerNode per node, and of maxSlowTxnCount.
 
 	isStallCheckScheduled bool
 
@@ -67,7 +65,8 @@ func NewClientWindow(loop eventloop.Loop, nodeCount int) *ClientWindow {
 		Gate:            Gate{loop: loop, limit: initialTxnLimit},
 		activeLimit:     adaptiveLimit{value: initialTxnLimit, floor: 1, base: baseTxnLimit},
 		lowestRoundTrip: time.Hour,
-		clusterTxnLimit: uint64(txnsPerNode * nodeCount),
+		turnover:        turnoverMeter{txnCount: uint64(txnsPerNode * nodeCount)},
+		slowTurnover:    turnoverMeter{txnCount: maxSlowTxnCount},
 	}
 }
 
@@ -91,20 +90,8 @@ func (w *ClientWindow) EndOracleRequest(startedAt time.Duration, failure *wire.E
 
 // RecordTimestamp records a timestamp that the oracle has just issued.
 func (w *ClientWindow) RecordTimestamp(ts keyspace.Timestamp) {
-	if w.firstTS == 0 {
-		w.firstTS, w.firstTSAt = ts, w.loop.Now()
-	}
-	if ts <= w.firstTS {
-		return
-	}
-	issuedCount, elapsed := (ts-w.firstTS)/keyspace.TimestampStep, w.loop.Now()-w.firstTSAt
-	if issuedCount < w.clusterTxnLimit {
-		w.turnoverTime = max(w.turnoverTime, elapsed/2)
-		return
-	}
-	latest := elapsed / time.Duration(issuedCount) * time.Duration(w.clusterTxnLimit)
-	w.turnoverTime, w.latestTurnoverTime = min(latest, w.latestTurnoverTime), latest
-	w.firstTS, w.firstTSAt = ts, w.loop.Now()
+	w.turnover.recordTimestamp(ts, w.loop.Now())
+	w.slowTurnover.recordTimestamp(ts, w.loop.Now())
 }
 
 // BeginStep must be followed by EndStep.
@@ -119,12 +106,12 @@ func (w *ClientWindow) EndStep() {
 // RecordStep adapts the limit to a step that started at startedAt, and whose transaction has not left yet.
 func (w *ClientWindow) RecordStep(startedAt time.Duration) {
 	now := w.loop.Now()
-	target := max(minTargetLatency, w.turnoverTime)
+	target := max(minTargetLatency, min(w.turnover.duration, max(directTargetLatency, w.slowTurnover.duration)))
 	if w.isDirect {
 		target = max(target, directTargetLatency)
 	}
 	// A client that joins a busy cluster needs many samples for one that has hardly waited.
-	if w.roundTripCount >= txnsPerNode || w.roundTripCount > 0 && w.latestTurnoverTime == 0 {
+	if w.roundTripCount >= txnsPerNode || w.roundTripCount > 0 && w.turnover.latestDuration == 0 {
 		target = max(target, roundTripsPerStep*w.lowestRoundTrip)
 	}
 	// The bound keeps a few long waits, as for a lock or a failed shard, from lowering the limit.
