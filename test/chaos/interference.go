@@ -33,6 +33,8 @@ type interference struct {
 	// leavesBackgroundWork means that the nodes are still busy when prepare returns. The baseline is then
 	// a separate run of the job queue, before prepare.
 	leavesBackgroundWork bool
+	// warmup is the time that apply needs before its fault. It extends the interference, except in a quick run.
+	warmup time.Duration
 	// apply interferes until ctx ends, and returns once it has undone its fault or finished its work.
 	// An error is a violation.
 	apply func(ctx context.Context, r *run) error
@@ -79,7 +81,11 @@ func (i interference) execute(r *run) error {
 			return fmt.Errorf("prepare %s: %w", i.name, err)
 		}
 	}
-	queue, err := r.startJobQueue(baselineDuration/2, baselineDuration+r.Duration)
+	duration := r.Duration
+	if !r.IsQuick {
+		duration += i.warmup
+	}
+	queue, err := r.startJobQueue(baselineDuration/2, baselineDuration+duration)
 	if err != nil {
 		return err
 	}
@@ -87,7 +93,7 @@ func (i interference) execute(r *run) error {
 	_ = sleep(r.ctx, baselineDuration) // Run reports an interruption.
 	r.logger.Printf("start %s", i.name)
 	start := readClock()
-	ctx, cancel := context.WithTimeout(r.ctx, r.Duration)
+	ctx, cancel := context.WithTimeout(r.ctx, duration)
 	defer cancel()
 	err = i.apply(ctx, r)
 	r.logger.Printf("end %s", i.name)

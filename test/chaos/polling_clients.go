@@ -25,7 +25,7 @@ const (
 	stopPollingSignal = syscall.SIGUSR1
 )
 
-var pollingInterferences = []interference{{name: "polled-restart", apply: restartUnderPollingClients}}
+var pollingInterferences = []interference{{name: "polled-restart", warmup: pollingWarmup, apply: restartUnderPollingClients}}
 
 // pollingConfig selects every ProcessCount-th of ClientCount clients, from ProcessIndex.
 type pollingConfig struct {
