@@ -154,7 +154,7 @@ func (s *Store) restoreManifest() (state []byte, found bool) {
 }
 
 func (s *Store) restoreDeferredItems() {
-	readDeferredItems(s.space, func(deferred deferredItem) {
+	s.readDeferredItems(func(deferred deferredItem) {
 		position := s.cache.ordered.seek(deferred.key)
 		s.cache.insert(&position, deferred.key, deferred.state, statusDirty, deferred.mayBeStored).blindWrite = deferred.blindWrite
 		if deferred.mayBeStored && !deferred.state.isLive {
@@ -171,14 +171,13 @@ type deferredItem struct {
 	blindWrite  undoAddress
 }
 
-func readDeferredItems(space engine.Space, visit func(deferredItem)) {
-	iterator := space.NewIterator(makeKey(deferredPrefix), makeKey(deferredPrefix+1))
-	defer iterator.Close()
-	for ok := iterator.Last(); ok; ok = iterator.Prev() {
-		for input := decoder(iterator.Value()); len(input) > 0; {
+// readDeferredItems must follow restoreManifest and precede any checkpoint.
+func (s *Store) readDeferredItems(visit func(deferredItem)) {
+	readDeferredBlocks(s.space, s.checkpointCount, func(input decoder) {
+		for len(input) > 0 {
 			visit(deferredItem{input.readBytes(), input.readKeyState(), input.readByte() != 0, undoAddress(input.readUvarint())})
 		}
-	}
+	})
 }
 
 // appendDeferredItem encodes current for readDeferredItems.

@@ -64,7 +64,7 @@ type historyParts struct {
 func (e *Exporter) loadDeferredItems() {
 	if e.deferredStates == nil {
 		states := map[string]keyState{}
-		readDeferredItems(e.space, func(deferred deferredItem) {
+		e.store.readDeferredItems(func(deferred deferredItem) {
 			deferred.state.value = bytes.Clone(deferred.state.value)
 			states[string(appendDataKey(nil, deferred.key))] = deferred.state
 		})

@@ -19,6 +19,7 @@ const (
 	secondaryOutcomePrefix = 'q'
 	purgePrefix            = 't' // + expiry timestamp, checkpoint, index: keys of stored tombstones.
 	undoPrefix             = 'u' // + address: a chunk. + address, 0: the base of a blind write.
+	parityPrefix           = 'v' // + checkpoint, group: the parity of a group of deferred blocks, and the number of all.
 )
 
 func appendDataKey(buffer, key []byte) []byte {

@@ -43,6 +43,7 @@ type itemWriter struct {
 	baseBytes               int
 	block                   []byte // The deferred items that are not in the batch yet.
 	blockCount              uint64
+	parity                  parityGroups
 	stored                  recordReader
 	keyBuffer, recordBuffer []byte
 }
@@ -92,6 +93,7 @@ func (w *itemWriter) write(batch engine.Batch) {
 		writtenBack = slices.DeleteFunc(writtenBack, func(current *item) bool { return postponed[current] })
 	}
 	w.flushBlock(batch)
+	w.parity.write(batch, w.checkpointNumber, w.blockCount)
 	w.writePurgeLists(batch, writtenBack)
 }
 
@@ -104,6 +106,7 @@ func (w *itemWriter) deferItem(batch engine.Batch, current *item) {
 func (w *itemWriter) flushBlock(batch engine.Batch) {
 	if len(w.block) > 0 {
 		batch.Set(makeKey(deferredPrefix, w.checkpointNumber, w.blockCount), w.block)
+		w.parity.addBlock(w.blockCount, w.block)
 		w.block, w.blockCount = w.block[:0], w.blockCount+1
 	}
 }

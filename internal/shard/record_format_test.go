@@ -43,10 +43,10 @@ func TestCommitAfterAssemblyAppliesStoredLockValues(t *testing.T) {
 
 func TestImporterRefusesCheckpointThatLacksLockValues(t *testing.T) {
 	s := newHarness(t).follower
-	applyCommand(t, s, &wire.ShardCommand{Prewrite: newMixedPrewrite(10)})
+	applyCommand(t, s, &wire.ShardCommand{Prewrite: newMixedPrewrite(12)})
 	beginCheckpoint(s)()
 	_, err := assembleCheckpoint(s.config.Space, func(key []byte) bool { return key[0] != 'l' })
-	require.ErrorContains(t, err, "lacks the value of mutation 1 of txn 10")
+	require.ErrorContains(t, err, "lacks the value of mutation 1 of txn 12")
 }
 
 func TestChangesOfCheckpointCoverExactlyItsAddedAndRemovedLockValues(t *testing.T) {
