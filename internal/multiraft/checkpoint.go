@@ -51,7 +51,7 @@ func (r *replica) drawCheckpointAge() {
 }
 
 func (r *replica) mayCheckpoint() bool {
-	return r.machine.isOpen() && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
+	return r.machine.isOpen() && !r.machine.hasSkipped() && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
 }
 
 func (r *replica) isMemoryShort() bool {
@@ -72,7 +72,7 @@ func (r *replica) advanceLogStart(end wal.Position) {
 	checkpointIndex := s.checkpoint.AppliedIndex
 	switch {
 	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, r.checkpointAge):
-	case r.needsRepair():
+	case r.needsRepair() || r.machine.hasSkipped():
 		r.copyLogIfDue(end)
 	case s.commit == checkpointIndex && s.commit < s.lastIndex():
 		r.rewriteUncommittedEntries()

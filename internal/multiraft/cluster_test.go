@@ -33,6 +33,7 @@ type testCluster struct {
 	memoryLimit int     // The number of values after a checkpoint at which a machine is full.
 	lossRate    float64 // The probability of loss, of duplication, and of a long delay.
 	// readsOnlyLastValue lets a machine open beside a damaged value, as a shard does.
+	readingIndex       int // Of the value of group 0 whose entry needs the damaged table, or 0.
 	readsOnlyLastValue bool
 	// filter may modify a message, and reports whether it is delivered.
 	filter func(*wire.RaftMessage) bool

@@ -96,6 +96,21 @@ func (g *guardedMachine) NeedsCheckpoint() bool { return g.isOpen() && g.wrapped
 
 func (g *guardedMachine) IsFull() bool { return g.isOpen() && g.wrapped.IsFull() }
 
+func (g *guardedMachine) allowSkipping() {
+	if partial, ok := g.wrapped.(PartialApplier); ok {
+		partial.AllowSkipping()
+	}
+}
+
+// hasSkipped is false unless the machine is open.
+func (g *guardedMachine) hasSkipped() bool {
+	if !g.isOpen() {
+		return false
+	}
+	partial, ok := g.wrapped.(PartialApplier)
+	return ok && partial.HasSkipped()
+}
+
 // MachineLoop is the loop of one state machine. Its callbacks and work may read a damaged table.
 type MachineLoop struct {
 	eventloop.Loop

@@ -29,6 +29,7 @@ type listMachine struct {
 	queued, proposed                     []rpc.Call
 	isLeading, isCheckpointing, isClosed bool
 	isBlocked                            bool // Makes the machine full.
+	maySkip, hasSkipped                  bool
 }
 
 func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.Space, replica Replica) *listMachine {
@@ -48,6 +49,7 @@ func openListMachine(cluster *testCluster, group keyspace.GroupID, space engine.
 
 // appendValue checks that all replicas of the group apply the same sequence.
 func (m *listMachine) appendValue(value uint64) {
+	m.readForEntry()
 	history := &m.cluster.histories[m.group]
 	if index := len(m.values); index == len(*history) {
 		*history = append(*history, value)

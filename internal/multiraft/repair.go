@@ -39,11 +39,18 @@ func (r *replica) tickDamage() {
 	}
 	r.damage.cause = cause
 	r.machine.closeIfInterrupted()
+	if cause == nil && r.machine.hasSkipped() {
+		r.machine.Close()
+	}
 	switch {
 	case cause == nil || slices.Equal(r.applied.Voters, []uint64{r.id}):
 		r.damage.replay = replay{}
 		if r.needsRepair() && r.isReadyToReopen() {
-			r.reopen().campaignAtStartup()
+			successor := r.reopen()
+			if cause != nil {
+				successor.machine.allowSkipping()
+			}
+			successor.campaignAtStartup()
 		}
 	case r.isReplayPending():
 		r.tickReplay()

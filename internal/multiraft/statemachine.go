@@ -65,6 +65,16 @@ type ValueLoader interface {
 	MeasureLoadedValues(data []byte) int
 }
 
+// PartialApplier is a StateMachine that can serve the part of its state that does not depend on a damaged table.
+type PartialApplier interface {
+	// AllowSkipping precedes the first Apply of a damaged replica that has no peer. Until StartLeading, a read of a damaged table
+	// then does not interrupt Apply.
+	AllowSkipping()
+	// HasSkipped reports that the state lacks effects of an entry. The replica then takes no checkpoint, so that it can
+	// apply the entry if the damage ends, and IsFull must be false. It may be called during ApplyInBackground.
+	HasSkipped() bool
+}
+
 // Replica is what a StateMachine may ask of its Raft replica, on the replica's loop.
 type Replica interface {
 	// RequestProposal reports that TakeProposal has an entry.

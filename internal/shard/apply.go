@@ -53,7 +53,7 @@ func (s *Shard) applyEncoded(entry []byte) {
 	for commands := range s.iterateCommands(entry) {
 		s.prefetchCommands(commands)
 		for _, command := range commands {
-			s.applyCommand(command, nil)
+			s.applyOrSkipCommand(command)
 		}
 	}
 }

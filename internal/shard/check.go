@@ -14,8 +14,11 @@ import (
 // maxTimestamp leaves room for lease arithmetic.
 const maxTimestamp keyspace.Timestamp = 1 << 62
 
-// checkRequest refuses a malformed request before it can enter the log, which Apply then trusts.
+// checkRequest refuses a malformed request before it can enter the log, which Apply then trusts. See also checkSkipped.
 func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
+	if err := s.checkSkipped(received); err != nil {
+		return err
+	}
 	switch body := received.Body.(type) {
 	case *wire.Request_Read:
 		return cmp.Or(checkTimestamp(cmp.Or(body.Read.Ts, body.Read.SinceTs)), s.checkKeys(body.Read.Keys...))

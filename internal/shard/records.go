@@ -107,16 +107,20 @@ func (s *Shard) storeVersions(txn *preparedTxn, commitTS keyspace.Timestamp) {
 	mutations := txn.prewrite.Mutations
 	for index, mutation := range mutations {
 		s.prefetchMutations(mutations, index)
-		switch mutation.Operation {
-		case wire.Operation_PUT:
-			s.store.Put(mutation.Key, s.getMutationValue(txn, mutation), commitTS)
-		case wire.Operation_DELETE:
-			s.store.Delete(mutation.Key, commitTS)
-		case wire.Operation_ADD:
-			s.store.Add(mutation.Key, int64(binary.LittleEndian.Uint64(mutation.Value)), commitTS)
-		}
+		s.storeOrSkipVersion(txn, mutation, commitTS)
 	}
 	if s.leader != nil {
 		s.leader.observeTimestamp(commitTS)
+	}
+}
+
+func (s *Shard) storeVersion(txn *preparedTxn, mutation *wire.Mutation, commitTS keyspace.Timestamp) {
+	switch mutation.Operation {
+	case wire.Operation_PUT:
+		s.store.Put(mutation.Key, s.getMutationValue(txn, mutation), commitTS)
+	case wire.Operation_DELETE:
+		s.store.Delete(mutation.Key, commitTS)
+	case wire.Operation_ADD:
+		s.store.Add(mutation.Key, int64(binary.LittleEndian.Uint64(mutation.Value)), commitTS)
 	}
 }

@@ -58,6 +58,9 @@ func (s *Shard) Report() Report {
 	s.backgroundMutex.Lock()
 	defer s.backgroundMutex.Unlock()
 	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters, WriteLatency: s.writeLatency.encode()}
+	if s.HasSkipped() {
+		report.RecordFloor = s.skipped.recordFloor
+	}
 	for _, txn := range s.locks.txns {
 		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.createdAt)
 	}

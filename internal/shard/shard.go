@@ -59,6 +59,7 @@ type Shard struct {
 	backgroundMutex sync.Mutex
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
+	skipped             skippedCommands
 	residentValues      residentValues
 	lockValuesCount     int // The prepared transactions that have lockValues.
 	admissions          admissionTable
@@ -107,7 +108,9 @@ func (s *Shard) NeedsCheckpoint() bool {
 }
 
 // IsFull implements multiraft.StateMachine.
-func (s *Shard) IsFull() bool { return s.store.IsFull() || s.hasExcessLockValues() }
+func (s *Shard) IsFull() bool {
+	return !s.HasSkipped() && (s.store.IsFull() || s.hasExcessLockValues())
+}
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {

@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// A logged command may need a damaged table that no peer can replace. The replica then skips it, and the state of its
+// transaction and of that transaction's keys is unknown. So is that of each later command that depends on them. All other state
+// is exact, because a command depends only on its own transaction, its keys and the watermarks.
+//
+// Commands are skipped only before a leadership, so a leader checks each request once.
+
+// skippedCommands is what the skipped commands have left unknown. No prepared transaction is in startTSs.
+type skippedCommands struct {
+	isAllowed bool
+	exist     atomic.Bool
+
+	keys     btree.Set[string]
+	startTSs map[keyspace.Timestamp]bool
+	// recordFloor is the one before the first command. It keeps the records on other shards that would decide an unknown lock.
+	recordFloor keyspace.Timestamp
+}
+
+var _ multiraft.PartialApplier = (*Shard)(nil)
+
+// AllowSkipping implements multiraft.PartialApplier.
+func (s *Shard) AllowSkipping() { s.skipped.isAllowed = true }
+
+// HasSkipped implements multiraft.PartialApplier.
+func (s *Shard) HasSkipped() bool { return s.skipped.exist.Load() }
+
+func (s *Shard) maySkip() bool { return s.skipped.isAllowed && s.leader == nil }
+
+// applyOrSkipCommand is applyCommand for a command that this replica has not proposed.
+func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
+	if !s.maySkip() || command.Watermarks != nil || command.LeaseEnd != 0 {
+		s.applyCommand(command, nil)
+		return
+	}
+	startTS, mutations := command.Prewrite.GetStartTs(), command.Prewrite.GetMutations()
+	if command.Prewrite == nil {
+		startTS = getDecisionID(command).StartTS
+	}
+	isUnknown := s.skipped.startTSs[startTS] || slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return s.skipped.hasKey(m.Key) })
+	if !isUnknown && engine.CatchDamage(func() { s.applyCommand(command, nil) }) == nil {
+		return
+	}
+	s.markKeysUnknown(mutations...)
+	s.skipped.startTSs[startTS] = true
+	if txn := s.locks.getTxn(startTS); txn != nil {
+		s.markKeysUnknown(txn.prewrite.Mutations...)
+		s.locks.remove(txn)
+		s.refundLocks(txn)
+	}
+}
+
+// storeOrSkipVersion is storeVersion. The outcome of txn is known, so its other keys do not depend on this one.
+func (s *Shard) storeOrSkipVersion(txn *preparedTxn, mutation *wire.Mutation, commitTS keyspace.Timestamp) {
+	if !s.maySkip() {
+		s.storeVersion(txn, mutation, commitTS)
+	} else if engine.CatchDamage(func() { s.storeVersion(txn, mutation, commitTS) }) != nil {
+		s.markKeysUnknown(mutation)
+	}
+}
+
+func (s *Shard) markKeysUnknown(mutations ...*wire.Mutation) {
+	if !s.skipped.exist.Swap(true) {
+		s.skipped.startTSs, s.skipped.recordFloor = map[keyspace.Timestamp]bool{}, s.getRecordFloor()
+		s.config.Logger.Error("a logged command needs a damaged table, so the shard is read-only and refuses the affected keys", "shard", s.config.Group)
+	}
+	for _, mutation := range mutations {
+		s.skipped.keys.Insert(string(mutation.Key))
+	}
+}
+
+func (c *skippedCommands) hasKey(key []byte) bool { return c.keys.Contains(aliasKey(key)) }
+
+// findKey returns the lowest unknown key in keyRange, or nil.
+func (c *skippedCommands) findKey(keyRange *wire.KeyRange) (found []byte) {
+	c.keys.Ascend(aliasKey(keyRange.GetStart()), func(key string) bool {
+		if end := keyRange.GetEnd(); len(end) == 0 || bytes.Compare([]byte(key), end) < 0 {
+			found = []byte(key)
+		}
+		return false
+	})
+	return found
+}
+
+// checkSkipped refuses a request that needs unknown state, and any that adds state, since the replica takes no checkpoint.
+// An earlier copy of the request may have taken effect, so the error is the one of a shard without a leader.
+func (s *Shard) checkSkipped(received *wire.Request) *wire.Error {
+	if !s.HasSkipped() {
+		return nil
+	}
+	var startTS keyspace.Timestamp
+	var keys [][]byte
+	var ranges []*wire.KeyRange
+	switch body := received.Body.(type) {
+	case *wire.Request_Read:
+		keys = body.Read.Keys
+	case *wire.Request_Scan:
+		ranges = append(ranges, body.Scan.Range)
+	case *wire.Request_Validate:
+		keys, ranges = body.Validate.Keys, body.Validate.Ranges
+	case *wire.Request_Commit:
+		startTS = body.Commit.StartTs
+	case *wire.Request_Abort:
+		startTS = body.Abort.StartTs
+	case *wire.Request_Finalize:
+		startTS = body.Finalize.StartTs
+	case *wire.Request_GetStatus:
+		startTS = body.GetStatus.StartTs
+	case *wire.Request_InspectLock:
+		startTS = body.InspectLock.StartTs
+	case *wire.Request_Heartbeat, *wire.Request_ReleaseTurn, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Ping:
+	default:
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d is read-only, because a logged command needs a damaged table", s.config.Group)
+	}
+	if s.skipped.startTSs[startTS] {
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the state of txn %d depends on a damaged table of shard %d", startTS, s.config.Group)
+	}
+	keys = slices.Clip(keys)
+	for _, keyRange := range ranges {
+		keys = append(keys, s.skipped.findKey(keyRange))
+	}
+	if index := slices.IndexFunc(keys, s.skipped.hasKey); index >= 0 {
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the value of key %q depends on a damaged table of shard %d", keys[index], s.config.Group)
+	}
+	return nil
+}
