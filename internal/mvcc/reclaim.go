@@ -1,6 +1,10 @@
 package mvcc
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+)
 
 const (
 	// reclaimRate is the number of cache bytes that may be examined for each allocated byte. It
@@ -8,6 +12,8 @@ const (
 	reclaimRate = 4
 	// idleReclaimSegments is the number of segments that SetSafePoint may examine.
 	idleReclaimSegments = 4
+	// maxUrgentReclaimBytes bounds the time for which one call evicts, after a large budget has shrunk.
+	maxUrgentReclaimBytes = keyspace.MaxTxnSize
 
 	// Under memory pressure, the stored parts of the undo log and of each outcome table are evicted
 	// down to these fractions of the store's share.
@@ -25,7 +31,7 @@ func (s *Store) getUrgentReclaimCredit() int {
 	if limit := s.budget.getLimit(); s.budget.usage.Load() <= limit+limit/4 {
 		return 0
 	}
-	return reclaimRate * max(int(s.reportedBytes)-s.budget.getShare(), 0)
+	return reclaimRate * min(max(int(s.reportedBytes)-s.budget.getShare(), 0), maxUrgentReclaimBytes)
 }
 
 // reclaimMemory spends the credit. It invalidates all items and cursors.

@@ -105,7 +105,7 @@ func (s *Store) SetSafePoint(ts Timestamp) {
 		s.cleanup.recordSafePointRise()
 	}
 	s.undo.dropExpired(s.safePoint)
-	s.reclaimCredit += idleReclaimSegments * s.budget.blockSize
+	s.reclaimCredit += idleReclaimSegments*s.budget.blockSize + s.getUrgentReclaimCredit()
 	s.reclaimMemory()
 }
 

@@ -29,10 +29,10 @@ func startMinimumMemoryCluster(t *testing.T, shardCount int) *localcluster.Clust
 	return cluster
 }
 
-// checkPeakMemory returns an error if the resident memory of a node has ever exceeded limit bytes.
-func checkPeakMemory(t *testing.T, cluster *localcluster.Cluster, limit int) error {
+// checkPeakMemory returns an error if the resident memory of a node has ever exceeded server.MinMemoryLimit.
+func checkPeakMemory(t *testing.T, cluster *localcluster.Cluster) error {
 	for index := range cluster.Endpoints() {
-		if err := checkProcessMemory(t, cluster.PID(index), limit); err != nil {
+		if err := checkProcessMemory(t, cluster.PID(index), server.MinMemoryLimit); err != nil {
 			return fmt.Errorf("node %d: %w", index+1, err)
 		}
 	}
@@ -89,7 +89,7 @@ func TestAbandonedTransactionsAreRefusedWithinTheMemoryLimit(t *testing.T) {
 	client := openClient(t, cluster.Endpoints())
 	abandonUntilRefusal(t, client)
 	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Put([]byte("small"), nil) }))
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster))
 }
 
 func TestScansOfLargeValuesStayNearTheMemoryLimit(t *testing.T) {
@@ -111,7 +111,7 @@ func TestScansOfLargeValuesStayNearTheMemoryLimit(t *testing.T) {
 		})
 	}
 	require.NoError(t, readers.Wait())
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster))
 }
 
 func TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
@@ -142,14 +142,14 @@ func TestReadsOfLargeValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
 	}
 	readers.Wait()
 	require.Positive(t, readCount.Load())
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster))
 }
 
 func TestLargestTransactionsStayNearTheMemoryLimit(t *testing.T) {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 16)
 	putLargeValues(t, openClient(t, cluster.Endpoints()), 32, 32, 9)
-	require.NoError(t, checkPeakMemory(t, cluster, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, cluster))
 }
 
 // The log holds the work of a node with more memory, and a restart applies it at once.
@@ -169,7 +169,7 @@ func TestRestartWithALowerLimitStaysNearIt(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, restarted.Stop()) })
 	putLargeValues(t, openClient(t, restarted.Endpoints()), 1, 1, 9)
-	require.NoError(t, checkPeakMemory(t, restarted, server.MinMemoryLimit))
+	require.NoError(t, checkPeakMemory(t, restarted))
 }
 
 // The leader admits more locks than the follower has memory for.

@@ -15,30 +15,51 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/server"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
 // Each kind of load has its own budget, and their sum exceeds the limit.
 func TestMixedLoadsStayWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runMixedLoads(t, 32, 3000))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000}))
 }
 
 // Each transaction is one entry, which exceeds the share of each replica in the budgets.
 func TestLargestSingleShardTransactionsStayWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runMixedLoads(t, 0, 0))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize}))
 }
 
-// runMixedLoads overwrites 9 MiB per transaction, beside gateway commits of 1 MiB and watches. It returns the result of checkPeakMemory.
-func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) error {
+func TestMixedLoadsWithReadsStayWithinTheMemoryLimit(t *testing.T) {
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000, readerCount: 200}))
+}
+
+func TestLargestTransactionsOfSmallValuesStayWithinTheMemoryLimit(t *testing.T) {
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: 1 << 10}))
+}
+
+func TestFollowerThatCatchesUpWithLargestTransactionsStaysWithinTheMemoryLimit(t *testing.T) {
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, outageDuration: 7 * time.Second}))
+}
+
+// mixedLoads describes transactions that each overwrite 9 MiB on one shard, and the loads beside them.
+type mixedLoads struct {
+	valueSize          int
+	gatewayWriterCount int // Each commits 1 MiB at a time.
+	watchCount         int
+	readerCount        int           // Each reads one value at a time.
+	outageDuration     time.Duration // The last node is down for this long after the start.
+}
+
+// runMixedLoads returns the result of checkPeakMemory.
+func runMixedLoads(t *testing.T, loads mixedLoads) error {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 16)
 	client := openClient(t, cluster.Endpoints())
 	gatewayClient := gateway.NewGatewayClient(http.DefaultClient, "http://"+cluster.Endpoints()[0])
 	value := make([]byte, keyspace.MaxValueSize)
 	_, _ = rand.Read(value) // It never fails.
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	minDurationEnd := time.After(15 * time.Second)
 	var workers sync.WaitGroup
 	startLoad := func(workerCount int, run func(worker int) error) (successCount *atomic.Int64) {
 		successCount = new(atomic.Int64)
@@ -55,13 +76,13 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) error {
 	}
 	txnCount := startLoad(32, func(worker int) error {
 		return client.Update(ctx, func(txn *primakv.Txn) (err error) {
-			for index := 0; index < 9 && err == nil; index++ {
-				err = txn.Put(fmt.Appendf(nil, "{%d}/%d", worker, index), value)
+			for index := 0; index < 9<<20/loads.valueSize && err == nil; index++ {
+				err = txn.Put(fmt.Appendf(nil, "{%d}/%d", worker, index), value[:loads.valueSize])
 			}
 			return err
 		})
 	})
-	gatewayCommitCount := startLoad(gatewayWriterCount, func(worker int) error {
+	gatewayCommitCount := startLoad(loads.gatewayWriterCount, func(worker int) error {
 		begun, err := gatewayClient.Begin(ctx, new(gateway.BeginRequest))
 		if err == nil {
 			put := &gateway.Mutation{Key: fmt.Sprint("gateway/", worker), Operation: &gateway.Mutation_PutBytes{PutBytes: value}}
@@ -69,13 +90,28 @@ func runMixedLoads(t *testing.T, gatewayWriterCount, watchCount int) error {
 		}
 		return err
 	})
-	startLoad(watchCount, func(worker int) error {
+	startLoad(loads.watchCount, func(worker int) error {
 		_, err := client.WaitForEntry(ctx, fmt.Appendf(nil, "watch/%01000d", worker))
 		return err
 	})
+	startLoad(loads.readerCount, func(worker int) error {
+		return client.View(ctx, func(txn *primakv.Txn) error {
+			_, err := txn.Get(ctx, fmt.Appendf(nil, "{%d}/%d", worker%32, worker/32))
+			return err
+		})
+	})
+	if loads.outageDuration > 0 {
+		require.NoError(t, cluster.Kill(2))
+		time.Sleep(loads.outageDuration)
+		require.NoError(t, cluster.Restart(2))
+	}
+	<-minDurationEnd
+	hasCommits := func() bool {
+		return txnCount.Load() > 0 && (loads.gatewayWriterCount == 0 || gatewayCommitCount.Load() > 0)
+	}
+	require.Eventually(t, hasCommits, time.Minute, 100*time.Millisecond, "each kind of writer must commit")
+	cancel()
 	workers.Wait()
 	t.Logf("committed %d transactions of 9 MiB and %d of 1 MiB", txnCount.Load(), gatewayCommitCount.Load())
-	require.Positive(t, txnCount.Load())
-	require.Equal(t, gatewayWriterCount > 0, gatewayCommitCount.Load() > 0)
-	return checkPeakMemory(t, cluster, server.MinMemoryLimit)
+	return checkPeakMemory(t, cluster)
 }
