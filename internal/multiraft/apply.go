@@ -19,6 +19,9 @@ func (r *replica) applyCommitted() bool {
 		r.acknowledgeApplied()
 	}
 	isFull := len(r.pendingApplies) > 0
+	if isFull && r.leadership == nil {
+		r.store.evict(r.store.lastIndex(), r.store.cacheLimit) // deliverResponses keeps the last entry, which may be large.
+	}
 	r.applyBatch.isDue = isFull
 	r.trackMemoryStall(isFull)
 	r.releaseApplied()

@@ -44,7 +44,8 @@ type Host struct {
 	releaser      *logReleaser
 	health        *health.Monitor
 	queueBudget   *loadcontrol.QueueBudget
-	applyBudget   applyBudget
+	applyBudget   entryBudget
+	sendBudget    entryBudget
 	replicaCount  atomic.Int64
 	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
@@ -70,7 +71,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
 	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
 	h.queueBudget = loadcontrol.NewQueueBudget(max(config.MemoryLimit/4, minQueueBudget), len(config.Loops))
-	h.applyBudget.limit = config.MemoryLimit / 8
+	h.applyBudget.limit, h.sendBudget.limit = config.MemoryLimit/8, config.MemoryLimit/8
 	h.lastSpace.Store(uint32(lastSpace))
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)

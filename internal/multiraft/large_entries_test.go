@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -74,12 +75,12 @@ func TestReplicaThatCannotApplyLeavesTheApplyBudgetToOthers(t *testing.T) {
 }
 
 func TestApplyBudgetAlternatesBetweenLeadersAndFollowers(t *testing.T) {
-	budget := applyBudget{limit: 1}
-	holder := &applyReservation{size: 2}
+	budget := entryBudget{limit: 1}
+	holder := &entryReservation{size: 2}
 	budget.reserve(holder, false)
-	var granted []*applyReservation
+	var granted []*entryReservation
 	for index, isLeader := range []bool{false, false, true, true} {
-		waiter := &applyReservation{index: uint64(index), size: 2}
+		waiter := &entryReservation{index: uint64(index), size: 2}
 		waiter.onGrant = func() { granted = append(granted, waiter) }
 		budget.reserve(waiter, isLeader)
 	}
@@ -102,4 +103,41 @@ func TestPartsOfALargeRecordDecodeToThatRecord(t *testing.T) {
 	decoded := new(wire.LogRecord)
 	require.NoError(t, decoded.UnmarshalVT(encoded))
 	require.Equal(t, mustSucceed(record.MarshalVT()), mustSucceed(decoded.MarshalVT()))
+}
+
+func TestLeadersOfANodeSendOneLargeEntryAtATimeAfterAnOutage(t *testing.T) {
+	const entryCount = 3
+	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes, threeNodes, threeNodes)
+	for group := range keyspace.GroupID(largeEntryGroupCount) {
+		c.write(group, 1)
+	}
+	c.Advance(5 * time.Second)
+	c.crash(3)
+	for index := range keyspace.GroupID(entryCount * largeEntryGroupCount) {
+		response := c.call(1, c.makeWrite(index%largeEntryGroupCount, maxInflightBytes))
+		c.waitUntil(time.Second, func() bool { return *response != nil })
+		require.Nil(t, (*response).Error)
+	}
+	for _, w := range c.getNode(1).process.host.workers { // The entries in flight are lost.
+		w.handleDisconnect(w.topology.addresses[3])
+	}
+	budget := &c.getNode(1).process.host.sendBudget
+	budget.limit = maxInflightBytes
+	c.start(3)
+	require.True(t, c.AdvanceUntil(time.Minute, func() bool {
+		inFlightCount, completeCount := 0, 0
+		for group := range keyspace.GroupID(largeEntryGroupCount) {
+			leader := c.getReplica(1, group)
+			progress := leader.getProgress(keyspace.MakeReplicaID(0, 3))
+			if progress.Match == leader.store.lastIndex() {
+				completeCount++
+			} else if progress.State == tracker.StateReplicate && progress.Next > progress.Match+1 {
+				inFlightCount++
+			}
+		}
+		require.LessOrEqual(t, inFlightCount, 1, "groups with a large entry in flight")
+		return completeCount == largeEntryGroupCount
+	}))
+	c.Advance(2 * sendTurnTimeout)
+	require.Zero(t, budget.usage)
 }

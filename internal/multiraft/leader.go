@@ -37,6 +37,7 @@ type leadership struct {
 	lastTickCommit uint64 // The commit index at the previous tick.
 	readyCount     uint64
 	snapshotCount  uint64
+	sendTurn       *sendTurn // nil unless a follower needs a large entry from the disk.
 
 	nextReadCallbacks []func() // They wait for a round that has not started.
 	readRounds        []readRound
@@ -91,6 +92,7 @@ func (r *replica) endLeadership() {
 	if ended == nil {
 		return
 	}
+	r.endSendTurn()
 	r.leadership = nil
 	for _, p := range ended.peers {
 		r.endOutgoingSnapshot(p)
@@ -154,6 +156,7 @@ func (r *replica) tickLeader() {
 		return
 	}
 	l := r.leadership
+	r.tickSendTurn()
 	r.deferQuorumCheck()
 	r.raft.Tick()
 	r.worker.markDirty(r)

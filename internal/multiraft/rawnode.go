@@ -19,7 +19,16 @@ const (
 // raftStorage is the raft.Storage of a RawNode that starts at the index of applied.
 type raftStorage struct {
 	*store
-	applied *wire.ReplicaState
+	applied     *wire.ReplicaState
+	reserveSend func(index uint64) bool
+}
+
+// Entries implements raft.Storage. Raft sends at most an empty append if the result for a follower is empty.
+func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if isForFollower := !s.omitsLargeData && !s.isStartingCampaign; isForFollower && !s.reserveSend(low) {
+		return nil, nil
+	}
+	return s.store.Entries(low, high, maxSize)
 }
 
 // InitialState implements raft.Storage.
@@ -33,7 +42,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 func (r *replica) startRaft() {
 	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
 		ID:      r.id,
-		Storage: raftStorage{r.store, r.applied},
+		Storage: raftStorage{r.store, r.applied, r.reserveSend},
 		Applied: r.applied.AppliedIndex,
 		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
 		ElectionTick:              r.getQuorumCheckTicks(),

@@ -32,7 +32,7 @@ type replica struct {
 	applyBatch     applyBatch
 	background     backgroundApply
 	// applyReservation is nil unless a large entry waits for it, or for a checkpoint after its application.
-	applyReservation *applyReservation
+	applyReservation *entryReservation
 	// heldAcknowledgement is nil unless the replica is falling behind.
 	heldAcknowledgement *raftpb.Message
 	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.

@@ -214,7 +214,10 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries, source []*raftpb.Entry
 	var size uint64
 	firstCached, readCount := s.firstCachedIndex(), 0
-	for index := low; index < high && size < maxSize; index++ {
+	for index := low; index < high; index++ {
+		if size += uint64(s.measureEntryAt(index)); size > maxSize && len(entries) > 0 {
+			break
+		}
 		switch {
 		case s.omitsLargeData && s.locate(index).isLarge():
 			source = []*raftpb.Entry{{Index: new(index), Term: new(s.termAt(index))}}
@@ -228,10 +231,7 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 			source = s.readEntries(index)
 			readCount++
 		}
-		size += uint64(s.measureEntryAt(index))
-		if size <= maxSize || len(entries) == 0 {
-			entries = append(entries, source[0])
-		}
+		entries = append(entries, source[0])
 	}
 	return entries, nil
 }

@@ -8,29 +8,29 @@ import (
 	"github.com/primakv/primakv/internal/heaplimit"
 )
 
-// applyBudget bounds the large entries that the replicas of a node apply at once. It grants reservations in order of
+// entryBudget bounds the large entries that the replicas of a node load at once. It grants reservations in order of
 // arrival, alternately to leaders and followers, and one above its limit alone. It is safe for concurrent use.
-type applyBudget struct {
+type entryBudget struct {
 	limit        int64
 	releaseCount atomic.Uint64 // Of granted reservations.
 
 	mutex                          sync.Mutex
 	usage                          int64
-	leaderWaiters, followerWaiters []*applyReservation
+	leaderWaiters, followerWaiters []*entryReservation
 	wasLastGrantToLeader           bool
 }
 
-// applyReservation is the memory for the application of the entry at index.
-type applyReservation struct {
+// entryReservation is the memory for the entry at index.
+type entryReservation struct {
 	index   uint64
 	size    int64
 	onGrant func() // It may run on any goroutine, and must not block.
-	// isGranted is written under applyBudget.mutex.
+	// isGranted is written under entryBudget.mutex.
 	isGranted atomic.Bool
 }
 
 // reserve grants reservation, or calls its onGrant once it has.
-func (b *applyBudget) reserve(reservation *applyReservation, isLeader bool) {
+func (b *entryBudget) reserve(reservation *entryReservation, isLeader bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch {
@@ -43,14 +43,14 @@ func (b *applyBudget) reserve(reservation *applyReservation, isLeader bool) {
 }
 
 // release returns the memory of reservation, or ends its wait. It is called once.
-func (b *applyBudget) release(reservation *applyReservation) {
+func (b *entryBudget) release(reservation *entryReservation) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if reservation.isGranted.Load() {
 		b.usage -= reservation.size
 		b.releaseCount.Add(1)
 	} else {
-		isReleased := func(waiter *applyReservation) bool { return waiter == reservation }
+		isReleased := func(waiter *entryReservation) bool { return waiter == reservation }
 		b.leaderWaiters, b.followerWaiters = slices.DeleteFunc(b.leaderWaiters, isReleased), slices.DeleteFunc(b.followerWaiters, isReleased)
 	}
 	b.grantWaiters()
@@ -58,7 +58,7 @@ func (b *applyBudget) release(reservation *applyReservation) {
 
 // The remaining methods require b.mutex.
 
-func (b *applyBudget) grantWaiters() {
+func (b *entryBudget) grantWaiters() {
 	for {
 		waiters := &b.leaderWaiters
 		if len(*waiters) == 0 || b.wasLastGrantToLeader && len(b.followerWaiters) > 0 {
@@ -72,7 +72,7 @@ func (b *applyBudget) grantWaiters() {
 	}
 }
 
-func (b *applyBudget) tryGrant(reservation *applyReservation) bool {
+func (b *entryBudget) tryGrant(reservation *entryReservation) bool {
 	if b.usage > 0 && b.usage+reservation.size > heaplimit.ScaleLimit(b.limit) {
 		return false
 	}
