@@ -10,7 +10,7 @@ Those transactions then peaked at 194 to 221 MiB, and scans of 1 MiB values at 1
 
 **Cost.** At 256 MiB, Pebble has 37 MiB instead of 64, and versions 27 instead of 48. From 1 GiB nothing changes. Throughput was not measured.
 
-**Still open.** These are the budgets within the Go runtime's part, in MiB. Each bounds one kind of load, and their sum does not fit.
+**Several loads at once.** These are the budgets within the Go runtime's part, in MiB. Each bounds one kind of load, and their sum does not fit.
 
 | budget | at 256 MiB | at 4 GiB |
 | --- | --- | --- |
@@ -26,9 +26,10 @@ Those transactions then peaked at 194 to 221 MiB, and scans of 1 MiB values at 1
 | sum | 363 | 5,328 |
 | soft limit of the runtime | 123 | 2,944 |
 
-Fixed shares that fit would cut the capacities of a small node to a third. One pool for all would not, and was not attempted.
-Overwrites of 9 MiB on single shards reach 420 to 499 MiB alone: each replica applies a whole entry beyond its share, the batch doubles for the old values, and an entry is copied about five times.
-With gateway commits and watches beside them the peak was 553 MiB.
+With gateway commits and watches beside overwrites of 9 MiB, the peak was 341 to 553 MiB, and still 287 MiB once [large entries](bug-large-entries-exceed-memory-limit.md) were bounded.
+Fixed shares that fit would cut the capacities of a small node to a third. Instead, `heaplimit.ScaleLimit` shrinks the budgets for large work, watches and versions together, to at least a quarter,
+while collections find more than 3/4 of the soft limit live. That load now peaks at 200 to 216 MiB.
 
-**Tests.** `TestLargestTransactionsStayNearTheMemoryLimit` failed with `the process has used 258 MiB, expected at most 256 MiB`.
-Expected failures: `TestLargestSingleShardTransactionsStayWithinTheMemoryLimit`, `TestMixedLoadsStayWithinTheMemoryLimit`.
+Under such a load, watches are refused earlier and the cache is smaller. This is feedback and no proof: memory that was granted before the heap filled stays in use, and the budgets for small requests do not shrink.
+
+**Tests.** `TestLargestTransactionsStayNearTheMemoryLimit` failed with `the process has used 258 MiB, expected at most 256 MiB`, and `TestMixedLoadsStayWithinTheMemoryLimit` with 287 MiB.

@@ -13,9 +13,12 @@ until then. A prewrite that waits for memory causes a checkpoint of the locks th
 
 **Cost.** The commit of a stored transaction reads its values on the event loop, and a damaged table there needs a repair of the replica. A checkpoint has a new key prefix and field.
 
-**Still open.** With the [smaller caches](bug-budgets-exceed-memory-limit.md), the restart peaks at 218 to 278 MiB: all 16 replicas replay at once, and each may exceed its shares by an entry.
-It is no faster than before (the test took 45 s against 42 s, side by side), since a small memtable bounds the rate. `TestRestartWithALowerLimitStaysNearIt` requires 5/4 of the limit, and marks the limit itself as an expected failure.
-By reading, one entry that commits many stored transactions also loads all of their values.
+**The restart.** With the [smaller caches](bug-budgets-exceed-memory-limit.md) it still peaked at 218 to 278 MiB, because all 16 replicas exceeded their shares by an entry.
+With the [budget for large entries](bug-large-entries-exceed-memory-limit.md) it peaks at 182 to 212 MiB.
+
+It is still slow, and Pebble's stalls all have the reason `memtable count limit reached`. A replica's share is under 2 MiB, so it takes a checkpoint after almost each entry. A flush writes one table
+for each space and first byte of a key, and syncs them one after another. A node that applied 400 MiB wrote 2,690 tables in 102 flushes, at 12 ms each, and was flushing for all of its 33 s.
+Syncs in parallel, or a replay of one replica at a time, should shorten that. Neither was attempted.
 
 **Failed attempts.** A wait of up to 500 ms for the heap to shrink, before each large entry, gave 225 to 262 MiB. That wait also delays the end of the replica's own checkpoint.
 One collection before each large entry, with two compactions instead of four, gave 236 to 261 MiB.
