@@ -17,7 +17,7 @@ Such a job is now passed once its record is read.
 
 **The Python and Node.js workers** cannot tell a key's shard, and stopped at the head job: `job 01000000000000000000000000000003 is ready after 30s`. After a sign of an outage they now probe
 each job's shards with a `Read` that has a short timeout, and pass the job if it fails. They settle a `Commit` that gets `unavailable` with `Abort`, and give up an attempt that they cannot end once its lease has expired.
-Each passed job costs a worker about 0.3 s.
+Without the last, the test failed with `timeout after 1m30s waiting until the second job is finished`. Each passed job costs a worker about 0.3 s.
 
 Two first versions failed. One resumed after the last passed entry for a minute, and so also skipped entries that were only reserved at that time. The other waited for a
 repeated `Commit` to return `aborted`, while it kept returning `unavailable`.

@@ -18,6 +18,6 @@ In the model, the queue is now 20 ms at 200 senders and at most 30 ms at 1,000, 
 and with a full reaction to each round by 12 to 19 at 3,000 and 4,000. The constants were chosen on this model.
 
 **Cost.** A timer per response at a limit below 16. Beside requests that no window limits, a queue delay that stays near 40 ms holds a sender to a few transactions per second on that shard.
-Above about one sender per request per second of a shard's capacity, the queue grows again. Nothing was measured on real processes.
+Above about one sender per request per second of a shard's capacity, the queue grows again. On 3 real nodes with links of 50 Mbit/s, one client recovers from a burst as fast as before; many senders ran only in the model.
 
 **Tests.** `TestOverloadKeepsTheCapacityAndSharesItEqually`, `TestLeaderQueueIsBoundedForThousandsOfSenders`, `TestRequestsThatBypassAWindowStarveNoWaiter`, `TestLimitRecoversAfterAnOverloadByManySenders`.
