@@ -34,6 +34,14 @@ func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Rec
 // otherwise through the log. A request that finds another in flight waits for that one's result, so
 // any number of resolvers cost one command.
 func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
+	if l.needsCommitSearch(command) {
+		l.searchAndDecide(r, command)
+	} else {
+		l.decide(r, command)
+	}
+}
+
+func (l *leader) decide(r request, command *wire.ShardCommand) {
 	startTS := getDecisionID(command).StartTS
 	if txn := l.locks.getTxn(startTS); txn != nil {
 		l.decidePrepared(r, command, txn)
@@ -42,8 +50,6 @@ func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 		l.replyToDecision(r, command, record, err)
 	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
-	} else if l.mayHaveLostPrimary(command) {
-		l.abortLostPrimary(r, command.Commit)
 	} else {
 		l.deciding[startTS] = nil
 		l.proposeDecision(command, r)
@@ -127,7 +133,7 @@ func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record t
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
 		response := l.buildRecordResponse(getDecisionID(command), record, err)
-		if err == nil && r.Request.GetCommit() != nil {
+		if response.Error == nil && r.Request.GetCommit() != nil {
 			response.GetStatus().Participants = nil
 		}
 		r.Reply(response)

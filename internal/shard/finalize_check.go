@@ -14,6 +14,9 @@ import (
 
 // buildRecordResponse returns a response with the record of id and err, which may be nil.
 func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
+	if record.AbortReason.GetIsOutcomeUnknown() {
+		return &wire.Response{Error: newUnknownOutcomeError(id)}
+	}
 	response := l.responses.buildStatus(record, err)
 	if record.IsDecided() && l.holdsKey(id.Primary) {
 		decision := proof.NewDecision(id.StartTS, record.PrimaryHash, record.CommitTS, record.Participants)

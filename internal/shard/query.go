@@ -64,6 +64,10 @@ func (l *leader) answerQuery(r request) {
 		return
 	}
 	response := l.buildRecordResponse(id, record, nil)
+	if response.Error != nil {
+		r.Reply(response)
+		return
+	}
 	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
 	if inspect := r.Request.GetInspectLock(); inspect != nil && record.State == wire.TxnState_PREPARED {
 		response.GetStatus().MinCommitTs = l.locks.getTxn(id.StartTS).getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))

@@ -99,6 +99,10 @@ func (l *leader) resolve(txn *preparedTxn) {
 	}
 	id := txn.getID()
 	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
+	if query.Group == l.config.Group && l.mayHaveLostCommit(id.StartTS) {
+		l.resolvePrimaryLock(txn)
+		return
+	}
 	if l.isExpired(txn) {
 		l.counters.ExpiredTxns++
 		participants := slices.Clone(txn.prewrite.Participants) // The request may outlive txn.
@@ -125,11 +129,15 @@ func (l *leader) resolve(txn *preparedTxn) {
 	}
 }
 
-func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
+// scheduleResolution ends the current resolution of txn, and sets the time of the next.
+func (l *leader) scheduleResolution(txn *preparedTxn) {
 	now := l.config.Loop.Now()
 	txn.isResolving, txn.statusDueAt = false, now+l.getStatusInterval()
 	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, txn.statusDueAt))
+}
 
+func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
+	l.scheduleResolution(txn)
 	finalize := &wire.FinalizeRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, State: wire.TxnState_ABORTED}
 	status := response.GetStatus()
 	switch {
@@ -141,6 +149,9 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 		// that left this lock can never commit.
 	case response.Error.GetCode() == wire.ErrorCode_TXN_TOO_OLD:
 		l.abortOrphan(txn, finalize)
+		return
+	case response.Error.GetCode() == wire.ErrorCode_NOT_PREPARED:
+		l.resolveSecondaryLock(txn, finalize)
 		return
 	default:
 		return
