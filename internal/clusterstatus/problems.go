@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -141,7 +142,8 @@ func (d diagnoser) listElectors(group *wire.GroupStatus) []uint32 {
 }
 
 func (d diagnoser) diagnoseElection(group *wire.GroupStatus) diagnosis {
-	var downIDs, recoveringIDs, emptyIDs, survivorIDs []uint32
+	var downIDs, recoveringIDs, emptyIDs, survivorIDs, supersededIDs []uint32
+	latest := findLatestReplica(group)
 	for _, nodeID := range d.listElectors(group) {
 		if !d.isLive[nodeID] {
 			downIDs = append(downIDs, nodeID)
@@ -155,9 +157,19 @@ func (d diagnoser) diagnoseElection(group *wire.GroupStatus) diagnosis {
 			emptyIDs = append(emptyIDs, nodeID)
 		} else {
 			survivorIDs = append(survivorIDs, nodeID)
+			if recovery.GetEpoch(replica.LastTerm) < recovery.GetEpoch(latest.GetLastTerm()) {
+				supersededIDs = append(supersededIDs, nodeID)
+			}
 		}
 	}
 	switch {
+	case len(downIDs) == 0 && 2*len(supersededIDs) > len(survivorIDs)+len(emptyIDs):
+		recoveredName := d.nameNodes([]uint32{keyspace.GetNodeID(latest.ReplicaId)})
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s are a majority, and predate the recovery of %s", d.nameNodes(supersededIDs), recoveredName),
+			fmt.Sprintf("if this lasts for more than a minute, they have writes of their own: keep their data directories, start %s on empty directories, and %s",
+				d.nameNodes(supersededIDs), adviseRecovery(recoveredName)),
+		}
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
 		// recover skips an empty replica, whose vote counts for a recovered survivor.
 		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })

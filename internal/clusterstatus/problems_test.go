@@ -55,3 +55,13 @@ func TestShardWithTwoLeadersIsNotReady(t *testing.T) {
 	require.False(t, status.Shards[0].Ready)
 	require.Equal(t, "shard 1: both a:1 and d:1 report that they lead, with different voters", status.Problems[0].Description)
 }
+
+// Nodes 2 and 3 have committed entries of their own since node 1 was recovered.
+func TestShardWithASupersededMajorityNamesTheNodesToEmpty(t *testing.T) {
+	const term = 1<<24 + 1
+	newReplica := func(lastTerm uint64) *wire.ReplicaStatus {
+		return &wire.ReplicaStatus{Term: term, LeaderNodeId: 1, Recovering: lastTerm != term, LastIndex: 9, LastTerm: lastTerm, VoterNodeIds: []uint32{1, 2, 3}}
+	}
+	status := assembleShard([]uint32{1, 2, 3}, map[uint32]*wire.ReplicaStatus{1: newReplica(term), 2: newReplica(3), 3: newReplica(3)})
+	require.Contains(t, status.Problems[0].Action, "start b:1, c:1 on empty directories, and run `primakv recover --node ADDRESS` for a:1")
+}
