@@ -60,7 +60,7 @@ func (f *File) Restore(ctx context.Context, cluster *client.Client, options Opti
 // loadFile runs the steps that follow acquire. The oracle refuses new transactions, and the fence stops
 // those that have a start timestamp: of applications, and of earlier runs.
 func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
-	fence, err := r.fenceShards(ctx, 0)
+	fence, err := r.fenceShards(ctx, coordinator.LoadProgress{})
 	switch {
 	case err != nil:
 	case r.state.Phase != wire.RestorePhase_RESTORE_LOADING:
@@ -74,15 +74,19 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 	if err != nil {
 		return err
 	}
+	// From this record, the metadata group rebuilds a state that a forced election has discarded.
+	if _, err := r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum}); err != nil {
+		return err
+	}
 	if err := r.loadEntries(ctx, file); err != nil {
 		return err
 	}
 	return r.finishLoading(ctx)
 }
 
-func (r *restoreRun) fenceShards(ctx context.Context, restoreEnd keyspace.Timestamp) (fence coordinator.Fence, err error) {
+func (r *restoreRun) fenceShards(ctx context.Context, progress coordinator.LoadProgress) (fence coordinator.Fence, err error) {
 	err = retryTransient(ctx, r.options.Timeout, func(ctx context.Context) (err error) {
-		fence, err = r.cluster.FenceShards(ctx, restoreEnd)
+		fence, err = r.cluster.FenceShards(ctx, progress)
 		return err
 	})
 	return fence, err

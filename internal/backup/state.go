@@ -127,7 +127,7 @@ func (r *restoreRun) startLoading(ctx context.Context, fenceTS keyspace.Timestam
 // finishLoading admits the applications. Each shard first records the end of the load, so one that has an
 // application's write also has that record.
 func (r *restoreRun) finishLoading(ctx context.Context) error {
-	if _, err := r.fenceShards(ctx, r.state.LoadStartTs+1); err != nil {
+	if _, err := r.fenceShards(ctx, coordinator.LoadProgress{End: r.state.LoadStartTs + 1}); err != nil {
 		return err
 	}
 	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // IgnoreRestore lets the later transactions of c run while a restore is unfinished.
@@ -51,10 +50,10 @@ func (c *Client) SetPin(ctx context.Context, pin *wire.PinRequest) error {
 }
 
 // FenceShards is the blocking form of coordinator.Coordinator.FenceShards.
-func (c *Client) FenceShards(ctx context.Context, restoreEnd keyspace.Timestamp) (coordinator.Fence, error) {
+func (c *Client) FenceShards(ctx context.Context, progress coordinator.LoadProgress) (coordinator.Fence, error) {
 	var result coordinator.Fence
 	err := c.fetch(ctx, fetchFunc(func(done func(error)) {
-		c.chooseCoordinator().FenceShards(restoreEnd, func(fence coordinator.Fence, err error) {
+		c.chooseCoordinator().FenceShards(progress, func(fence coordinator.Fence, err error) {
 			result = fence
 			done(err)
 		})

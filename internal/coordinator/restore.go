@@ -41,9 +41,15 @@ type Fence struct {
 	RestoreEnd keyspace.Timestamp // The highest wire.Watermarks.RestoreEnd of any shard.
 }
 
+// LoadProgress holds the values to which a fence raises the wire.Watermarks of a restore. The zero value raises none.
+type LoadProgress struct {
+	Load, End keyspace.Timestamp
+	Checksum  uint64
+}
+
 // FenceShards calls done without an error once no transaction that began before the call can take another
-// lock. Each shard also raises its wire.Watermarks.RestoreEnd to restoreEnd.
-func (c *Coordinator) FenceShards(restoreEnd keyspace.Timestamp, done func(Fence, error)) {
+// lock. Each shard also records progress.
+func (c *Coordinator) FenceShards(progress LoadProgress, done func(Fence, error)) {
 	c.loop.Post(func() {
 		c.getTimestamp(func(ts keyspace.Timestamp, firstErr error) {
 			if firstErr != nil {
@@ -51,7 +57,8 @@ func (c *Coordinator) FenceShards(restoreEnd keyspace.Timestamp, done func(Fence
 				return
 			}
 			fence := Fence{TS: ts}
-			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: ts, RestoreEnd: restoreEnd}}
+			request := &wire.FenceRequest{Ts: ts, RestoreLoad: progress.Load, RestoreEnd: progress.End, RestoreChecksum: progress.Checksum}
+			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: request}
 			for index := range c.shardCount {
 				shard := keyspace.GroupID(index + 1)
 				c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {

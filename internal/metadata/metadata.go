@@ -28,7 +28,7 @@ type Config struct {
 	Loop     eventloop.Loop
 	Space    engine.Space
 	Replica  multiraft.Replica
-	Caller   rpc.Caller    // Sends recovery fences to the shards.
+	Caller   rpc.Caller    // Sends fences to the shards.
 	Signer   *proof.Signer // The node's. A leader distributes its key.
 	Settings Settings
 	Logger   *slog.Logger
@@ -70,6 +70,7 @@ func (g *Group) Apply(data []byte, _ bool) {
 		panic(fmt.Errorf("metadata state has format version %d, but this build supports %d", update.FormatVersion, formatVersion))
 	}
 	g.state.OracleLimit = max(g.state.OracleLimit, update.OracleLimit)
+	g.state.RestoreCheckedEpoch = max(g.state.RestoreCheckedEpoch, update.RestoreCheckedEpoch)
 	if update.Retention != nil {
 		g.state.Retention = update.Retention
 	}

@@ -22,6 +22,10 @@ type restoreUpdates struct {
 // handleSetRestoreState stores state if it is the successor of the latest one. It replies with the state
 // that is then committed, as a confirmed leader, so a call is also a linearizable read.
 func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) {
+	if !l.isRestoreChecked() {
+		call.Fail(newRestoreCheckError())
+		return
+	}
 	updates := &l.restore
 	if len(updates.calls) >= maxWaitingCalls {
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d requests for the restore state are pending", maxWaitingCalls))

@@ -39,6 +39,10 @@ func (g *Group) hasShardEpoch(announced *wire.ShardEpoch) bool {
 }
 
 func (l *leader) handleGetTimestamps(call rpc.Call, request *wire.GetTimestampsRequest) {
+	if !l.isRestoreChecked() && !request.GetIgnoresRestore() {
+		call.Fail(newRestoreCheckError())
+		return
+	}
 	var laterEpochs []*wire.ShardEpoch
 	for _, sender := range request.GetLeaderEpochs() {
 		if epoch := l.getShardEpoch(sender.GetShard()); epoch > sender.GetEpoch() {

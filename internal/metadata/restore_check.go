@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// A forced election may discard the state of a restore. Every shard records the start of its load before the first key
+// is written, and the end before applications are admitted, so the first leader of an epoch rebuilds the state from them.
+
+const (
+	restoreCheckTimeout    = 2 * time.Second
+	restoreCheckRetryDelay = 100 * time.Millisecond
+)
+
+// isRestoreChecked reports whether the committed restore state is valid in this epoch.
+func (l *leader) isRestoreChecked() bool { return l.state.RestoreCheckedEpoch >= l.latestMap.Epoch }
+
+func newRestoreCheckError() *wire.Error {
+	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "after a recovery, the metadata group waits for the shards to report whether a restore is unfinished")
+}
+
+// startRestoreCheck asks the shards until one that has lost no entry has answered, or all have.
+func (l *leader) startRestoreCheck() {
+	if l.isRestoreChecked() {
+		return
+	}
+	latest, pendingCount := new(wire.FenceResponse), len(l.latestMap.Groups)-1
+	var askShard func(keyspace.GroupID)
+	askShard = func(shard keyspace.GroupID) {
+		if !l.isCurrent() || pendingCount == 0 {
+			return
+		}
+		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: 1}} // No transaction starts below it.
+		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, restoreCheckTimeout, func(response *wire.Response) {
+			fence := response.GetFence()
+			if fence == nil || !l.isCurrent() || pendingCount == 0 {
+				l.config.Loop.After(restoreCheckRetryDelay, func() { askShard(shard) })
+				return
+			}
+			if latest.RestoreEnd = max(latest.RestoreEnd, fence.RestoreEnd); fence.RestoreLoad > latest.RestoreLoad {
+				latest.RestoreLoad, latest.RestoreChecksum = fence.RestoreLoad, fence.RestoreChecksum
+			}
+			if pendingCount--; pendingCount == 0 || !fence.MayLackEntries {
+				pendingCount = 0
+				l.completeRestoreCheck(latest)
+			}
+		})
+	}
+	for shard := keyspace.MetadataGroup + 1; int(shard) < len(l.latestMap.Groups); shard++ {
+		askShard(shard)
+	}
+}
+
+// completeRestoreCheck proposes RESTORE_LOADING if latest shows an unfinished load of which the state does not know.
+func (l *leader) completeRestoreCheck(latest *wire.FenceResponse) {
+	l.editProposal().RestoreCheckedEpoch = l.latestMap.Epoch
+	state := cmp.Or(l.state.Restore, new(wire.RestoreState))
+	if latest.RestoreLoad <= latest.RestoreEnd || state.Phase == wire.RestorePhase_RESTORE_LOADING && state.LoadStartTs+1 >= latest.RestoreLoad {
+		return
+	}
+	l.config.Logger.Warn("the shards hold an unfinished restore whose state a forced election has lost", "load_start_ts", latest.RestoreLoad-1)
+	l.editProposal().Restore = &wire.RestoreState{
+		Version: state.Version + 1, IsIncomplete: true, Phase: wire.RestorePhase_RESTORE_LOADING,
+		Checksum: latest.RestoreChecksum, FirstTs: state.FirstTs, LoadStartTs: latest.RestoreLoad - 1,
+	}
+}

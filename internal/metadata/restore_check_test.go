@@ -1,0 +1,79 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+// recoveredGroup is a replica after a forced election, and the shards that it calls.
+type recoveredGroup struct {
+	*harness
+	rpc.Caller
+	responses map[keyspace.GroupID]*wire.FenceResponse // The other shards are down.
+}
+
+func (g *recoveredGroup) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1<<24 + 1} }
+
+func (g *recoveredGroup) Call(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
+	g.scheduler.After(time.Millisecond, func() {
+		if fence := g.responses[request.Group]; fence != nil {
+			done(&wire.Response{Body: &wire.Response_Fence{Fence: fence}})
+		} else {
+			done(&wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}})
+		}
+	})
+}
+
+func startRecoveredGroup(t *testing.T) *recoveredGroup {
+	g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{}}
+	g.config.Replica, g.config.Caller, g.config.GetNodeMap = g, g, func() *wire.ClusterMap { return g.clusterMap }
+	g.changeLeader()
+	return g
+}
+
+func (g *recoveredGroup) requestTimestamp() wire.ErrorCode {
+	g.scheduler.Advance(time.Second)
+	return g.call(&wire.Request{Body: &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1}}}).response.Error.GetCode()
+}
+
+func (g *recoveredGroup) readRestoreState() *wire.Response {
+	return g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: new(wire.RestoreState)}}).response
+}
+
+func TestForcedElectionRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
+	g := startRecoveredGroup(t)
+	g.responses[1] = &wire.FenceResponse{MayLackEntries: true}
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.readRestoreState().Error.GetCode())
+
+	g.changeLeader()
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
+	g.responses[2] = &wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7, RestoreEnd: 257}
+	require.Equal(t, wire.ErrorCode_RESTORE_INCOMPLETE, g.requestTimestamp())
+	require.True(t, g.getStatus().IsRestoreIncomplete)
+	state := g.readRestoreState().GetRestoreState()
+	require.Equal(t, wire.RestorePhase_RESTORE_LOADING, state.Phase)
+	require.Equal(t, [2]uint64{512, 7}, [2]uint64{state.LoadStartTs, state.Checksum})
+}
+
+func TestForcedElectionAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T) {
+	lossy := &wire.FenceResponse{RestoreLoad: 513, MayLackEntries: true}
+	for name, responses := range map[string]map[keyspace.GroupID]*wire.FenceResponse{
+		"no restore":             {3: {}},
+		"finished restore":       {1: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513}},
+		"all shards have a loss": {1: lossy, 2: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513, MayLackEntries: true}, 4: lossy},
+	} {
+		g := startRecoveredGroup(t)
+		g.responses = responses
+		require.Zero(t, g.requestTimestamp(), name)
+		g.responses = nil
+		g.changeLeader()
+		require.Zero(t, g.requestTimestamp(), "%s: the next leader needs no shard", name)
+	}
+}
