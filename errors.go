@@ -44,8 +44,8 @@ var (
 	// ErrTxnTooOld means that the transaction's snapshot or outcome has been garbage collected. It
 	// does not mean that the transaction aborted.
 	ErrTxnTooOld = coordinator.ErrTxnTooOld
-	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit. It
-	// does not mean that the transaction aborted.
+	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit, or
+	// that a recovery has lost its outcome. It does not mean that the transaction aborted.
 	ErrNotPrepared = coordinator.ErrNotPrepared
 	// ErrTxnMismatch means that different writes were submitted under the same TxnID.
 	ErrTxnMismatch = coordinator.ErrTxnMismatch
