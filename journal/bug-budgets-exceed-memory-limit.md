@@ -28,7 +28,7 @@ Those transactions then peaked at 194 to 221 MiB, and scans of 1 MiB values at 1
 
 With gateway commits and watches beside overwrites of 9 MiB, the peak was 341 to 553 MiB, and still 287 MiB once [large entries](bug-large-entries-exceed-memory-limit.md) were bounded.
 Fixed shares that fit would cut the capacities of a small node to a third. Instead, `heaplimit.ScaleLimit` shrinks the budgets for large work, watches and versions together, to at least a quarter,
-while collections find more than 3/4 of the soft limit live. That load now peaks at 200 to 216 MiB.
+while collections find more than 3/4 of the soft limit live. That load now peaks at 195 to 243 MiB.
 
 Under such a load, watches are refused earlier and the cache is smaller. This is feedback and no proof: memory that was granted before the heap filled stays in use, and the budgets for small requests do not shrink.
 

@@ -13,7 +13,7 @@
 **Fix.** An entry of 256 KiB or more, with the values that it loads, reserves from one budget of the node until its checkpoint, and stays in the log while it waits.
 Leaders take turns in a second budget to send such entries from the log. A quarter of the budget for locks, and one more prewrite, may be in transit.
 The values that a command commits count toward the size of its entry. The proposal is dropped once Raft has it, and the record is no longer encoded into a buffer.
-A batch is sized from a sample of the overwritten values, and one that needs all reservations is flushed before the next. Those writers now peak at 177 to 206 MiB.
+A batch is sized from a sample of the overwritten values, and one that needs all reservations is flushed before the next. Those writers now peak at 177 to 209 MiB.
 
 **Cost.** At 256 MiB a node replicates and applies one such transaction at a time, and other requests of its shard wait for up to two checkpoints of other shards.
 A client that does not repeat a granted prewrite delays the node's other large prewrites for 2 s. Side by side on a busy machine, the test committed 19 transactions against 15 before.
