@@ -29,12 +29,13 @@ type childConfig struct {
 
 // childEvent is an element of a child's output. Exactly one field is set.
 type childEvent struct {
-	Txn       *history.Txn
-	Report    *history.Report
-	Poll      *pollResult
-	Violation string
-	Withheld  []byte // An encoded wire.Request that the child did not send.
-	IsReady   bool
+	Txn        *history.Txn
+	Report     *history.Report
+	Poll       *pollResult
+	Violation  string
+	Withheld   []byte // An encoded wire.Request that the child did not send.
+	IsReady    bool
+	HasStopped bool // A polling child has sent its last result.
 }
 
 // eventWriter does not buffer, so an event survives a SIGKILL that follows it.
@@ -92,6 +93,7 @@ func runChildWorkload(endpoints []string, config workloadConfig, events *eventWr
 type child struct {
 	process  *subprocess.Process
 	ready    chan struct{}
+	stopped  chan struct{}
 	exited   chan struct{} // Closed once the process has exited and all its events are recorded.
 	txnCount atomic.Int64
 	// These are complete once exited is closed.
@@ -113,7 +115,7 @@ func (r *run) startChild(config childConfig) (*child, error) {
 	if err := errors.Join(inputErr, startErr); err != nil {
 		return nil, fmt.Errorf("start a client process: %w", err)
 	}
-	c := &child{process: process, ready: make(chan struct{}), exited: make(chan struct{})}
+	c := &child{process: process, ready: make(chan struct{}), stopped: make(chan struct{}), exited: make(chan struct{})}
 	go func() {
 		<-process.Exited()
 		outputWriter.Close()
@@ -152,21 +154,25 @@ func (r *run) receiveEvents(c *child, output io.Reader) {
 			c.polls = append(c.polls, *event.Poll)
 		case event.IsReady:
 			close(c.ready)
+		case event.HasStopped:
+			close(c.stopped)
 		default:
 			r.addViolation(errors.New(event.Violation))
 		}
 	}
 }
 
-// waitUntilReady fails once the process has started no transaction for recoveryTimeout.
-func (c *child) waitUntilReady(ctx context.Context) error {
+func (c *child) waitUntilReady(ctx context.Context) error { return c.waitForEvent(ctx, c.ready) }
+
+// waitForEvent fails once the process has started no transaction for recoveryTimeout.
+func (c *child) waitForEvent(ctx context.Context, event <-chan struct{}) error {
 	for {
 		txnCount := c.txnCount.Load()
 		select {
-		case <-c.ready:
+		case <-event:
 			return nil
 		case <-c.exited:
-			return errors.New("a client process ended before it was ready")
+			return errors.New("a client process ended early")
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(recoveryTimeout):

@@ -21,11 +21,17 @@ const (
 	pollingWarmup = 12 * time.Second
 	// fullPollFraction of the offered polls counts as the full rate.
 	fullPollFraction = 0.9
-	// stopPollingSignal makes a process finish its polls in flight, and then report that it is ready.
+	// stopPollingSignal makes a process finish its polls in flight. A process handles it once it is ready.
 	stopPollingSignal = syscall.SIGUSR1
 )
 
-var pollingInterferences = []interference{{name: "polled-restart", warmup: pollingWarmup, apply: restartUnderPollingClients}}
+var pollingInterferences = []interference{{name: "polled-restart", warmup: pollingWarmup, prepare: buildChildExecutable, apply: restartUnderPollingClients}}
+
+// buildChildExecutable keeps the build from using up the time of an interference.
+func buildChildExecutable(r *run) error {
+	_, err := r.Builder.getExecutable(r.ctx, runnerPackage, r.scenario.variant)
+	return err
+}
 
 // pollingConfig selects every ProcessCount-th of ClientCount clients, from ProcessIndex.
 type pollingConfig struct {
@@ -59,6 +65,9 @@ func restartUnderPollingClients(ctx context.Context, r *run) error {
 			return err
 		}
 		defer c.kill()
+		if err := c.waitUntilReady(r.ctx); err != nil {
+			return err
+		}
 		children = append(children, c)
 	}
 	_ = sleep(r.ctx, config.OpenStart+warmup-readClock()) // Run reports an interruption.
@@ -87,7 +96,7 @@ func (r *run) collectPolls(children []*child, polls *workload) (err error) {
 		err = errors.Join(err, c.process.Signal(stopPollingSignal))
 	}
 	for _, c := range children {
-		err = errors.Join(err, c.waitUntilReady(r.ctx))
+		err = errors.Join(err, c.waitForEvent(r.ctx, c.stopped))
 		c.kill()
 		for _, poll := range c.polls {
 			polls.addSample(sample{scheduled: poll.Start, latency: poll.Latency, isFailed: poll.Failure != ""})
@@ -103,6 +112,7 @@ func (r *run) collectPolls(children []*child, polls *workload) (err error) {
 func runPollingClients(endpoints []string, config pollingConfig, events *eventWriter) {
 	stopCtx, stop := signal.NotifyContext(context.Background(), stopPollingSignal)
 	defer stop()
+	events.writeEvent(childEvent{IsReady: true})
 	var clients sync.WaitGroup
 	for index := config.ProcessIndex; index < config.ClientCount; index += config.ProcessCount {
 		clients.Go(func() {
@@ -113,7 +123,7 @@ func runPollingClients(endpoints []string, config pollingConfig, events *eventWr
 		})
 	}
 	clients.Wait()
-	events.writeEvent(childEvent{IsReady: true})
+	events.writeEvent(childEvent{HasStopped: true})
 }
 
 // pollUntilStopped reads absent keys on a new client. The end of stopCtx cancels no call.
