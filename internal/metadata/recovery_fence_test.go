@@ -59,8 +59,9 @@ func TestRecoveryFencesShareABroadcast(t *testing.T) {
 	require.Nil(t, results[0].response)
 
 	completeBroadcast(lastTS, &wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}})
+	h.scheduler.Advance(3*time.Second - time.Millisecond)
 	require.Nil(t, results[0].response, "the shards may not have missed a report yet")
-	h.run(3 * time.Second)
+	h.scheduler.Advance(time.Millisecond)
 	for _, r := range append(results, h.announceFence(lastTS)) {
 		require.Nil(t, r.response.Error)
 	}
