@@ -198,6 +198,8 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && r.isVoter(p.id) {
 			message.RecipientLag, message.IsFenceCommitted = p.lagTracker.lag, r.recovery.IsFenceCommitted(&p.recovery)
 		}
+	} else if !r.recovery.HasSyncedEpoch(message.Term) {
+		return // The leadership has ended before the sync of its first entry.
 	}
 	r.send(message)
 }

@@ -59,11 +59,13 @@ func (r *replica) handleReady(ready raft.Ready) {
 // writeRecord appends the hard state and entries to the write-ahead log. The worker's next batch
 // starts the sync.
 func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
+	record := r.store.makeRecord(entries)
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
+		record.Epoch = max(record.Epoch, r.recovery.GetEntryEpoch(last.GetTerm()))
 		r.recovery.RecordWrite(recovery.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 	}
-	r.store.recordPosition, r.lastWrite = r.worker.writer.append(r.store.makeRecord(entries))
+	r.store.recordPosition, r.lastWrite = r.worker.writer.append(record)
 	r.worker.markDirty(r)
 	return r.store.recordPosition
 }
@@ -145,6 +147,7 @@ func (r *replica) emptyRepeatedProbe(message *raftpb.Message) {
 
 // deliverResponses handles the messages that had to wait for the log to be durable.
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
+	r.saveFence() // The sync may have raised the epoch, which the next checkpoint must have.
 	r.store.evict(r.store.lastIndex()-1, r.store.cacheLimit)
 	for _, response := range responses {
 		switch kind := response.GetType(); {

@@ -216,6 +216,14 @@ func (r *replica) step(message *raftpb.Message) {
 }
 
 func (r *replica) send(message *wire.RaftMessage) {
+	if r.leadership != nil && !r.recovery.HasSyncedEpoch(r.store.term) {
+		r.runWhenDurable(func() { r.stampAndSend(message) })
+	} else {
+		r.stampAndSend(message)
+	}
+}
+
+func (r *replica) stampAndSend(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
 	message.HasApplyBacklog = r.hasApplyBacklog()

@@ -32,7 +32,8 @@
 //  7. Evidence (force.go). A forced candidate first asks its voters and the desired nodes. None that answers has later
 //     entries or a newer map, and those that do not answer cannot be a majority of a later configuration.
 //  8. Epoch (epoch.go). A forced election takes the first term of a new epoch, which no earlier leader can have had.
-//     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced.
+//     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced. The winner
+//     stores the epoch with its first entry, and a leader sends nothing until it has synced an entry of its epoch.
 //
 // A node that is restored together with its marker is outside the model. Its trust ends with the first message from a
 // peer that knows of a later acknowledgement (rollback.go).

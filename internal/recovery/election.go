@@ -97,8 +97,8 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 		s.election.electors = votes
 		if s.election.isForced {
 			// An earlier fence would void the markers of the voters, which a forced majority needs.
-			s.election.isFenced = true
-			s.RaiseFence(Fence{Position: Position{Term: c.Term}, Epoch: GetEpoch(c.Term)})
+			s.election.isFenced, s.wonForcedTerm = true, c.Term
+			s.RaiseFence(Fence{Position: Position{Term: c.Term}})
 		}
 	case !s.hasIntactMajority(votes):
 		s.election.isFenced = true

@@ -30,7 +30,8 @@ func ConvertTimeToEpoch(unixTimeMs uint64) uint64 {
 type Fence struct {
 	// Position voids a marker whose log ends before it.
 	Position
-	// Epoch is that of the latest forced election that was won. It supersedes a log that ends in an earlier one.
+	// Epoch is that of the latest forced election whose winner has synced its first entry. It supersedes a log that
+	// ends in an earlier one.
 	Epoch uint64
 	// NodeFences is immutable. It is nil if Position applies to all nodes, and otherwise that is its maximum.
 	NodeFences []*wire.NodeFence
@@ -80,6 +81,22 @@ func (s *State) RaiseFence(fence Fence) {
 			s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
 		}
 	}
+}
+
+// GetEntryEpoch returns the epoch that the caller must store atomically with an entry of term: that of a forced election
+// that this replica has won, and otherwise 0. Stored before the entry, it could supersede every log of the group.
+// Stored after it, the entry could win an ordinary election against the replicas that it must supersede.
+func (s *State) GetEntryEpoch(term uint64) uint64 {
+	if term != s.wonForcedTerm {
+		return 0
+	}
+	return GetEpoch(term)
+}
+
+// HasSyncedEpoch reports whether the log durably ends in the epoch of term, or in a later one. Until then, the leader
+// of term must send nothing: after its crash, all logs could end before an epoch that its followers have stored.
+func (s *State) HasSyncedEpoch(term uint64) bool {
+	return GetEpoch(s.record.durable.Last.Term) >= GetEpoch(term)
 }
 
 // isSuperseded reports whether the log may hold committed entries that a forced election has discarded.

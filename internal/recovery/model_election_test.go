@@ -203,7 +203,7 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 		}
 		return grant.confirmed
 	}
-	if !m.hasWon(s, campaign, getGrant) || !campaign.isFenced && getGrant(id) == recoveringGrant && m.mutant != recoveringCandidateRaisesNoFence {
+	if candidate.isSuperseded() && !campaign.isForced || !m.hasWon(s, campaign, getGrant) || !campaign.isFenced && getGrant(id) == recoveringGrant && m.mutant != recoveringCandidateRaisesNoFence {
 		return ""
 	}
 	t := &s.terms[campaign.term]
@@ -219,6 +219,7 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 	candidate.role = modelLeader
 	candidate.endRecovery()
 	s.appendEntry(id, s.getEntry(candidate.last).configuration)
+	candidate.hasEpoch = candidate.hasEpoch || m.tracksEpoch && campaign.isForced
 	for voterID := range s.replicas {
 		if voter := &s.replicas[voterID]; campaign.isFenced && voter.isRecovering && voter.grants[number].confirmed != noGrant && !voter.grants[number].hasRestarted {
 			voter.targetIndexes[campaign.term] = t.lastIndex // An elector rejoins without a round.

@@ -46,7 +46,7 @@ func (m *modelSearch) restartReplica(s *modelState, id int) {
 				m.visit(&next, modelStep{"replica %d resumes with last index %d", id, disk.last.index})
 			}
 		}
-		if r.role != modelLeader || disk.last.term != r.term || disk.last.index <= s.terms[r.term].commit {
+		if r.role != modelLeader || disk.last.term != r.term || disk.last.index <= s.terms[r.term].commit || m.isSyncedBeforeSending(s, disk.last) {
 			return
 		}
 	}

@@ -136,6 +136,9 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 			if raised := r.raisedFences[term] & (1<<(index-1) - 1); raised != 0 {
 				follower.raiseFence(logPosition{term, uint8(bits.Len8(raised)) + 1})
 			}
+			if m.tracksEpoch && t.isForced {
+				follower.storeEpoch()
+			}
 			if follower.raiseFence(t.entries[index].fence); !follower.mayFollow(term) {
 				break
 			}

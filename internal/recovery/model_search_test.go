@@ -34,6 +34,8 @@ type modelSearch struct {
 	hasOnlyReturns bool
 	// hasForce lets an operator force one election.
 	hasForce bool
+	// tracksEpoch lets the epoch of the forced election supersede replicas. It requires limits without losses.
+	tracksEpoch bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -102,6 +104,7 @@ func (m *modelSearch) expand(s *modelState) {
 		}
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
+		m.deliverEpoch(s, id)
 		m.restartReplica(s, id)
 		m.loseDisk(s, id)
 		m.returnToOtherHost(s, id)

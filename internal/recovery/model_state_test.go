@@ -94,6 +94,7 @@ type modelReplica struct {
 	isRecovering               bool
 	isLost                     bool // Its disk counts against the fault model.
 	isResumed                  bool // Implies isRecovering.
+	hasEpoch                   bool // It has stored the epoch of the forced election.
 	fence                      logPosition
 	reached                    logPosition // From the marker of a resumed replica.
 	pendingFence               logPosition // The entry that a leader has appended for its rejoin request.
@@ -137,7 +138,7 @@ func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>
 func (r *modelReplica) isMember(configuration uint8) bool { return r.membership>>configuration != 0 }
 
 func (r *modelReplica) mayFollow(term uint8) bool {
-	return r.term <= term && (!r.isRecovering || r.isResumed || r.targetIndexes[term] != 0)
+	return r.term <= term && (!r.hasEpoch || term >= modelForcedTerm) && (!r.isRecovering || r.isResumed || r.targetIndexes[term] != 0)
 }
 
 func (r *modelReplica) hasMarker() bool { return !r.isRecovering || r.isResumed }

@@ -53,6 +53,10 @@ const (
 	voteOmitsTheFence                modelMutant = "a vote omits the fence"
 
 	forcedElectionTakesTheNextTerm modelMutant = "a forced election takes the next term"
+
+	// These two are safe, but let an epoch supersede every log.
+	epochPrecedesItsFirstEntry modelMutant = "a leader sends before it has synced an entry of its epoch"
+	onlyAForcedLeaderSyncs     modelMutant = "only a forced leader waits for the sync of its first entry"
 )
 
 // modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
@@ -187,6 +191,26 @@ func TestModelWithAForcedElection(t *testing.T) {
 				stateCount, violation := search.run()
 				t.Logf("%d states\n%s", stateCount, violation)
 				require.Equal(t, mutant == noMutant, violation == "")
+			})
+		}
+	}
+}
+
+// No disk is lost, so the group must need no second operator's action, whenever the winner crashes.
+func TestModelWithACrashAfterAForcedElection(t *testing.T) {
+	for _, test := range []modelCase{
+		{"123", modelBudget{2, 1, 2, 0, 0}, []modelMutant{epochPrecedesItsFirstEntry, onlyAForcedLeaderSyncs}},
+		{"123", modelBudget{1, 0, 1, 0, 1}, []modelMutant{epochPrecedesItsFirstEntry}},
+		{"12345", modelBudget{1, 0, 1, 0, 0}, []modelMutant{epochPrecedesItsFirstEntry}},
+	} {
+		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
+			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
+				t.Parallel()
+				search := modelSearch{configurations: []string{test.configurations}, limits: test.limits, mutant: mutant, hasForce: true, tracksEpoch: true}
+				stateCount, violation := search.run()
+				t.Logf("%d states\n%s", stateCount, violation)
+				require.Equal(t, mutant == noMutant, violation == "")
+				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, deadlockViolation))
 			})
 		}
 	}

@@ -15,6 +15,8 @@ type State struct {
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
 	epoch uint64 // See Fence.
+	// wonForcedTerm is the term of the last forced election that this process has won, or 0.
+	wonForcedTerm uint64
 	// nodeFences is Fence.NodeFences for record.fence.
 	nodeFences []*wire.NodeFence
 
@@ -113,6 +115,9 @@ func (s *State) RecordSync(disk DiskState) {
 		disk.Last = r.written // The sync precedes the replacement, which may reach the disk at any time.
 	}
 	s.record.durable = disk
+	if epoch := s.GetEntryEpoch(disk.Last.Term); epoch > s.epoch {
+		s.RaiseFence(Fence{Epoch: epoch})
+	}
 	s.updateMarker()
 }
 
