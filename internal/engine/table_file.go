@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +13,10 @@ const (
 	tableExtension  = ".sst"
 	tableBufferSize = 256 << 10
 )
+
+// tableWriters holds idle buffers. A flush writes several tables for each space, so a buffer for each
+// would allocate more than a small memory limit.
+var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferSize) }}
 
 // Create buffers the writes to a table, which Pebble issues block by block.
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -22,7 +27,9 @@ func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || filepath.Ext(path) != tableExtension {
 		return file, err
 	}
-	return &tableFile{File: file, writer: bufio.NewWriterSize(file, tableBufferSize)}, nil
+	writer := tableWriters.Get().(*bufio.Writer)
+	writer.Reset(file)
+	return &tableFile{File: file, writer: writer}, nil
 }
 
 // tableFile is a new table, which Pebble writes sequentially and does not read.
@@ -45,4 +52,9 @@ func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
-func (f *tableFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }
+func (f *tableFile) Close() error {
+	err := errors.Join(f.writer.Flush(), f.File.Close())
+	tableWriters.Put(f.writer)
+	f.writer = nil
+	return err
+}

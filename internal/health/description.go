@@ -16,7 +16,7 @@ var causeTexts = map[wire.DelayCause]struct{ name, symptom, repair string }{
 	wire.DelayCause_DELAY_CPU:         {name: "cpu", symptom: "its event loops ran late by", repair: "repair its machine"},
 	wire.DelayCause_DELAY_DISK:        {name: "disk", symptom: "syncs of its log took", repair: "repair its machine"},
 	wire.DelayCause_DELAY_NETWORK:     {name: "network", symptom: "round trips to most of its peers took", repair: "repair its machine"},
-	wire.DelayCause_DELAY_STORAGE:     {name: "storage", repair: "repair its disk"},
+	wire.DelayCause_DELAY_STORAGE:     {name: "storage", repair: "repair its disk (if all nodes are blocked under load, reduce the load or raise --memory-limit instead)"},
 	wire.DelayCause_DELAY_ORACLE:      {name: "oracle", repair: "repair its links to the nodes that hold the metadata"},
 	wire.DelayCause_DELAY_CERTIFICATE: {name: "certificate", repair: "renew node.crt and send the node SIGHUP, or restart it if ca.crt changes too"},
 }

@@ -34,6 +34,7 @@ func (w *worker) maintainLog() {
 	end := w.config.Log.End()
 	oldest := end
 	for _, r := range w.replicas {
+		r.isCheckpointRetryDue = r.isWaitingForMemory
 		if r.mayCheckpoint() && r.isMemoryShort() {
 			r.startCheckpoint()
 		}
@@ -61,9 +62,19 @@ func (r *replica) isMemoryShort() bool {
 // checkpointIfMemoryIsShort requires progress since the last checkpoint, so that a state machine
 // that cannot release memory is retried only once per tick.
 func (r *replica) checkpointIfMemoryIsShort() {
-	if r.mayCheckpoint() && r.applied.AppliedIndex > r.store.checkpoint.AppliedIndex && r.isMemoryShort() {
+	if r.mayCheckpoint() && (r.hasAppliedSinceCheckpoint() || r.isCheckpointRetryDue) && r.isMemoryShort() {
 		r.startCheckpoint()
 	}
+}
+
+func (r *replica) hasAppliedSinceCheckpoint() bool {
+	return r.applied.AppliedIndex > r.store.checkpoint.AppliedIndex
+}
+
+// isWaitingForCheckpointSlot reports whether entries wait for memory that the replica's next checkpoint may release.
+// continueCheckpoints bounds that wait.
+func (r *replica) isWaitingForCheckpointSlot() bool {
+	return r.isWaitingForMemory && !r.isCheckpointing && r.worker.checkpointCount >= maxCheckpointsPerLoop && r.hasAppliedSinceCheckpoint()
 }
 
 // advanceLogStart ends the replica's dependence on records that are more than checkpointAge old.
@@ -91,7 +102,7 @@ func (r *replica) rewriteUncommittedEntries() {
 
 func (r *replica) startCheckpoint() {
 	w := r.worker
-	r.isCheckpointing = true
+	r.isCheckpointing, r.isCheckpointRetryDue = true, false
 	w.checkpointCount++
 	state := r.applied.CloneVT()
 	r.store.copyHardState(state)
@@ -117,6 +128,7 @@ func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
 	w := r.worker
 	r.isCheckpointing = false
 	w.checkpointCount--
+	w.endedCheckpointCount++
 	if r.isClosed {
 		w.dropReplicaSpace(r)
 	} else if state != nil {

@@ -17,6 +17,8 @@ type progress struct {
 	appliedIndex uint64
 	// releaseCount is that of the applyBudget at the last tick. Its rise is progress for an entry that waits for that budget.
 	releaseCount uint64
+	// endedCheckpointCount is that of the worker at the last tick. Its rise is progress for an entry that waits for a checkpoint slot.
+	endedCheckpointCount uint64
 	// workStartTicks holds the start of each unfinished call of MachineLoop.Go, the oldest first.
 	workStartTicks []int
 }
@@ -38,9 +40,11 @@ func (r *replica) tickProgress() string {
 	}
 	p := &r.machine.progress
 	p.tick++
-	previousReleaseCount := p.releaseCount
-	p.releaseCount = r.worker.host.applyBudget.releaseCount.Load()
-	if len(r.pendingApplies) == 0 || r.applied.AppliedIndex != p.appliedIndex || r.isWaitingForApplyBudget() && p.releaseCount != previousReleaseCount {
+	previousReleaseCount, previousCheckpointCount := p.releaseCount, p.endedCheckpointCount
+	p.releaseCount, p.endedCheckpointCount = r.worker.host.applyBudget.releaseCount.Load(), r.worker.endedCheckpointCount
+	hasQueueAdvanced := r.isWaitingForApplyBudget() && p.releaseCount != previousReleaseCount ||
+		p.endedCheckpointCount != previousCheckpointCount && r.isWaitingForCheckpointSlot()
+	if len(r.pendingApplies) == 0 || r.applied.AppliedIndex != p.appliedIndex || hasQueueAdvanced {
 		p.appliedTick, p.appliedIndex = p.tick, r.applied.AppliedIndex
 	}
 	symptom, tickCount := "has applied no committed entry", p.tick-p.appliedTick

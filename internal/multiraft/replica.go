@@ -66,6 +66,8 @@ type replica struct {
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
 	isCheckpointing bool
+	// isCheckpointRetryDue means that a tick has passed since the last checkpoint began, and entries wait for memory.
+	isCheckpointRetryDue bool
 
 	refusedCallCount uint64 // The calls that found the backlog of the worker full.
 

@@ -33,7 +33,9 @@ type worker struct {
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
 	checkpointCount int              // The checkpoints in progress.
-	isShuttingDown  bool
+
+	endedCheckpointCount uint64
+	isShuttingDown       bool
 }
 
 func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *worker {
