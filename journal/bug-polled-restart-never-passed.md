@@ -10,3 +10,4 @@ The log names the cause of each failed poll.
 
 **Result.** One run with the defaults on 12 shared CPUs had no violation. It restarted 3 of the 6 nodes within its 10 s, and the poll rate was back after 750 ms.
 351 polls [timed out while the clients were connecting](bug-thousands-of-clients-on-few-cpus.md), and none later.
+A second run, on the final code, had no violation and no failed poll, and its poll rate was back after 250 ms.
