@@ -1,0 +1,26 @@
+# Nodes that waited for memory were reported as blocked by their disks (partly fixed)
+
+**Found by** an independent tester (a model) of the recovery fixes, as a lead.
+
+**How it showed.** With 128 shards on 3 nodes at `--memory-limit 256MiB` and `GOMAXPROCS=2`, the load phase of `primakv bench claim` made all nodes
+`blocked storage`, and `status` advised repairing their disks. It did so with the data on tmpfs too, on an overloaded machine.
+
+**Causes.**
+
+- An event loop runs two checkpoints at a time, so a full replica can wait over 3 s for its turn while the others end. On tmpfs, 713 of 777 samples of a stall were such waits.
+- A replica that was still full after its checkpoint was retried only at a tick with a free slot, which a loaded node does not have.
+- Each table allocated a write buffer of 256 KiB, and a flush writes several tables per shard. That was 35% of all allocated bytes, on a heap at its limit.
+
+**Fix.** The end of a checkpoint is progress for the replicas that queue behind it, so hung checkpoints still block the node. A tick adds a replica that is
+still full to that queue. Tables share their buffers. The advice for `blocked storage` names the load and `--memory-limit`.
+In simultaneous runs on one disk, `/readyz` reported a blocked node in 22 of 192 samples before, and in 0 of 246 after.
+
+**Cost.** A node whose checkpoints are slow, but end at least every 3 s, is no longer blocked by its queue.
+
+**Remains.** Blocks of 3 to 4 s still occur between those samples, and Pebble still stalls writes. Goroutine dumps from before the fix show checkpoints
+in that stall while the flush syncs a table. The load does not complete in this configuration: it failed after 136 s before the fix. After it, one run was
+stopped at 170 s, and another failed after about 3 minutes with `no leader of shard 106`. The cause of that failure is not known, and no test shows it.
+
+**Tests.** `TestQueueOfCheckpointsThatEndBlocksNoNode` failed with `its replica of group 11 has applied no committed entry for 3s`,
+`TestReplicaThatIsStillFullAfterACheckpointGetsAnother` with `group 0 has had no checkpoint`, and `TestSmallTablesShareTheirWriteBuffer` with
+`"52589896" is not less than "26214400"`. `TestQueueBehindHungCheckpointsBlocksTheNode` passes before and after.
