@@ -7,46 +7,78 @@ import (
 	"time"
 )
 
+// waitPauseFactor is the ratio of the pause after a wait for a migration to the duration of that wait.
+const waitPauseFactor = 3
+
 // backgroundTask is a migration that continues when its caller stops waiting. The zero value has not started.
 type backgroundTask struct {
 	hasSucceeded atomic.Bool
 
 	mutex     sync.Mutex
-	isStarted bool            // False again after a failure.
-	firstWait context.Context // Ends with the first attempt, or after its waitTimeout.
+	isStarted bool // False again after a failure.
+	first     taskAttempt
 }
 
-// startAndWait calls run in a new goroutine, unless an earlier call runs or has succeeded. It then waits for the
-// first attempt, until waitTimeout after the start of that attempt, but for at most half of the remaining time of ctx.
-func (b *backgroundTask) startAndWait(ctx context.Context, waitTimeout time.Duration, run func() error) {
-	if deadline, ok := ctx.Deadline(); ok && !b.hasSucceeded.Load() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
-	select {
-	case <-b.startAttempt(waitTimeout, run).Done():
-	case <-ctx.Done():
-	}
+type taskAttempt struct {
+	startedAt time.Time
+	ended     chan struct{}
 }
 
-func (b *backgroundTask) startAttempt(waitTimeout time.Duration, run func() error) (firstWait context.Context) {
+// start calls run in a new goroutine, unless an earlier call runs or has succeeded. It returns the first attempt.
+func (b *backgroundTask) start(run func() error) taskAttempt {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isStarted {
-		return b.firstWait
+		return b.first
 	}
-	wait, endWait := context.WithTimeout(context.Background(), waitTimeout)
-	if b.isStarted = true; b.firstWait == nil {
-		b.firstWait = wait
+	attempt := taskAttempt{time.Now(), make(chan struct{})}
+	if b.isStarted = true; b.first.ended == nil {
+		b.first = attempt
 	}
 	go func() {
-		defer endWait()
+		defer close(attempt.ended)
 		err := run()
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.isStarted = err == nil
 		b.hasSucceeded.Store(err == nil)
 	}()
-	return b.firstWait
+	return b.first
+}
+
+// wait returns at the end of the attempt, at timeout after its start, or after half of the remaining time of ctx.
+func (a taskAttempt) wait(ctx context.Context, timeout time.Duration) {
+	select {
+	case <-a.ended:
+		return
+	default:
+	}
+	timeout -= time.Since(a.startedAt)
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	select {
+	case <-a.ended:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
+
+// waitLimiter keeps the waits of a caller that needs many migrations from using up its timeout.
+type waitLimiter struct {
+	pausedUntil atomic.Pointer[time.Time]
+}
+
+// runWaits passes waits a context that has already ended during the pause after an earlier call.
+func (l *waitLimiter) runWaits(ctx context.Context, waits func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start := time.Now()
+	if pausedUntil := l.pausedUntil.Load(); pausedUntil != nil && start.Before(*pausedUntil) {
+		cancel()
+		waits(ctx)
+		return
+	}
+	waits(ctx)
+	l.pausedUntil.Store(new(time.Now().Add(waitPauseFactor * time.Since(start))))
 }

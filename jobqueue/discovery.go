@@ -22,8 +22,12 @@ const (
 // own, since a read of counters would make txn conflict. Only the Go client can run them.
 func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
 	if target := getClientTxn(txn); target != nil {
-		q.discovery.startAndWait(ctx, discoveryWaitTimeout, func() error { return q.storeMissingCounts((*primakv.Client)(target.GetClient())) })
+		q.startDiscovery((*primakv.Client)(target.GetClient())).wait(ctx, discoveryWaitTimeout)
 	}
+}
+
+func (q *Queue) startDiscovery(cluster *primakv.Client) taskAttempt {
+	return q.discovery.start(func() error { return q.storeMissingCounts(cluster) })
 }
 
 func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {

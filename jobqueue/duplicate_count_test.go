@@ -19,7 +19,6 @@ func (f fixture) countDuplicate(partition string) {
 
 func (f fixture) getCorrectedCounts() (counts jobqueue.Counts, err error) {
 	err = f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
-		f.queue.WaitForDiscovery(f.Context(), txn)
 		counts, err = f.queue.GetCounts(f.Context(), txn, tenant)
 		return err
 	})
@@ -62,7 +61,6 @@ func TestConcurrentUsersCorrectADuplicateOnce(t *testing.T) {
 	require.Equal(t, expected, f.readCounts())
 	require.Equal(t, uint8(1), f.readKey("{c11:" + tenant + "}r")[0])
 
-	f.queue.WaitForDiscovery(t.Context(), earlier)
 	counts, err := f.queue.GetCounts(t.Context(), earlier, tenant)
 	require.NoError(t, err)
 	require.Equal(t, expected, counts, "in a snapshot that precedes the correction")
@@ -74,7 +72,6 @@ func TestRecountCausesNoConflictOfItsCaller(t *testing.T) {
 	f.enqueue(jobqueue.Job{})
 	txn, err := f.client.Begin(t.Context())
 	require.NoError(t, err)
-	f.queue.WaitForDiscovery(t.Context(), txn)
 	counts, err := f.queue.GetCounts(t.Context(), txn, tenant)
 	require.NoError(t, err)
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, counts)

@@ -1,9 +1,6 @@
 package jobqueue
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // CountWaitingWorkers returns the number of WaitAndClaim calls that are between two claim attempts.
 func (q *Queue) CountWaitingWorkers() int {
@@ -18,10 +15,3 @@ func (q *Queue) CountWaitingWorkers() int {
 
 // SetRefreshTime makes the cached partition counts valid until refreshAt.
 func (q *Queue) SetRefreshTime(refreshAt time.Time) { q.partitions.setRefreshTime(refreshAt) }
-
-// WaitForDiscovery returns once the scan for the first version's partitions has succeeded, however busy the machine is.
-func (q *Queue) WaitForDiscovery(ctx context.Context, txn Txn) {
-	for q.discoverPartitions(ctx, txn); !q.discovery.hasSucceeded.Load() && ctx.Err() == nil; q.discoverPartitions(ctx, txn) {
-		time.Sleep(time.Millisecond)
-	}
-}

@@ -69,6 +69,7 @@ type Queue struct {
 	discovery   backgroundTask
 	passedHeads passedHeadTable
 
+	recountWaits      waitLimiter
 	recounts          sync.Map // From a clusterTenant to a *readyRecount.
 	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.
 	guessAgainAt      sync.Map // From a tenant to a time.Time. See guessPause.

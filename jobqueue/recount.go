@@ -27,15 +27,19 @@ type readyRecount struct {
 // findReadyExcess returns by how much the ready counters of tenant exceed its entries in the snapshot of txn. It
 // returns 0 while that is unknown.
 func (q *Queue) findReadyExcess(ctx context.Context, txn *primakv.Txn, tenant string) (int64, error) {
-	if !q.discovery.hasSucceeded.Load() { // The tenant may have further partitions.
-		return 0, nil
-	}
 	stored, _ := q.recounts.LoadOrStore(locateCount(txn, tenant), new(readyRecount))
 	recount, cluster := stored.(*readyRecount), (*primakv.Client)(getClientTxn(txn).GetClient())
-	recount.task.startAndWait(ctx, recountWaitTimeout, func() (err error) {
-		recount.excess, err = q.removeReadyExcess(cluster, tenant)
-		return err
-	})
+	if !recount.task.hasSucceeded.Load() {
+		q.recountWaits.runWaits(ctx, func(ctx context.Context) {
+			// The tenant may have further partitions until the discovery has succeeded.
+			if q.startDiscovery(cluster).wait(ctx, recountWaitTimeout); q.discovery.hasSucceeded.Load() {
+				recount.task.start(func() (err error) {
+					recount.excess, err = q.removeReadyExcess(cluster, tenant)
+					return err
+				}).wait(ctx, recountWaitTimeout)
+			}
+		})
+	}
 	// Without an excess, txn must not read the key that the recount has written, or it could not commit.
 	if !recount.task.hasSucceeded.Load() || recount.excess == 0 {
 		return 0, nil

@@ -28,35 +28,46 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 		}
 		return err
 	}))
-	getCounts := func(ctx context.Context, queue *jobqueue.Queue, tenant string) (counts jobqueue.Counts, err error) {
-		err = client.View(ctx, func(txn *primakv.Txn) (err error) {
-			counts, err = queue.GetCounts(ctx, txn, tenant)
-			return err
+	countReadyJobs := func(ctx context.Context, queue *jobqueue.Queue, tenants ...string) (jobCount int, err error) {
+		err = client.View(ctx, func(txn *primakv.Txn) error {
+			jobCount = 0
+			for _, tenant := range tenants {
+				counts, err := queue.GetCounts(ctx, txn, tenant)
+				if err != nil {
+					return err
+				}
+				jobCount += int(counts[jobqueue.Ready])
+			}
+			return nil
 		})
-		return counts, err
+		return jobCount, err
 	}
-	_, err = getCounts(newContext(t), earlyQueue, "other") // Only earlyQueue finishes its scan of all shards.
+	_, err = countReadyJobs(newContext(t), earlyQueue, "other") // Only earlyQueue finishes its scan of all shards.
 	require.NoError(t, err)
 	isAvailable := killMajorityOfAShard(t, cluster, "{p}")
 	lateQueue, err := jobqueue.New(jobqueue.Config{LeaseDuration: time.Minute})
 	require.NoError(t, err)
 
-	tenant := ""
+	var tenants []string
 	for index := range tenantCount {
 		if name := fmt.Sprint("tenant", index); isAvailable("{c0:"+name+"}") && !isAvailable("{r0:"+name+"}") {
-			tenant = name
+			tenants = append(tenants, name)
 		}
 	}
-	require.NotEmpty(t, tenant)
+	require.NotEmpty(t, tenants)
 	require.NoError(t, client.View(newContext(t), func(txn *primakv.Txn) error {
-		_, err := txn.BatchGet(t.Context(), [][]byte{[]byte("{p}"), []byte("{c0:" + tenant + "}")})
+		keys := [][]byte{[]byte("{p}")}
+		for _, tenant := range tenants {
+			keys = append(keys, []byte("{c0:"+tenant+"}"))
+		}
+		_, err := txn.BatchGet(t.Context(), keys)
 		return err
 	}), "wait for the elections")
 	for _, queue := range []*jobqueue.Queue{earlyQueue, lateQueue} {
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		counts, err := getCounts(ctx, queue, tenant)
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		jobCount, err := countReadyJobs(ctx, queue, tenants...)
 		cancel()
 		require.NoError(t, err)
-		require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, counts)
+		require.Equal(t, len(tenants), jobCount)
 	}
 }
