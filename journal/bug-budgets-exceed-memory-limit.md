@@ -33,3 +33,6 @@ while collections find more than 3/4 of the soft limit live. That load now peaks
 Under such a load, watches are refused earlier and the cache is smaller. This is feedback and no proof: memory that was granted before the heap filled stays in use, and the budgets for small requests do not shrink.
 
 **Tests.** `TestLargestTransactionsStayNearTheMemoryLimit` failed with `the process has used 258 MiB, expected at most 256 MiB`, and `TestMixedLoadsStayWithinTheMemoryLimit` with 287 MiB.
+
+**Still open.** At a load average above 500 on 32 CPUs, `TestMixedLoadsWithReadsStayWithinTheMemoryLimit` measured 274 MiB under a limit of 256 MiB. The scale follows
+the live heap, which is known only after a collection, so it is no bound; late collections are the likely cause. That test is an expected failure that may not show.

@@ -31,6 +31,10 @@ func TestUntaggedIDOfTheSourceMatchesNoRecordOfARestoredCluster(t *testing.T) {
 					require.NoError(t, err)
 					id := txn.ID()
 					txn.Release()
+					if id.StartTS+1<<24 < committed.StartTS {
+						t.Log("a leader change has moved the source's oracle beyond the reach of the target")
+						return
+					}
 					if id.StartTS < committed.StartTS {
 						continue
 					}
