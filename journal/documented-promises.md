@@ -42,4 +42,4 @@ An independent reader (a model) listed 32 such places in the second version. Thi
 | 300 MiB of log. | The sizing rule links to the larger limits beside a lagging follower. |
 | Backups "no longer delay" others. | The changelog states the mechanism, and the missed targets stay in the figures. |
 | An unreachable shard "delays no other". | The behaviour was at fault in the client's windows and the gateway's budget, and is fixed. Waiting calls still occupy their callers. |
-| Times without a number. | `Open` and `ErrUnavailable` 5 s, `Close` 2 s, `ErrOverloaded` a second before the deadline, a decided lock 500 ms after a reconnection. |
+| Times without a number. | `Open` and `ErrUnavailable` 5 s, `Close` 2 s, `ErrOverloaded` a second before the deadline, a decided lock 500 ms after a reconnection, or 2 s while its primary answers slowly. |
