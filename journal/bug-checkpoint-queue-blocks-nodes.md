@@ -15,7 +15,9 @@
 still full to that queue. Tables share their buffers. The advice for `blocked storage` names the load and `--memory-limit`.
 In simultaneous runs on one disk, `/readyz` reported a blocked node in 22 of 192 samples before, and in 0 of 246 after.
 
-**Cost.** A node whose checkpoints are slow, but end at least every 3 s, is no longer blocked by its queue.
+**Cost.** A node whose checkpoints are slow, but end at least every 3 s, is no longer blocked by its queue. In all three runs after the fix, one
+node stayed `catching up` for a long time, once for 140 s, which the end of the run before the fix did not show. Where it was measured, that node
+applied about 4,000 entries in 15 s, with a backlog of 7,000 to 8,500.
 
 **Remains.** Blocks of 3 to 4 s still occur between those samples, and Pebble still stalls writes. Goroutine dumps from before the fix show checkpoints
 in that stall while the flush syncs a table. The load does not complete in this configuration: it failed after 136 s before the fix. After it, one run was
