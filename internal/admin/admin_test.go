@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -27,6 +28,8 @@ type testNode struct {
 	address string
 	node    atomic.Pointer[node.Node]
 	stop    func()
+	// connections has each accepted net.Conn as a key.
+	connections sync.Map
 }
 
 func (n *testNode) ReceiveResponses(address string, responses []*wire.Response) {
@@ -57,6 +60,7 @@ func startNodeOn(t *testing.T, storage engine.Engine, join ...string) *testNode 
 	n.node.Store(core)
 	server := transport.NewServer(transport.ServerConfig{Handler: core, ClusterID: core.ClusterID})
 	mux.Handle(transport.Path, server)
+	listener.Config.ConnState = func(connection net.Conn, _ http.ConnState) { n.connections.Store(connection, true) }
 	listener.Start()
 	n.stop = sync.OnceFunc(func() {
 		listener.Close()

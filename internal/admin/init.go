@@ -15,7 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/placement"
 )
 
-// After a conflict, Init waits for a random time of up to conflictBackoff, which each further conflict doubles.
+// After a failed attempt, Init waits for a random time of up to conflictBackoff, which each further failure doubles.
 const (
 	conflictBackoff     = 200 * time.Millisecond
 	maxBackoffDoublings = 4
@@ -39,22 +39,24 @@ func (c *Client) Init(ctx context.Context, nodeCount, shardCount int) error {
 	if shardCount < 1 || shardCount > placement.MaxShardCount {
 		return fmt.Errorf("shard count %d is not between 1 and %d", shardCount, placement.MaxShardCount)
 	}
-	for conflictCount := 0; ; conflictCount++ {
+	for retryCount := 0; ; retryCount++ {
 		found, err := c.discoverNodes(ctx, nodeCount)
 		if err != nil {
 			return err
 		}
 		if index := slices.IndexFunc(found, isMember); index >= 0 {
-			if addresses := listPreparedNodes(found, found[index].ClusterId, nodeCount, shardCount); len(addresses) > 0 && conflictCount == 0 {
+			if addresses := listPreparedNodes(found, found[index].ClusterId, nodeCount, shardCount); len(addresses) > 0 && retryCount == 0 {
 				return c.activateNodes(ctx, addresses, found[index].ClusterId)
 			}
 			return fmt.Errorf("%w: node %s belongs to cluster %s", ErrAlreadyInitialized, found[index].Address, found[index].ClusterId)
 		}
-		if err = c.createCluster(ctx, found, nodeCount, shardCount); !errors.Is(err, errConflict) {
+		// An unanswered preparation may still arrive, so the next attempt has another cluster ID.
+		err = c.createCluster(ctx, found, nodeCount, shardCount)
+		if isUnanswered := errors.Is(err, ErrUnavailable) && ctx.Err() == nil; !isUnanswered && !errors.Is(err, errConflict) {
 			return err
 		}
 		select {
-		case <-time.After(mathrand.N(conflictBackoff << min(conflictCount, maxBackoffDoublings))):
+		case <-time.After(mathrand.N(conflictBackoff << min(retryCount, maxBackoffDoublings))):
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
@@ -101,9 +103,14 @@ func listPreparedNodes(found []*wire.ProbeResponse, clusterID string, nodeCount,
 	return addresses
 }
 
+// activateNodes repeats the activation, which is idempotent, while a node is unavailable and ctx has not ended.
 func (c *Client) activateNodes(ctx context.Context, addresses []string, clusterID string) error {
 	activate := &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterID}}
-	if err := c.updateNodes(ctx, addresses, &wire.AdminRequest{Body: activate}, activationTimeout); err != nil {
+	err := pollUntil(ctx, func() (bool, error) {
+		err := c.updateNodes(ctx, addresses, &wire.AdminRequest{Body: activate}, activationTimeout)
+		return !errors.Is(err, ErrUnavailable), err
+	})
+	if err != nil {
 		return fmt.Errorf("activate cluster %s: %w", clusterID, err)
 	}
 	return nil
