@@ -21,7 +21,8 @@ applied about 4,000 entries in 15 s, with a backlog of 7,000 to 8,500.
 
 **Remains.** Blocks of 3 to 4 s still occur between those samples, and Pebble still stalls writes. Goroutine dumps from before the fix show checkpoints
 in that stall while the flush syncs a table. The load does not complete in this configuration: it failed after 136 s before the fix. After it, one run was
-stopped at 170 s, and another failed after about 3 minutes with `no leader of shard 106`. The cause of that failure is not known, and no test shows it.
+stopped at 170 s, and another failed after about 3 minutes with `no leader of shard 106`. The cause of that failure is not known.
+`TestBulkLoadOfManyShardsAtTheMinimumMemoryLimitBlocksNoNode` runs the first 40 s of that load as an expected failure.
 
 **Tests.** `TestQueueOfCheckpointsThatEndBlocksNoNode` failed with `its replica of group 11 has applied no committed entry for 3s`,
 `TestReplicaThatIsStillFullAfterACheckpointGetsAnother` with `group 0 has had no checkpoint`, and `TestSmallTablesShareTheirWriteBuffer` with
