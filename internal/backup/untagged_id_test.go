@@ -3,10 +3,14 @@ package backup
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func TestUntaggedIDOfTheSourceMatchesNoRecordOfARestoredCluster(t *testing.T) {
@@ -23,27 +27,25 @@ func TestUntaggedIDOfTheSourceMatchesNoRecordOfARestoredCluster(t *testing.T) {
 
 	for _, isAbortedBeforeRestore := range []bool{false, true} {
 		t.Run(fmt.Sprint("isAbortedBeforeRestore=", isAbortedBeforeRestore), func(t *testing.T) {
-			target, ctx := startCluster(t), t.Context()
+			endpoints, ctx := startNodes(t), t.Context()
+			target, cluster := openClient(t, endpoints), caller.Dial(endpoints, nil)
+			defer cluster.Close()
 			// abortOwnTxn aborts the transaction of the target that has the start timestamp of committed, if there can be one.
 			abortOwnTxn := func() {
-				for {
-					txn, err := target.Begin(ctx, coordinator.Options{Primary: primary})
+				// The source's oracle is billions ahead if its metadata leader has changed.
+				body := &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, Above: committed.StartTS}}
+				response, err := cluster.CallLeader(ctx, &wire.Request{Group: keyspace.MetadataGroup, Body: body}, time.Minute)
+				require.NoError(t, err)
+				require.Nil(t, response.Error)
+				txn, err := target.Begin(ctx, coordinator.Options{Primary: primary})
+				require.NoError(t, err)
+				id := txn.ID()
+				txn.Release()
+				require.Greater(t, id.StartTS, committed.StartTS)
+				if id.StartTS-committed.StartTS < 1<<40 {
+					id.StartTS = committed.StartTS
+					_, err = target.Abort(ctx, id, nil)
 					require.NoError(t, err)
-					id := txn.ID()
-					txn.Release()
-					if id.StartTS+1<<24 < committed.StartTS {
-						t.Log("a leader change has moved the source's oracle beyond the reach of the target")
-						return
-					}
-					if id.StartTS < committed.StartTS {
-						continue
-					}
-					if id.StartTS-committed.StartTS < 1<<40 {
-						id.StartTS = committed.StartTS
-						_, err = target.Abort(ctx, id, nil)
-						require.NoError(t, err)
-					}
-					return
 				}
 			}
 			if isAbortedBeforeRestore {
