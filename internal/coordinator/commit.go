@@ -32,6 +32,8 @@ type commit struct {
 	ownsRecord      bool
 	isStopped       bool // No further step may start. Late responses are ignored.
 	isCommitSent    bool
+	hasAskedPrimary bool               // See restartWithStatus.
+	isDecided       bool               // The primary has reported a decision to restartWithStatus.
 	hasValueFailure bool               // See confirmValueFailure. pendingCount then never reaches 0.
 	hasOldStartTS   bool               // StartTS was issued before the transaction began. See chooseStartTS.
 	sentCount       int                // The participants with isSent.
@@ -56,7 +58,12 @@ func (m *commit) start() {
 	for _, shard := range m.prepared.Participants {
 		m.txn.updateBottleneck(&b, shard)
 	}
-	if b.gate != nil {
+	switch {
+	case b.gate == nil, m.isDecided:
+	case m.isRepeatable && !m.hasAskedPrimary && b.shard != m.primaryShard:
+		m.restartWithStatus()
+		return
+	default:
 		m.txn.waitForCapacity(b, m.start, func(err error) {
 			if !m.isStopped {
 				m.fail(err)
@@ -77,11 +84,32 @@ func (m *commit) start() {
 	})
 }
 
+// restartWithStatus lets the repetition of a decided commit skip the window of a secondary, which stays full while
+// that shard is unavailable. The request precedes the wait, because a window would retain the mutations of an answered commit.
+func (m *commit) restartWithStatus() {
+	m.hasAskedPrimary = true
+	m.requestStatus(func(response *wire.Response) {
+		switch {
+		case m.isStopped:
+		case response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE:
+			m.fail(convertError(m.primaryShard, response.Error))
+		default:
+			_, m.isDecided = readDecision(m.prepared.ID, response)
+			m.start()
+		}
+	})
+}
+
+func (m *commit) requestStatus(done func(*wire.Response)) {
+	body := &wire.GetStatusRequest{StartTs: m.prepared.ID.StartTS, Primary: m.prepared.ID.Primary}
+	m.call(&wire.Request{Group: m.primaryShard, Body: &wire.Request_GetStatus{GetStatus: body}}, done)
+}
+
 // probeParticipants waits for an answer from each participant that seems unreachable, so that a
 // problem of one shard does not leave locks on the others.
 func (m *commit) probeParticipants() {
 	for _, shard := range m.prepared.Participants {
-		if m.router.IsUnreachable(shard) {
+		if !m.isDecided && m.router.IsUnreachable(shard) {
 			m.callInStep(newInspectRequest(shard, m.prepared.ID), m.prewrite)
 		}
 	}
@@ -95,10 +123,8 @@ func (m *commit) probeParticipants() {
 // prewriteIfDecided lets the repetition of a decided commit skip the probes. Its first prewrite goes to
 // the primary alone, which then takes no lock, compares the digest and returns the decision.
 func (m *commit) prewriteIfDecided() {
-	id := m.prepared.ID
-	body := &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}
-	m.call(&wire.Request{Group: m.primaryShard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
-		if _, isDecided := readDecision(id, response); isDecided && !m.isStopped && m.sentCount == 0 {
+	m.requestStatus(func(response *wire.Response) {
+		if _, isDecided := readDecision(m.prepared.ID, response); isDecided && !m.isStopped && m.sentCount == 0 {
 			m.prewrite()
 		}
 	})

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 
 	"github.com/primakv/primakv/api/wire"
@@ -35,4 +36,74 @@ func TestUndecidedResumedCommitTakesNoLockWhileAParticipantIsUnreachable(t *test
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "inspectlock@2")
 	h.expectSent("inspectlock@2", "getstatus@1")
 	committed.expect(ErrOutcomeUnknown)
+}
+
+func TestRepeatedCommitSkipsTheWindowOfASecondaryOnceDecided(t *testing.T) {
+	for _, test := range []struct {
+		status, prewrite *wire.Response
+		expected         []error
+	}{
+		{committedResponse, committedResponse, nil},
+		{committedResponse, newFailure(wire.ErrorCode_TXN_MISMATCH), []error{ErrTxnMismatch}},
+		{abortedResponse, abortedResponse, []error{ErrTxnAborted}},
+	} {
+		for _, isUnreachable := range []bool{false, true} {
+			h := newHarness(t)
+			h.unreachable[2] = isUnreachable
+			h.fillWindow(2)
+			committed, _ := h.commit(h.put(h.resume(ReadSet{}), key1, key2))
+			h.expectSent("getstatus@1")
+			h.answer(test.status, "getstatus@1")
+			h.expectSent("prewrite@1")
+			h.answer(test.prewrite, "prewrite@1")
+			committed.expect(test.expected...)
+		}
+	}
+}
+
+func TestUndecidedResumedCommitWaitsForTheWindowOfASecondary(t *testing.T) {
+	for _, status := range []*wire.Response{newStatus(wire.TxnState_NONE, 0), preparedResponse, newFailure(wire.ErrorCode_OVERLOADED)} {
+		h := newHarness(t)
+		h.fillWindow(2)
+		h.commit(h.put(h.resume(ReadSet{}), key1, key2))
+		h.answer(status, "getstatus@1")
+		h.expectSent("getstatus@1")
+		h.windows[2].Leave()
+		h.expectSent("prewrite@1")
+	}
+}
+
+func TestResumedCommitEndsDuringItsStatusRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*harness, Task)
+		status    *wire.Response
+	}{
+		"cancelled":           {func(_ *harness, task Task) { task.Cancel(context.Canceled) }, committedResponse},
+		"drained":             {func(h *harness, _ Task) { h.coordinator.Drain(func() {}) }, committedResponse},
+		"primary unavailable": {func(*harness, Task) {}, newFailure(wire.ErrorCode_UNAVAILABLE)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.fillWindow(2)
+			committed, task := h.commit(h.put(h.resume(ReadSet{}), key1, key2))
+			test.interrupt(h, task)
+			h.answer(test.status, "getstatus@1")
+			h.expectSent("getstatus@1")
+			committed.expect(ErrOutcomeUnknown)
+		})
+	}
+}
+
+func TestRepeatedCommitOfItsOwnCoordinatorWaitsForNoWindow(t *testing.T) {
+	h := newHarness(t)
+	txn, first, task := h.reachCommit()
+	task.Cancel(context.Canceled)
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "commit@1")
+	first.expect(ErrOutcomeUnknown)
+	h.fillWindow(2)
+	h.unreachable[2] = true
+	repeated, _ := h.commit(txn)
+	h.answer(committedResponse, "commit@1")
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "finalize(COMMITTED)@2")
+	repeated.expect()
 }

@@ -45,7 +45,7 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 		needs.addReads(reads)
 	})
 	defer permit.release()
-	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
+	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil && !s.isDecided(ctx, cluster, handle.id) {
 		return nil, err
 	}
 	nextTxn, err := s.startNextTxn(ctx, request)
@@ -56,6 +56,19 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 		return nil, explainCommitError(err, handle.encodeRetryToken(txn.GetNextRetryState()))
 	}
 	return &api.Outcome{State: api.State_COMMITTED, CommitTs: txn.Prepared().CommitTS, NextTxn: <-nextTxn}, nil
+}
+
+// isDecided reports whether the primary record of id has an outcome. Its repeated commit then waits for no lock and
+// for no other shard. The caller holds memory, so an unavailable primary fails the shared ping instead of delaying it.
+func (s service) isDecided(ctx context.Context, cluster *client.Client, id coordinator.TxnID) bool {
+	permit := s.gate.newPermit(cluster, id.StartTS, func(needs *callNeeds) { needs.addShardOf(id.Primary) })
+	if permit.checkShards() != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, availabilityTimeout)
+	defer cancel()
+	outcome, err := cluster.GetStatus(ctx, id)
+	return err == nil && outcome.State != coordinator.Pending
 }
 
 // startNextTxn obtains Outcome.next_txn in parallel with the commit. It is empty after a failure.
