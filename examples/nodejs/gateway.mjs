@@ -11,6 +11,9 @@ const nextTxnLifetimeMs = 10_000;
 const baseProbeTimeoutMs = 250;
 const probeLatencyFactor = 4;
 
+/** The shard of a transaction's primary key is unavailable after the commit's deadline. The commit may have taken effect. */
+export class OutcomeUnknownError extends Error {}
+
 /** An error response. retryToken is undefined unless a Commit was aborted. */
 export class GatewayError extends Error {
   constructor(code, message, retryToken) {
@@ -102,29 +105,34 @@ export class Gateway {
     }
   }
 
-  /** Calls Commit. nextPrimary, if given, is a key that the next commitWrites is likely to write. */
-  async commitTransaction(request, nextPrimary) {
+  /**
+   * Calls Commit. nextPrimary, if given, is a key that the next commitWrites is likely to write.
+   * Throws OutcomeUnknownError if the outcome is unavailable after deadlineMs, in Unix milliseconds.
+   */
+  async commitTransaction(request, nextPrimary, deadlineMs = Infinity) {
     const expiry = performance.now() + nextTxnLifetimeMs;
     const commit = { ...request, nextPrimaryBytes: nextPrimary?.toString("base64") };
     let outcome;
-    while (!(outcome = await this.tryCall("Commit", commit))) await this.#decideTransaction(request.txn);
+    while (!(outcome = await this.tryCall("Commit", commit))) await this.#decideTransaction(request.txn, deadlineMs);
     this.#nextTxn = { txn: outcome.nextTxn, expiry };
   }
 
   /** Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. */
-  async #decideTransaction(txn) {
+  async #decideTransaction(txn, deadlineMs) {
     try {
-      await this.callMethod("Abort", { txn });
+      while (!(await this.tryCall("Abort", { txn }))) {
+        if (Date.now() > deadlineMs) throw new OutcomeUnknownError(`the outcome of txn ${txn} is unavailable`);
+      }
     } catch (error) {
       if (error.code !== "failed_precondition") throw error;
     }
   }
 
   /** Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two. */
-  async commitWrites(mutations, nextPrimary, checkRerun) {
+  async commitWrites(mutations, nextPrimary, checkRerun, deadlineMs) {
     const next = this.#nextTxn;
     this.#nextTxn = undefined;
     const first = next?.txn && performance.now() < next.expiry ? next : await this.callMethod("Begin", {});
-    await this.runTransaction((txn) => this.commitTransaction({ txn, noReads: true, mutations }, nextPrimary), first.txn, checkRerun);
+    await this.runTransaction((txn) => this.commitTransaction({ txn, noReads: true, mutations }, nextPrimary, deadlineMs), first.txn, checkRerun);
   }
 }

@@ -1,6 +1,7 @@
 // One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
+import { OutcomeUnknownError } from "./gateway.mjs";
 
 export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
 const stateLetters = { [State.ready]: "r", [State.running]: "x", [State.finished]: "f", [State.dead]: "d" };
@@ -17,10 +18,11 @@ const partitionRefreshMs = 10_000;
 const maxPartitionCount = 10_000;
 const maxUnsizedPayloadSize = 4096;
 
-/** The lease was revoked or has ended, or has expired during an outage. Nothing was written. */
+/** The lease was revoked or has ended, or has expired during an outage. Only in an outage may the call have taken effect. */
 export class LeaseLostError extends Error {}
 
 const convertToNanoseconds = (milliseconds) => BigInt(Math.round(milliseconds)) * 1_000_000n;
+const convertToMilliseconds = (nanoseconds) => Number(nanoseconds / 1_000_000n);
 const readClock = () => convertToNanoseconds(Date.now());
 const concatenateBytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
 const encodeBase64 = (bytes) => bytes.toString("base64");
@@ -249,7 +251,13 @@ export class Queue {
       if (!(await this.#gateway.probeKeys(deadKeys))) return this.#passEntry(partition, entry.key, deadKeys);
     }
     mutations.push(...this.#buildRemoval(State.ready, entry.key));
-    await this.#gateway.commitTransaction({ txn, readTokens: [entry.readToken, read.readToken], mutations }, this.#encodeLeaseKey(id));
+    const commit = { txn, readTokens: [entry.readToken, read.readToken], mutations };
+    try {
+      await this.#gateway.commitTransaction(commit, this.#encodeLeaseKey(id), convertToMilliseconds(readClock() + this.#leaseDuration));
+    } catch (error) {
+      if (!(error instanceof OutcomeUnknownError)) throw error;
+      return this.#passEntry(partition, entry.key, keys); // If the claim has committed, its lease has expired.
+    }
     return lease;
   }
 
@@ -305,8 +313,9 @@ export class Queue {
       }
     };
     try {
-      await this.#gateway.commitWrites(mutations, nextPrimary, checkRerun);
+      await this.#gateway.commitWrites(mutations, nextPrimary, checkRerun, convertToMilliseconds(lease.expiry));
     } catch (error) {
+      if (error instanceof OutcomeUnknownError) throw new LeaseLostError(`the lease has expired while ${error.message}`, { cause: error });
       throw error.code === "failed_precondition" ? new LeaseLostError(error.message, { cause: error }) : error;
     }
   }

@@ -3,6 +3,7 @@
 import base64
 import http.client
 import json
+import math
 import random
 import time
 
@@ -21,6 +22,10 @@ class GatewayError(Exception):
         super().__init__(f"{code}: {message}")
         self.code = code
         self.retry_token = retry_token
+
+
+class OutcomeUnknownError(Exception):
+    """The shard of a transaction's primary key is unavailable after the commit's deadline. The commit may have taken effect."""
 
 
 def encode_base64(data):
@@ -96,28 +101,33 @@ class Gateway:
                 check_rerun()
                 txn = self.call_method("Begin", {"retryToken": error.retry_token})["txn"]
 
-    def commit_transaction(self, request, next_primary=b""):
-        """Calls Commit. next_primary is a key that the next commit_writes is likely to write."""
+    def commit_transaction(self, request, next_primary=b"", deadline=math.inf):
+        """Calls Commit. next_primary is a key that the next commit_writes is likely to write.
+
+        Raises OutcomeUnknownError if the outcome is unavailable after deadline, in Unix nanoseconds.
+        """
         self._next_txn = ""
         self._next_txn_expiry = time.monotonic() + NEXT_TXN_LIFETIME_SECONDS
         request = {**request, "nextPrimaryBytes": encode_base64(next_primary)}
         while not (outcome := self.try_call("Commit", request)):
-            self._decide_transaction(request["txn"])
+            self._decide_transaction(request["txn"], deadline)
         self._next_txn = outcome["nextTxn"]
 
-    def _decide_transaction(self, txn):
+    def _decide_transaction(self, txn, deadline):
         """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again."""
         try:
-            self.call_method("Abort", {"txn": txn})
+            while not self.try_call("Abort", {"txn": txn}):
+                if time.time_ns() > deadline:
+                    raise OutcomeUnknownError(f"the outcome of txn {txn} is unavailable")
         except GatewayError as error:
             if error.code != "failed_precondition":
                 raise
 
-    def commit_writes(self, mutations, next_primary=b"", check_rerun=lambda: None):
+    def commit_writes(self, mutations, next_primary=b"", check_rerun=lambda: None, deadline=math.inf):
         """Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two."""
         has_next_txn = self._next_txn and time.monotonic() < self._next_txn_expiry
         self.run_transaction(
-            lambda txn: self.commit_transaction({"txn": txn, "noReads": True, "mutations": mutations}, next_primary),
+            lambda txn: self.commit_transaction({"txn": txn, "noReads": True, "mutations": mutations}, next_primary, deadline),
             self._next_txn if has_next_txn else self.call_method("Begin", {})["txn"],
             check_rerun,
         )

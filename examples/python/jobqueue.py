@@ -12,7 +12,7 @@ import struct
 import time
 from dataclasses import dataclass, replace
 
-from gateway import GatewayError, encode_base64
+from gateway import GatewayError, OutcomeUnknownError, encode_base64
 
 READY, RUNNING, FINISHED, DEAD = 1, 2, 3, 4
 STATE_LETTERS = {READY: b"r", RUNNING: b"x", FINISHED: b"f", DEAD: b"d"}
@@ -30,7 +30,7 @@ MAX_UNSIZED_PAYLOAD_SIZE = 4096
 
 
 class LeaseLostError(Exception):
-    """The lease was revoked or has ended, or has expired during an outage. Nothing was written."""
+    """The lease was revoked or has ended, or has expired during an outage. Only in an outage may the call have taken effect."""
 
 
 @dataclass(frozen=True)
@@ -252,10 +252,12 @@ class Queue:
             self._pass_entry(partition, entry_key, keys)
             return None
         mutations += self._build_removal(READY, entry_key)
-        self._gateway.commit_transaction(
-            {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations},
-            self._encode_lease_key(job_id),
-        )
+        commit = {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations}
+        try:
+            self._gateway.commit_transaction(commit, self._encode_lease_key(job_id), time.time_ns() + self._lease_duration)
+        except OutcomeUnknownError:  # If the claim has committed, its lease has expired.
+            self._pass_entry(partition, entry_key, keys)
+            return None
         return lease
 
     def _scan_first_entry(self, txn, partition, now):
@@ -311,7 +313,9 @@ class Queue:
                 raise LeaseLostError("the lease has expired while a shard of its job is unavailable")
 
         try:
-            self._gateway.commit_writes(mutations, next_primary, check_rerun)
+            self._gateway.commit_writes(mutations, next_primary, check_rerun, lease.expiry)
+        except OutcomeUnknownError as error:
+            raise LeaseLostError(f"the lease has expired while {error}") from error
         except GatewayError as error:
             if error.code == "failed_precondition":
                 raise LeaseLostError(str(error)) from error
