@@ -12,7 +12,7 @@ has it admitted. The lowest shard of the range grants turns for at most an eight
 On a real cluster, all inserts of the tester's load commit at the first attempt: the slowest in 157 ms on a very busy machine, and in 973 ms beside scanners of 1 s.
 
 **Cost.** An insert can wait for one attempt of a scanner, or for the turn's timeout. Scanners beside constant inserts commit less often: in the simulator, 71 instead of 627 times in 20 s.
-A range on several shards takes one more round trip. A scanner that needs a key outside the range which a waiting writer has locked loses that turn to its timeout, and then queues on that key.
+A range on several shards takes one more round trip. The wait also caused a [deadlock with the holder](bug-range-turn-deadlock.md).
 
 **Rejected.** Ordering the insert after the scanner without a wait. A read after the acknowledged insert would miss the scanner's earlier write.
 

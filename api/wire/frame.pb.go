@@ -267,6 +267,8 @@ type Request struct {
 	//	*Request_Heartbeat
 	//	*Request_AcquireTurn
 	//	*Request_ReleaseTurn
+	//	*Request_SetTurnHolder
+	//	*Request_ProbeLockWaits
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
 	//	*Request_Watch
@@ -458,6 +460,24 @@ func (x *Request) GetReleaseTurn() *ReleaseTurnRequest {
 	return nil
 }
 
+func (x *Request) GetSetTurnHolder() *SetTurnHolderRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetTurnHolder); ok {
+			return x.SetTurnHolder
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetProbeLockWaits() *ProbeLockWaitsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ProbeLockWaits); ok {
+			return x.ProbeLockWaits
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReleaseReservations() *ReleaseReservationsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ReleaseReservations); ok {
@@ -628,6 +648,14 @@ type Request_ReleaseTurn struct {
 	ReleaseTurn *ReleaseTurnRequest `protobuf:"bytes,14,opt,name=release_turn,json=releaseTurn,proto3,oneof"`
 }
 
+type Request_SetTurnHolder struct {
+	SetTurnHolder *SetTurnHolderRequest `protobuf:"bytes,32,opt,name=set_turn_holder,json=setTurnHolder,proto3,oneof"`
+}
+
+type Request_ProbeLockWaits struct {
+	ProbeLockWaits *ProbeLockWaitsRequest `protobuf:"bytes,33,opt,name=probe_lock_waits,json=probeLockWaits,proto3,oneof"`
+}
+
 type Request_ReleaseReservations struct {
 	ReleaseReservations *ReleaseReservationsRequest `protobuf:"bytes,16,opt,name=release_reservations,json=releaseReservations,proto3,oneof"`
 }
@@ -709,6 +737,10 @@ func (*Request_Heartbeat) isRequest_Body() {}
 func (*Request_AcquireTurn) isRequest_Body() {}
 
 func (*Request_ReleaseTurn) isRequest_Body() {}
+
+func (*Request_SetTurnHolder) isRequest_Body() {}
+
+func (*Request_ProbeLockWaits) isRequest_Body() {}
 
 func (*Request_ReleaseReservations) isRequest_Body() {}
 
@@ -1298,7 +1330,7 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x1awire/lock_wait_probe.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
@@ -1306,7 +1338,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x95\r\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb4\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1325,7 +1357,9 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\finspect_lock\x18\v \x01(\v2 .primakv.wire.InspectLockRequestH\x00R\vinspectLock\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.primakv.wire.HeartbeatRequestH\x00R\theartbeat\x12E\n" +
 	"\facquire_turn\x18\r \x01(\v2 .primakv.wire.AcquireTurnRequestH\x00R\vacquireTurn\x12E\n" +
-	"\frelease_turn\x18\x0e \x01(\v2 .primakv.wire.ReleaseTurnRequestH\x00R\vreleaseTurn\x12]\n" +
+	"\frelease_turn\x18\x0e \x01(\v2 .primakv.wire.ReleaseTurnRequestH\x00R\vreleaseTurn\x12L\n" +
+	"\x0fset_turn_holder\x18  \x01(\v2\".primakv.wire.SetTurnHolderRequestH\x00R\rsetTurnHolder\x12O\n" +
+	"\x10probe_lock_waits\x18! \x01(\v2#.primakv.wire.ProbeLockWaitsRequestH\x00R\x0eprobeLockWaits\x12]\n" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
@@ -1447,28 +1481,30 @@ var file_wire_frame_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
 	(*AcquireTurnRequest)(nil),         // 20: primakv.wire.AcquireTurnRequest
 	(*ReleaseTurnRequest)(nil),         // 21: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 22: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 23: primakv.wire.ListLocksRequest
-	(*WatchRequest)(nil),               // 24: primakv.wire.WatchRequest
-	(*FenceRequest)(nil),               // 25: primakv.wire.FenceRequest
-	(*DelegateCommitRequest)(nil),      // 26: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 27: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 28: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 29: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 30: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 31: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 32: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 33: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 34: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 35: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 36: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 37: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 38: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 39: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 40: primakv.wire.ReplicaTerm
-	(*WatchResponse)(nil),              // 41: primakv.wire.WatchResponse
-	(*FenceResponse)(nil),              // 42: primakv.wire.FenceResponse
-	(TxnState)(0),                      // 43: primakv.wire.TxnState
+	(*SetTurnHolderRequest)(nil),       // 22: primakv.wire.SetTurnHolderRequest
+	(*ProbeLockWaitsRequest)(nil),      // 23: primakv.wire.ProbeLockWaitsRequest
+	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
+	(*WatchRequest)(nil),               // 26: primakv.wire.WatchRequest
+	(*FenceRequest)(nil),               // 27: primakv.wire.FenceRequest
+	(*DelegateCommitRequest)(nil),      // 28: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 29: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 30: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 31: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 32: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 33: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 34: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 35: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 36: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 37: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 38: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 39: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 40: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 41: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 42: primakv.wire.ReplicaTerm
+	(*WatchResponse)(nil),              // 43: primakv.wire.WatchResponse
+	(*FenceResponse)(nil),              // 44: primakv.wire.FenceResponse
+	(TxnState)(0),                      // 45: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1487,40 +1523,42 @@ var file_wire_frame_proto_depIdxs = []int32{
 	19, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
 	20, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
 	21, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	22, // 16: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	23, // 17: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	24, // 18: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
-	25, // 19: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
-	6,  // 20: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
-	26, // 21: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	27, // 22: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	28, // 23: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	29, // 24: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 25: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	30, // 26: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	31, // 27: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	32, // 28: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	8,  // 29: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	33, // 30: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	34, // 31: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	35, // 32: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	36, // 33: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	37, // 34: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	38, // 35: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	39, // 36: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	40, // 37: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	41, // 38: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	29, // 39: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	42, // 40: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
-	7,  // 41: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	43, // 42: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 43: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 44: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	22, // 16: primakv.wire.Request.set_turn_holder:type_name -> primakv.wire.SetTurnHolderRequest
+	23, // 17: primakv.wire.Request.probe_lock_waits:type_name -> primakv.wire.ProbeLockWaitsRequest
+	24, // 18: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	25, // 19: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	26, // 20: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
+	27, // 21: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
+	6,  // 22: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
+	28, // 23: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	29, // 24: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	30, // 25: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	31, // 26: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 27: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	32, // 28: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	33, // 29: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	34, // 30: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 31: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	35, // 32: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	36, // 33: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	37, // 34: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	38, // 35: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	39, // 36: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	40, // 37: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 38: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	42, // 39: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	43, // 40: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	31, // 41: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	44, // 42: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	7,  // 43: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	45, // 44: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 45: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 46: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1530,6 +1568,7 @@ func file_wire_frame_proto_init() {
 	}
 	file_wire_cluster_proto_init()
 	file_wire_delegation_proto_init()
+	file_wire_lock_wait_probe_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_txn_proto_init()
 	file_wire_watch_proto_init()
@@ -1546,6 +1585,8 @@ func file_wire_frame_proto_init() {
 		(*Request_Heartbeat)(nil),
 		(*Request_AcquireTurn)(nil),
 		(*Request_ReleaseTurn)(nil),
+		(*Request_SetTurnHolder)(nil),
+		(*Request_ProbeLockWaits)(nil),
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),

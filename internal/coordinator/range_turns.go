@@ -139,6 +139,18 @@ func (t *Txn) newRangeTurnRequest(shard keyspace.GroupID, ranges []*wire.KeyRang
 	return &wire.Request{Group: shard, Body: &wire.Request_AcquireTurn{AcquireTurn: body}}
 }
 
+// announceTurnHolder lets the shards of the range turn of t, if it has one, recognize its requests that wait for locks.
+func (t *Txn) announceTurnHolder(startTS keyspace.Timestamp) {
+	if !t.turn.holdsRanges {
+		return
+	}
+	c, retry := t.coordinator, t.options.Retry
+	for _, shard := range slices.Sorted(maps.Keys(c.groupRangesByShard(retry.Ranges))) {
+		body := &wire.SetTurnHolderRequest{Ticket: retry.Ticket, Attempt: uint32(retry.Attempt), StartTs: startTS}
+		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_SetTurnHolder{SetTurnHolder: body}})
+	}
+}
+
 func (c *Coordinator) sendRangeReleases(retry RetryState) {
 	for _, shard := range slices.Sorted(maps.Keys(c.groupRangesByShard(retry.Ranges))) {
 		body := &wire.ReleaseTurnRequest{Ticket: retry.Ticket, Attempt: uint32(retry.Attempt)}

@@ -39,6 +39,8 @@ func (s *Shard) checkRequest(received *wire.Request) *wire.Error {
 		return checkFinalize(body.Finalize)
 	case *wire.Request_AcquireTurn:
 		return s.checkAcquireTurn(body.AcquireTurn)
+	case *wire.Request_ProbeLockWaits:
+		return s.checkParticipants([]keyspace.GroupID{body.ProbeLockWaits.GetTurnShard()})
 	case *wire.Request_Fence:
 		return checkTimestamp(body.Fence.Ts)
 	case *wire.Request_Watch:

@@ -140,6 +140,7 @@ func (l *leader) dispatch(r request) {
 	case *wire.Request_Read:
 		l.handleRead(r, body.Read)
 	case *wire.Request_Scan:
+		l.addInferredHolder(body.Scan)
 		l.handleScan(r, body.Scan)
 	case *wire.Request_Prewrite:
 		l.handlePrewrite(r, body.Prewrite)
@@ -161,6 +162,10 @@ func (l *leader) dispatch(r request) {
 		l.handleAcquireTurn(r, body.AcquireTurn)
 	case *wire.Request_ReleaseTurn:
 		l.handleReleaseTurn(r, body.ReleaseTurn)
+	case *wire.Request_SetTurnHolder:
+		l.handleSetTurnHolder(r, body.SetTurnHolder)
+	case *wire.Request_ProbeLockWaits:
+		l.handleProbeLockWaits(r, body.ProbeLockWaits)
 	case *wire.Request_ReleaseReservations:
 		l.handleReleaseReservations(r, body.ReleaseReservations)
 	case *wire.Request_Watch:

@@ -28,7 +28,10 @@ type rangeTurn struct {
 	waiters  []request // The AcquireTurn and Prewrite requests of younger transactions for keys in ranges.
 	// isAdmitted has the start timestamp of each prewrite that has waited, and is true if it may pass after all.
 	isAdmitted map[keyspace.Timestamp]bool
-	inferred   *inferredTurn // Nil if a coordinator holds the turn.
+	// parkedShards has the other participants of each prewrite that has waited and is not admitted.
+	parkedShards map[keyspace.Timestamp][]keyspace.GroupID
+	holders      []keyspace.Timestamp // The start timestamps of the transactions that may hold the turn.
+	inferred     *inferredTurn        // Nil if a coordinator holds the turn.
 }
 
 func containsKey(keyRange *wire.KeyRange, key []byte) bool {
@@ -76,7 +79,7 @@ func (l *leader) startRangeTurn(acquire *wire.AcquireTurnRequest, ranges []*wire
 	case index == maxRangeTurnCount:
 		return nil
 	case turn == nil:
-		turn = &rangeTurn{ticket: acquire.Ticket, isAdmitted: map[keyspace.Timestamp]bool{}}
+		turn = &rangeTurn{ticket: acquire.Ticket, isAdmitted: map[keyspace.Timestamp]bool{}, parkedShards: map[keyspace.Timestamp][]keyspace.GroupID{}}
 		l.rangeTurns = slices.Insert(l.rangeTurns, index, turn)
 	}
 	l.counters.Turns++
@@ -185,6 +188,7 @@ func (l *leader) sweepRangeTurns() {
 			l.answerAcquires(turn)
 		}
 		l.requestAdmissions(turn)
+		l.probeLockWaits(turn)
 		l.expireWaiters(&turn.acquires)
 		l.expireWaiters(&turn.waiters)
 		if turn.inferred != nil {

@@ -10,6 +10,7 @@ import (
 
 // A write in the range of a turn has no conflict of its own, and its caller may have no retry loop. It therefore waits for
 // the end of the turn. The holder may wait for that writer's locks in the range on another shard, whose leader then admits it here.
+// See lock_wait_probes.go for its locks outside the range.
 
 // excludeFromRangeTurns parks or refuses r, and returns true, if its prewrite writes in the range turn of a transaction
 // that is older than ticket. A ticket of 0 is younger than all.
@@ -26,6 +27,7 @@ func (l *leader) excludeFromRangeTurns(r request, prewrite *wire.PrewriteRequest
 			l.refuse(r, newConflictError(prewrite.StartTs, key, "is needed by an older transaction that has a turn"))
 		default:
 			turn.isAdmitted[prewrite.StartTs] = false
+			turn.parkedShards[prewrite.StartTs] = l.listOtherShards(prewrite.Participants)
 			l.park(&turn.waiters, len(turn.waiters), r)
 		}
 		return true
@@ -51,11 +53,16 @@ func (l *leader) requestAdmissions(turn *rangeTurn) {
 			}
 			isRequested[held.txn] = true
 			for _, shard := range l.listOtherShards(held.txn.prewrite.Participants) {
-				body := &wire.ReleaseTurnRequest{Ticket: turn.ticket, AdmittedStartTs: held.txn.prewrite.StartTs}
-				l.config.Caller.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
+				l.sendAdmission(shard, turn.ticket, held.txn.prewrite.StartTs)
 			}
 		}
 	}
+}
+
+// sendAdmission lets the prewrite with startTS pass the turn of ticket on shard.
+func (l *leader) sendAdmission(shard keyspace.GroupID, ticket uint64, startTS keyspace.Timestamp) {
+	body := &wire.ReleaseTurnRequest{Ticket: ticket, AdmittedStartTs: startTS}
+	l.config.Caller.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
 }
 
 // admitWaitingPrewrite wakes all waiters of the turn, because a parked prewrite may have dropped its body.
@@ -66,6 +73,7 @@ func (l *leader) admitWaitingPrewrite(release *wire.ReleaseTurnRequest) {
 	}
 	if isAdmitted, hasWaited := turn.isAdmitted[release.AdmittedStartTs]; hasWaited && !isAdmitted {
 		turn.isAdmitted[release.AdmittedStartTs] = true
+		delete(turn.parkedShards, release.AdmittedStartTs)
 		l.wake(&turn.waiters)
 	}
 }
