@@ -14,5 +14,7 @@ until its shards answer and its keys have no lasting lock. A lock in a scan's ra
 **Not covered.** Locks are checked for the first 1 MiB of a call's read keys and ranges, and among the first 4,096 locks of a shard's ranges. One call that exceeds the quarter may run alone in it:
 below a `--memory-limit` of about 1 GiB, one scan that waits for a lock can thus hold most of the budget.
 
+The refusal of a scan for a lock beyond its page, and the scan that holds most of the budget, were [fixed later](bug-gateway-gate-held-unblocked-reads.md).
+
 **Tests.** `TestReadsBehindALockDelayNoOtherCall` failed at `the read of an unlocked key`. `TestCommitsBehindALockOnWhatTheyReadHoldAPartOfTheBudget` failed with `transaction too old`, since no commit was refused.
 `TestScansForAnUnavailableShardDelayNoOtherRead` was written with the fix. A first version of the lock tests allowed one attempt of 3 s, which the first transfers of the blocked reads exceeded under the race detector.

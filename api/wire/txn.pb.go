@@ -642,8 +642,10 @@ type ScanRequest struct {
 	MaxSize uint32 `protobuf:"varint,9,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
 	// Exempts the first entry from max_size.
 	NeedsFirstEntry bool `protobuf:"varint,10,opt,name=needs_first_entry,json=needsFirstEntry,proto3" json:"needs_first_entry,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Returns locked_key instead of waiting for the lock of an undecided transaction.
+	ReportsLock   bool `protobuf:"varint,11,opt,name=reports_lock,json=reportsLock,proto3" json:"reports_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -746,6 +748,13 @@ func (x *ScanRequest) GetNeedsFirstEntry() bool {
 	return false
 }
 
+func (x *ScanRequest) GetReportsLock() bool {
+	if x != nil {
+		return x.ReportsLock
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyValue            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -755,7 +764,9 @@ type ScanResponse struct {
 	Queued   bool      `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	// The key of the entry that max_size has excluded, if there is one. It is the first of remainder.
-	NextKey       []byte `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// Only with reports_lock: the key whose lock blocks the page. The other fields are then empty.
+	LockedKey     []byte `protobuf:"bytes,6,opt,name=locked_key,json=lockedKey,proto3" json:"locked_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +832,13 @@ func (x *ScanResponse) GetValidity() *Validity {
 func (x *ScanResponse) GetNextKey() []byte {
 	if x != nil {
 		return x.NextKey
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetLockedKey() []byte {
+	if x != nil {
+		return x.LockedKey
 	}
 	return nil
 }
@@ -1958,9 +1976,11 @@ type ListLocksRequest struct {
 	WriterStartTs uint64   `protobuf:"varint,3,opt,name=writer_start_ts,json=writerStartTs,proto3" json:"writer_start_ts,omitempty"`
 	ReadKeys      [][]byte `protobuf:"bytes,4,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	// Only their first few thousand locks are examined.
-	ReadRanges    []*KeyRange `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadRanges []*KeyRange `protobuf:"bytes,5,rep,name=read_ranges,json=readRanges,proto3" json:"read_ranges,omitempty"`
+	// writer_start_ts is the timestamp of a read, so transactions that can commit only after it are left out too.
+	IsSnapshotRead bool `protobuf:"varint,6,opt,name=is_snapshot_read,json=isSnapshotRead,proto3" json:"is_snapshot_read,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListLocksRequest) Reset() {
@@ -2026,6 +2046,13 @@ func (x *ListLocksRequest) GetReadRanges() []*KeyRange {
 		return x.ReadRanges
 	}
 	return nil
+}
+
+func (x *ListLocksRequest) GetIsSnapshotRead() bool {
+	if x != nil {
+		return x.IsSnapshotRead
+	}
+	return false
 }
 
 type ListLocksResponse struct {
@@ -2188,7 +2215,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06queued\x18\x04 \x01(\bR\x06queued\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb1\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd4\x02\n" +
 	"\vScanRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x14\n" +
@@ -2201,13 +2228,16 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x05owner\x18\b \x01(\x06R\x05owner\x12\x19\n" +
 	"\bmax_size\x18\t \x01(\rR\amaxSize\x12*\n" +
 	"\x11needs_first_entry\x18\n" +
-	" \x01(\bR\x0fneedsFirstEntry\"\xdd\x01\n" +
+	" \x01(\bR\x0fneedsFirstEntry\x12!\n" +
+	"\freports_lock\x18\v \x01(\bR\vreportsLock\"\xfc\x01\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\bR\x06queued\x122\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\fR\anextKey\"2\n" +
+	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1d\n" +
+	"\n" +
+	"locked_key\x18\x06 \x01(\fR\tlockedKey\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +
@@ -2298,7 +2328,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x11admitted_start_ts\x18\x04 \x01(\x04R\x0fadmittedStartTs\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xc6\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xf0\x01\n" +
 	"\x10ListLocksRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12\x12\n" +
@@ -2306,7 +2336,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x0fwriter_start_ts\x18\x03 \x01(\x04R\rwriterStartTs\x12\x1b\n" +
 	"\tread_keys\x18\x04 \x03(\fR\breadKeys\x127\n" +
 	"\vread_ranges\x18\x05 \x03(\v2\x16.primakv.wire.KeyRangeR\n" +
-	"readRanges\"c\n" +
+	"readRanges\x12(\n" +
+	"\x10is_snapshot_read\x18\x06 \x01(\bR\x0eisSnapshotRead\"c\n" +
 	"\x11ListLocksResponse\x12:\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x16.primakv.wire.TxnLocksR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"j\n" +

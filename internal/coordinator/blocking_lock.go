@@ -11,12 +11,14 @@ import (
 type KeyAccess struct {
 	WrittenKeys [][]byte
 	Reads       ReadSet
+	// IsSnapshotRead means that Reads are about to be read at the start timestamp, and not validated by a commit.
+	IsSnapshotRead bool
 }
 
 // FindBlockingLock passes to done the oldest lock for which access by the transaction startTS may wait, or nil. The lock
 // has no Key. access is not empty, its keys belong to shard, and it must not change. A caller may stop waiting for done.
 func (c *Coordinator) FindBlockingLock(shard keyspace.GroupID, startTS keyspace.Timestamp, access KeyAccess, done func(*Lock, error)) {
-	list := &wire.ListLocksRequest{Keys: access.WrittenKeys, WriterStartTs: startTS, ReadKeys: access.Reads.Keys}
+	list := &wire.ListLocksRequest{Keys: access.WrittenKeys, WriterStartTs: startTS, ReadKeys: access.Reads.Keys, IsSnapshotRead: access.IsSnapshotRead}
 	for _, keyRange := range access.Reads.Ranges {
 		list.ReadRanges = append(list.ReadRanges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
 	}

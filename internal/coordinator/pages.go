@@ -70,7 +70,7 @@ func (r *pageReader) fetchPage(p *page) {
 	body := &wire.ScanRequest{
 		Ts: r.round.ts, SinceTs: r.round.sinceTS, Range: p.cursor.remainder, Limit: uint32(p.limit),
 		Reverse: options.Reverse, KeysOnly: options.KeysOnly, SkipLocked: options.SkipLocked,
-		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded,
+		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded, ReportsLock: t.load.readMemory != nil && !t.load.readMemory.MayWaitForLock(),
 	}
 	request := &wire.Request{Group: p.cursor.shard, Body: &wire.Request_Scan{Scan: body}}
 	if options.SkipLocked { // It is never cancelled, since the response is needed to release the reservations.

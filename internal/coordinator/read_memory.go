@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/primakv/primakv/api/wire"
 )
@@ -17,6 +18,15 @@ const (
 type ReadMemory interface {
 	// Reserve is called on the loop and must not block. An error drops the response and fails the read.
 	Reserve(size int) error
+	// MayWaitForLock is called on the loop. If it returns false, a scan fails with a *ScanBlockedError instead of waiting.
+	MayWaitForLock() bool
+}
+
+// ScanBlockedError means that a page of a scan needs the outcome of the lock on Key. See ReadMemory.MayWaitForLock.
+type ScanBlockedError struct{ Key []byte }
+
+func (e *ScanBlockedError) Error() string {
+	return fmt.Sprintf("the scan is blocked by a lock on key %q", e.Key)
 }
 
 // LimitReads charges the transaction's further reads and scans to memory.
@@ -56,6 +66,9 @@ func (m *shardMerger) getMaxPageSize() uint32 {
 func (t *Txn) retainPage(page *wire.ScanResponse) (*wire.ScanResponse, error) {
 	if t.load.readMemory == nil {
 		return page, nil
+	}
+	if key := page.GetLockedKey(); len(key) > 0 {
+		return page, &ScanBlockedError{Key: bytes.Clone(key)}
 	}
 	if err := t.load.readMemory.Reserve(page.SizeVT() + entryOverhead*len(page.GetEntries())); err != nil {
 		return page, err

@@ -102,3 +102,5 @@ func TestLimitedScanReturnsEveryEntryFromABoundedBuffer(t *testing.T) {
 		}
 	}
 }
+
+func (*countedMemory) MayWaitForLock() bool { return true }

@@ -16,6 +16,8 @@ const (
 	uncheckedDivisor = 4
 	// recheckInterval separates the checks of a call that waits without memory.
 	recheckInterval = 250 * time.Millisecond
+	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
+	repeatedPingTimeout = 250 * time.Millisecond
 )
 
 // callGate keeps the calls that wait for an unavailable shard or a lock from filling budgets.work. It is safe for concurrent use.
@@ -28,9 +30,11 @@ type callGate struct {
 
 // shardPing is shared by the calls for one shard.
 type shardPing struct {
-	deadline   time.Time // availabilityTimeout after the first of the pings without an answer.
-	done       chan struct{}
-	answeredAt time.Time // Zero after a failure. It may be read once done is closed.
+	deadline time.Time // Until which calls wait for the answer.
+	done     chan struct{}
+	// These may be read once done is closed.
+	endedAt    time.Time
+	isAnswered bool
 }
 
 func newCallGate(workSize int64) *callGate {
@@ -84,21 +88,25 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 	return p.checkLocks(ctx)
 }
 
-// waitForAdmission replaces what p covers with cost bytes, for a call that holds none of budgets.work and may therefore wait.
-func (p *gatePermit) waitForAdmission(ctx context.Context, cost int64) error {
+// waitForAdmission repeats the check until it succeeds, for a call that holds none of budgets.work and may therefore wait.
+// It waits for a lock until ctx ends if p can cover requestCost, and for anything else at most budgetTimeout.
+func (p *gatePermit) waitForAdmission(ctx context.Context, requestCost int64) error {
 	p.release()
-	ctx, cancel := context.WithTimeout(ctx, budgetTimeout)
-	defer cancel()
-	for {
+	isCovered := requestCost <= inlineSize
+	for deadline := time.Now().Add(budgetTimeout); ; {
 		err := p.checkShards()
 		if err == nil {
-			// A lock need not block the call: it may be beyond the page of a scan.
-			if err = p.checkLocks(ctx); err == nil || p.tryGrow(cost, cost) {
+			if err = p.checkLocks(ctx); err == nil {
 				return nil
+			}
+			if isCovered = isCovered || p.tryGrow(requestCost, requestCost); isCovered {
+				deadline = time.Now().Add(budgetTimeout)
 			}
 		}
 		select {
 		case <-ctx.Done():
+			return err
+		case <-time.After(time.Until(deadline)):
 			return err
 		case <-time.After(recheckInterval):
 		}
@@ -122,7 +130,7 @@ func (p *gatePermit) checkShards() error {
 		case <-ping.done:
 		case <-time.After(time.Until(ping.deadline)):
 		}
-		if !ping.isDone() || ping.answeredAt.IsZero() {
+		if !ping.isDone() || !ping.isAnswered {
 			return fmt.Errorf("%w: shard %d does not answer, and the gateway has no memory for another call that waits", coordinator.ErrUnavailable, shard)
 		}
 	}
@@ -143,17 +151,19 @@ func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID) *
 	ping := &shardPing{deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
 	switch previous := g.pings[shard]; {
 	case previous == nil:
-	case !previous.isDone() || time.Since(previous.answeredAt) < availabilityTimeout:
+	case !previous.isDone():
 		return previous
-	case previous.answeredAt.IsZero():
-		ping.deadline = previous.deadline
+	case time.Since(previous.endedAt) >= availabilityTimeout:
+	case previous.isAnswered:
+		return previous
+	default:
+		ping.deadline = time.Now().Add(repeatedPingTimeout)
 	}
 	g.pings[shard] = ping
 	go func() { // It ends with the ping's own timeout, or with the client.
 		defer close(ping.done)
-		if cluster.PingShard(context.Background(), shard) == nil {
-			ping.answeredAt = time.Now()
-		}
+		ping.isAnswered = cluster.PingShard(context.Background(), shard) == nil
+		ping.endedAt = time.Now()
 	}()
 	return ping
 }

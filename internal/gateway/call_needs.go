@@ -19,6 +19,7 @@ type callNeeds struct {
 	shards          map[keyspace.GroupID]struct{}
 	accessByShard   map[keyspace.GroupID]*coordinator.KeyAccess // The keys whose locks are checked. No value is empty.
 	checkedReadSize int
+	isSnapshotRead  bool // See coordinator.KeyAccess.
 }
 
 func newCallNeeds(shardCount int, startTS keyspace.Timestamp) *callNeeds {
@@ -61,6 +62,13 @@ func (n *callNeeds) addRange(keyRange coordinator.KeyRange, waitsForLocks bool) 
 	}
 }
 
+// setSnapshotKeys replaces the keys whose locks are checked, for a Read or Scan.
+func (n *callNeeds) setSnapshotKeys(keys ...[]byte) {
+	clear(n.accessByShard)
+	n.checkedReadSize, n.isSnapshotRead = 0, true
+	n.addReads(coordinator.ReadSet{Keys: keys})
+}
+
 // tryCountRead reports whether a read of size bytes is within maxCheckedReadSize.
 func (n *callNeeds) tryCountRead(size int) bool {
 	n.checkedReadSize += size + checkedReadOverhead
@@ -69,7 +77,7 @@ func (n *callNeeds) tryCountRead(size int) bool {
 
 func (n *callNeeds) getOrAddAccess(shard keyspace.GroupID) *coordinator.KeyAccess {
 	if n.accessByShard[shard] == nil {
-		n.accessByShard[shard] = new(coordinator.KeyAccess)
+		n.accessByShard[shard] = &coordinator.KeyAccess{IsSnapshotRead: n.isSnapshotRead}
 	}
 	return n.accessByShard[shard]
 }

@@ -40,7 +40,7 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	}
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
-	addNeeds := func(needs *callNeeds) { needs.addReads(coordinator.ReadSet{Keys: keys}) }
+	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
 	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, limit, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
@@ -100,7 +100,8 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 		return nil, newArgumentError("cursor is set without the txn of the previous page")
 	}
 	response := &api.ScanResponse{}
-	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, !request.SkipLocked) }
+	// The end of the page is unknown in advance, so the gate checks only a lock that has blocked an attempt.
+	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, false) }
 	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, resultLimit{size: maxScanResultSize}, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err

@@ -23,7 +23,8 @@ type resultLimit struct {
 
 // readMemory implements coordinator.ReadMemory for one attempt of a Read or Scan.
 type readMemory struct {
-	limit resultLimit
+	limit     resultLimit
+	isChecked bool // Of permit, which then does not bound the memory of the attempt.
 
 	mutex                  sync.Mutex
 	admission              *admission // Nil once the attempt has ended.
@@ -59,6 +60,9 @@ func (m *readMemory) Reserve(size int) error {
 	return nil
 }
 
+// MayWaitForLock implements coordinator.ReadMemory.
+func (m *readMemory) MayWaitForLock() bool { return !m.isChecked }
+
 // close refuses the responses that arrive after the attempt. The fields of m are then constant.
 func (m *readMemory) close() {
 	m.mutex.Lock()
@@ -73,22 +77,24 @@ func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resul
 		return err
 	}
 	for reservedSize := int64(inlineSize / resultCopyCount); ; {
-		memory := &readMemory{limit: limit, admission: a, permit: permit, reservedSize: reservedSize}
+		memory := &readMemory{limit: limit, isChecked: permit.isChecked, admission: a, permit: permit, reservedSize: reservedSize}
 		err := attempt(memory)
-		if memory.close(); !errors.Is(err, errNeedsMemory) {
+		memory.close()
+		var blocked *coordinator.ScanBlockedError
+		if errors.As(err, &blocked) {
+			permit.getNeeds().setSnapshotKeys(blocked.Key)
+		} else if !errors.Is(err, errNeedsMemory) {
 			return err
-		}
-		nextSize := 2 * memory.usedSize
-		if resultCopyCount*nextSize > maxSmallSize {
-			nextSize = limit.size
 		}
 		a.releaseWork()
-		if err := permit.waitForAdmission(ctx, a.requestCost+resultCopyCount*nextSize); err != nil {
+		if err := permit.waitForAdmission(ctx, a.requestCost); err != nil {
 			return err
 		}
-		// A call that lacked only its check takes free memory again, which is usually much less than nextSize.
-		if memory.lacksBudget || !permit.isChecked {
-			reservedSize = nextSize
+		// A call that lacked only its check takes free memory again, which is usually much less than limit.size.
+		if memory.lacksBudget {
+			if reservedSize = 2 * memory.usedSize; resultCopyCount*reservedSize > maxSmallSize {
+				reservedSize = limit.size
+			}
 		}
 		if err := a.reserveWork(ctx, resultCopyCount*reservedSize); err != nil {
 			return err

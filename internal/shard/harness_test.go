@@ -426,6 +426,10 @@ func describeResponse(response *wire.Response) string {
 	remainder := response.GetScan().GetRemainder()
 	addIf(remainder != nil, fmt.Sprintf("remainder=[%q, %q)", remainder.GetStart(), remainder.GetEnd()))
 	addIf(len(response.GetWatch().GetFiredIds()) > 0, fmt.Sprint("fired=", response.GetWatch().GetFiredIds()))
+	addIf(len(response.GetScan().GetLockedKey()) > 0, "locked="+string(response.GetScan().GetLockedKey()))
+	for _, holder := range response.GetLocks().GetTransactions() {
+		words = append(words, fmt.Sprint("holder=", holder.StartTs))
+	}
 	addIf(len(words) == 0, "ok")
 	return strings.ReplaceAll(strings.Join(words, " "), localTag, "")
 }

@@ -15,6 +15,7 @@ func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
 	var oldest *preparedTxn
 	for held := range l.iterateListedLocks(list) {
 		isBlocking := held.txn.release == nil && held.txn.prewrite.StartTs < list.WriterStartTs
+		isBlocking = isBlocking && (!list.IsSnapshotRead || held.txn.mayCommitBy(list.WriterStartTs))
 		if isBlocking && (oldest == nil || held.txn.createdAt < oldest.createdAt) {
 			oldest = held.txn
 		}

@@ -124,9 +124,14 @@ func splitRange(whole *wire.KeyRange, boundary []byte, isReverse bool) (examined
 }
 
 // waitForWrites parks r and returns true if a write to examined can still commit at or below ts.
+// With wire.ScanRequest.ReportsLock, it may answer r instead.
 func (l *leader) waitForWrites(r request, ts keyspace.Timestamp, examined *wire.KeyRange) bool {
 	if blocker := l.findScanBlocker(ts, examined); blocker != nil {
-		l.waitForLock(r, blocker)
+		if r.Request.GetScan().GetReportsLock() && blocker.txn.release == nil {
+			r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{LockedKey: bytes.Clone(blocker.mutation.Key)}}})
+		} else {
+			l.waitForLock(r, blocker)
+		}
 		return true
 	}
 	if l.intents.coversRange(ts, examined.GetStart(), examined.GetEnd()) {
