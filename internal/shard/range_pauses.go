@@ -22,8 +22,10 @@ type rangePause struct {
 	ranges            []*wire.KeyRange
 	ticket            uint64 // Of the turn, or 0 once that has ended.
 	startedAt, endsAt time.Duration
-	// nextTicket is the oldest that was refused. Younger ones get no turn before nextExpiresAt, by which its next attempt is due.
+	// nextTicket is the oldest that was refused. Younger ones get no turn in ranges or nextRanges before nextExpiresAt,
+	// by which its next attempt is due. The pauses of narrower ranges in nextRanges would otherwise never all be over.
 	nextTicket    uint64
+	nextRanges    []*wire.KeyRange
 	nextExpiresAt time.Duration
 }
 
@@ -41,17 +43,25 @@ func haveOverlap(ranges, others []*wire.KeyRange) bool {
 	})
 }
 
+func cloneRanges(ranges []*wire.KeyRange) (clones []*wire.KeyRange) {
+	for _, keyRange := range ranges {
+		clones = append(clones, keyRange.CloneVT())
+	}
+	return clones
+}
+
 // tryStartTurn records the turn that acquire requests, or returns false if it overlaps a pause or an older ticket is next.
 func (t *rangePauseTable) tryStartTurn(acquire *wire.AcquireTurnRequest, now time.Duration) bool {
 	t.pauses = slices.DeleteFunc(t.pauses, func(p *rangePause) bool { return max(p.endsAt, p.nextExpiresAt) <= now })
 	isAllowed, timeout := len(t.pauses) < maxRangePauseCount, getTurnTimeout(acquire)
 	for _, p := range t.pauses {
+		isNext := p.nextExpiresAt <= now || acquire.Ticket <= p.nextTicket
 		if !haveOverlap(p.ranges, acquire.Ranges) {
+			isAllowed = isAllowed && (isNext || !haveOverlap(p.nextRanges, acquire.Ranges))
 			continue
 		}
-		isNext := p.nextExpiresAt <= now || acquire.Ticket <= p.nextTicket
 		if isNext && now < p.endsAt {
-			p.nextTicket, p.nextExpiresAt = acquire.Ticket, now+2*timeout
+			p.nextTicket, p.nextRanges, p.nextExpiresAt = acquire.Ticket, cloneRanges(acquire.Ranges), now+2*timeout
 		}
 		isAllowed = isAllowed && isNext && now >= p.endsAt
 	}
@@ -59,10 +69,7 @@ func (t *rangePauseTable) tryStartTurn(acquire *wire.AcquireTurnRequest, now tim
 		return false
 	}
 	t.pauses = slices.DeleteFunc(t.pauses, func(p *rangePause) bool { return haveOverlap(p.ranges, acquire.Ranges) })
-	pause := &rangePause{ticket: acquire.Ticket, startedAt: now, endsAt: now + rangePauseFactor*timeout}
-	for _, keyRange := range acquire.Ranges {
-		pause.ranges = append(pause.ranges, keyRange.CloneVT())
-	}
+	pause := &rangePause{ranges: cloneRanges(acquire.Ranges), ticket: acquire.Ticket, startedAt: now, endsAt: now + rangePauseFactor*timeout}
 	t.pauses = append(t.pauses, pause)
 	return true
 }

@@ -83,10 +83,7 @@ func (l *leader) startRangeTurn(acquire *wire.AcquireTurnRequest, ranges []*wire
 		l.rangeTurns = slices.Insert(l.rangeTurns, index, turn)
 	}
 	l.counters.Turns++
-	turn.attempt, turn.expiresAt, turn.ranges = acquire.Attempt, l.config.Loop.Now()+getTurnTimeout(acquire), nil
-	for _, keyRange := range ranges {
-		turn.ranges = append(turn.ranges, keyRange.CloneVT())
-	}
+	turn.attempt, turn.expiresAt, turn.ranges = acquire.Attempt, l.config.Loop.Now()+getTurnTimeout(acquire), cloneRanges(ranges)
 	if len(l.rangeTurns) > maxRangeTurnCount {
 		youngest := l.rangeTurns[maxRangeTurnCount]
 		l.endRangeTurns(func(turn *rangeTurn) bool { return turn == youngest })
