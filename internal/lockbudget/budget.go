@@ -6,6 +6,7 @@
 //
 // On its way through the log and to the followers, a prewrite has about five copies. Only a quarter of the limit, and one
 // more prewrite, may therefore be in transit. These end without a further grant, so that wait cannot deadlock.
+// It follows the grant and the arrival of the prewrite, so a slow or dead sender has nothing in transit.
 //
 // Locks outlast their TTL while the shard of their primary key is down, and can exhaust both limits. Each primary
 // shard therefore has a Share, which its transactions may use beyond the limits. The shares add up to the limits.
@@ -41,10 +42,11 @@ type Budget struct {
 	mutex        sync.Mutex
 	largeUsage   int64
 	storedUsage  int64              // The part of largeUsage that is on the disk.
-	transitUsage int64              // The part of largeUsage that Reserve has granted, until EndTransit.
+	transitUsage int64              // The part of largeUsage between BeginTransit and EndTransit.
 	usageByTxn   txnUsages          // The parts of largeUsage, by start timestamp.
 	overdraftTS  keyspace.Timestamp // The key of usageByTxn that may exceed limit, or 0.
 	waiters      []*Reservation     // Ordered by startTS.
+	transitQueue []*Reservation     // Granted reservations that wait in BeginTransit, in the order of their calls.
 	releaseCount uint64
 	// These include what is granted from a Share, which largeUsage and usageByTxn do not.
 	smallUsageByShare, largeUsageByShare map[Share]int64
@@ -72,6 +74,7 @@ type Reservation struct {
 	// These are guarded by budget.mutex.
 	isGranted, isFromShare, isInTransit bool
 	storedSize                          int64
+	onTransit                           func()
 }
 
 // New returns a budget of limit bytes for small prewrites, and as many for large ones.
@@ -148,11 +151,28 @@ func (b *Budget) GetReleaseCount() uint64 {
 	return b.releaseCount
 }
 
-// IsWaitingForReplication reports that no reservation is granted until a granted prewrite has been replicated or has failed.
+// IsWaitingForReplication reports that BeginTransit waits until a prewrite in transit has been replicated or has failed.
 func (b *Budget) IsWaitingForReplication() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.isTransitFull()
+}
+
+// BeginTransit records that the prewrite of the granted reservation r has arrived. It is called at most once. If it returns
+// false, the prewrite must wait for the call of onTransit, which has the restrictions of onGrant in Reserve.
+func (r *Reservation) BeginTransit(onTransit func()) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.isFromShare {
+		return true
+	}
+	if len(b.transitQueue) > 0 || b.isTransitFull() {
+		r.onTransit, b.transitQueue = onTransit, append(b.transitQueue, r)
+		return false
+	}
+	b.beginTransit(r)
+	return true
 }
 
 // EndTransit records that the prewrite of the granted reservation r waits for another transaction, which may need a grant.
@@ -161,7 +181,6 @@ func (r *Reservation) EndTransit() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.endTransit(r)
-	b.grantWaiters()
 }
 
 // Release returns the memory of r, or ends its wait. It is called once.
@@ -261,9 +280,6 @@ func (b *Budget) grantFromShare(r *Reservation) {
 }
 
 func (b *Budget) tryGrant(r *Reservation) bool {
-	if b.isTransitFull() {
-		return false
-	}
 	usage := b.largeUsage
 	if usage+r.size > b.limit && b.ignoresStoredUsage(r) {
 		usage -= b.storedUsage
@@ -276,13 +292,23 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 		return false
 	}
 	b.grant(r)
-	r.isInTransit, b.transitUsage = true, b.transitUsage+r.size
 	return true
+}
+
+func (b *Budget) beginTransit(r *Reservation) {
+	r.isInTransit, b.transitUsage = true, b.transitUsage+r.size
 }
 
 func (b *Budget) endTransit(r *Reservation) {
 	if r.isInTransit {
 		r.isInTransit, b.transitUsage = false, b.transitUsage-r.size
+	}
+	b.transitQueue = slices.DeleteFunc(b.transitQueue, func(w *Reservation) bool { return w == r })
+	for len(b.transitQueue) > 0 && !b.isTransitFull() {
+		next := b.transitQueue[0]
+		b.transitQueue[0], b.transitQueue = nil, b.transitQueue[1:]
+		b.beginTransit(next)
+		next.onTransit()
 	}
 }
 

@@ -11,25 +11,34 @@ func TestLargestPrewritesAreInTransitOneAtATime(t *testing.T) {
 	budget, share := New(16<<20), Share{ShardCount: 16}
 	first, isGranted := budget.Reserve(share, 30, size, nil)
 	require.True(t, isGranted)
-	grantCount := 0
-	_, isGranted = budget.Reserve(share, 20, size, func() { grantCount++ })
-	require.False(t, isGranted, "the second prewrite was granted before the first was replicated")
+	second, isGranted := budget.Reserve(share, 20, size, nil)
+	require.True(t, isGranted)
+	require.False(t, budget.IsWaitingForReplication(), "an unused grant is not in transit")
+	require.True(t, first.BeginTransit(nil))
+	transitCount := 0
+	require.False(t, second.BeginTransit(func() { transitCount++ }), "the second prewrite was in transit before the first was replicated")
 	require.True(t, budget.IsWaitingForReplication())
-	_, isGranted = budget.Reserve(Share{PrimaryGroup: 1, ShardCount: 16}, 40, MinLargeSize, nil)
-	require.True(t, isGranted, "a prewrite within its share does not wait")
+	small, isGranted := budget.Reserve(Share{PrimaryGroup: 1, ShardCount: 16}, 40, MinLargeSize, nil)
+	require.True(t, isGranted && small.BeginTransit(nil), "a prewrite within its share does not wait")
 
 	budget.Charge(share, 30, size)
 	first.Release()
-	require.Equal(t, 1, grantCount, "the locks of the first prewrite are not in transit")
+	require.Equal(t, 1, transitCount, "the locks of the first prewrite are not in transit")
 }
 
 func TestPrewriteThatWaitsForALockIsNotInTransit(t *testing.T) {
 	budget, share := New(16<<20), Share{ShardCount: 16}
 	waiting, _ := budget.Reserve(share, 30, 5<<20, nil)
-	grantCount := 0
-	budget.Reserve(share, 20, 5<<20, func() { grantCount++ })
+	require.True(t, waiting.BeginTransit(nil))
+	cancelled, _ := budget.Reserve(share, 25, 5<<20, nil)
+	require.False(t, cancelled.BeginTransit(func() { t.Error("a released reservation began its transit") }))
+	next, _ := budget.Reserve(share, 20, 5<<20, nil)
+	transitCount := 0
+	require.False(t, next.BeginTransit(func() { transitCount++ }))
+	cancelled.Release()
+	require.Zero(t, transitCount)
 	waiting.EndTransit()
-	require.Equal(t, 1, grantCount)
+	require.Equal(t, 1, transitCount)
 	waiting.Release()
 	require.EqualValues(t, 5<<20, budget.transitUsage)
 }
@@ -40,11 +49,13 @@ func TestTransactionWithTheOverdraftPassesOlderWaitersAfterAWaitForReplication(t
 	budget.Charge(share, 40, 35<<20)
 	first, isGranted := budget.Reserve(share, 30, size, nil)
 	require.True(t, isGranted)
+	require.True(t, first.BeginTransit(nil))
 	budget.Reserve(share, 20, size, func() { t.Error("the older transaction was granted above the overdraft") })
-	grantCount := 0
-	budget.Reserve(share, 30, size, func() { grantCount++ })
-	require.Zero(t, grantCount)
+	second, isGranted := budget.Reserve(share, 30, size, nil)
+	require.True(t, isGranted)
+	transitCount := 0
+	require.False(t, second.BeginTransit(func() { transitCount++ }))
 	budget.Charge(share, 30, size)
 	first.Release()
-	require.Equal(t, 1, grantCount)
+	require.Equal(t, 1, transitCount)
 }

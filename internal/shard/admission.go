@@ -14,6 +14,7 @@ import (
 
 // This file admits prewrites within the node's budget for locks. A large prewrite that must wait would itself hold the
 // memory that it waits for, so the leader drops its body. Once the memory is reserved, BLOCKED makes the sender repeat it.
+// A prewrite whose memory is reserved keeps its body while it waits for the replication of others.
 
 const (
 	txnOverhead = int(unsafe.Sizeof(preparedTxn{}))
@@ -40,6 +41,7 @@ type admissionState int
 const (
 	admissionWaiting  admissionState = iota // The reservation is not granted.
 	admissionGranted                        // The prewrite has yet to be repeated.
+	admissionArrived                        // The prewrite waits for BeginTransit.
 	admissionInUse                          // The leader holds the prewrite.
 	admissionReleased                       // The reservation is released.
 )
@@ -53,12 +55,13 @@ type admission struct {
 	size        int
 	reservation *lockbudget.Reservation
 	call        rpc.Call // Its request has only an ID.
+	arrived     *request // Nil unless state is admissionArrived.
 }
 
 // admissionTable holds the admissions of a replica until their release.
 type admissionTable struct {
 	all     list.List                         // Of *admission.
-	pending map[keyspace.Timestamp]*admission // Those that are waiting or granted.
+	pending map[keyspace.Timestamp]*admission // Those that are not yet in use.
 }
 
 // Respond implements rpc.Responder.
@@ -83,6 +86,11 @@ func (r *request) redirectResponse(responder rpc.Responder) {
 	}
 }
 
+// isQueued reports whether the sender has received QUEUED, and waits for another response.
+func (a *admission) isQueued() bool {
+	return a.state == admissionWaiting || a.state == admissionArrived
+}
+
 func (a *admission) release() {
 	if a.state == admissionReleased {
 		return
@@ -90,7 +98,7 @@ func (a *admission) release() {
 	if a.state != admissionInUse {
 		delete(a.table.pending, a.startTS)
 	}
-	a.state = admissionReleased
+	a.state, a.arrived = admissionReleased, nil
 	a.table.all.Remove(a.element)
 	a.reservation.Release()
 }
@@ -99,7 +107,7 @@ func (a *admission) release() {
 func (t *admissionTable) releaseAll(failure *wire.Error) {
 	for t.all.Len() > 0 {
 		a := t.all.Front().Value.(*admission)
-		if a.state == admissionWaiting {
+		if a.isQueued() {
 			a.call.Fail(failure)
 		}
 		a.release()
@@ -143,12 +151,42 @@ func (l *leader) admitLargePrewrite(r *request, share lockbudget.Share, startTS 
 		a = l.addAdmission(share, startTS, size)
 	}
 	a.call = rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder}
-	if a.state == admissionWaiting {
-		l.reportWait(a)
-		return false
+	if a.state == admissionGranted {
+		if a.reservation.BeginTransit(func() { l.config.Loop.Post(func() { l.resumeAdmission(a) }) }) {
+			return l.useAdmission(a, r)
+		}
+		a.state = admissionArrived
+		l.scheduleTransitReport(a)
 	}
-	delete(l.admissions.pending, startTS)
-	a.state, r.Responder = admissionInUse, a
+	if a.state == admissionArrived {
+		arrived := *r // It replaces an earlier copy.
+		a.arrived = &arrived
+	}
+	l.reportWait(a)
+	return false
+}
+
+// resumeAdmission dispatches the prewrite of a, which has waited for BeginTransit.
+func (l *leader) resumeAdmission(a *admission) {
+	if r := a.arrived; r != nil && l.useAdmission(a, r) {
+		l.dispatch(*r)
+	}
+}
+
+// scheduleTransitReport keeps the sender from timing out while the prewrite of a waits for BeginTransit.
+func (l *leader) scheduleTransitReport(a *admission) {
+	l.config.Loop.After(rpc.MaxQueueTime, func() {
+		if a.state == admissionArrived {
+			l.reportWait(a)
+			l.scheduleTransitReport(a)
+		}
+	})
+}
+
+// useAdmission makes a the responder of r, and reports whether r may proceed. Otherwise r is dispatched again later.
+func (l *leader) useAdmission(a *admission, r *request) bool {
+	delete(l.admissions.pending, a.startTS)
+	a.state, a.arrived, r.Responder = admissionInUse, nil, a
 	if heaplimit.IsExceeded() {
 		l.dispatchAfterCollection(*r)
 		return false
@@ -223,7 +261,7 @@ func (l *leader) requestRepetition(a *admission) {
 // cancelAdmission ends the pending admission of a transaction that has been decided.
 func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
 	if a := l.admissions.pending[startTS]; a != nil {
-		if a.state == admissionWaiting {
+		if a.isQueued() {
 			l.requestRepetition(a)
 		}
 		a.release()
