@@ -1334,9 +1334,11 @@ type AbortRequest struct {
 	// Recorded if the primary's shard has no record yet. May be empty.
 	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Recorded if this request decides the transaction. May be absent.
-	Reason        *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set if participants is the complete list of a commit, so that no other shard can have committed the transaction.
+	HasAllParticipants bool `protobuf:"varint,5,opt,name=has_all_participants,json=hasAllParticipants,proto3" json:"has_all_participants,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AbortRequest) Reset() {
@@ -1395,6 +1397,13 @@ func (x *AbortRequest) GetReason() *AbortReason {
 		return x.Reason
 	}
 	return nil
+}
+
+func (x *AbortRequest) GetHasAllParticipants() bool {
+	if x != nil {
+		return x.HasAllParticipants
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -2278,12 +2287,13 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12'\n" +
 	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofs\x12\"\n" +
-	"\fparticipants\x18\x1e \x03(\rR\fparticipants\"\x9a\x01\n" +
+	"\fparticipants\x18\x1e \x03(\rR\fparticipants\"\xcc\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
-	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\"G\n" +
+	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\x120\n" +
+	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"G\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"\xd0\x01\n" +

@@ -22,7 +22,7 @@ func (m *commit) getDigest() uint64 { return m.participants[0].body.Prewrite.Dig
 
 // newCommitAbortRequest returns the Abort of a commit that has failed with cause.
 func (m *commit) newCommitAbortRequest(cause error) *wire.Request {
-	request := m.newAbortRequest(m.prepared.ID, m.prepared.Participants)
+	request := m.newAbortRequest(m.prepared.ID, m.prepared.Participants, true)
 	if failure := findValueFailure(cause); failure != nil {
 		request.GetAbort().Reason = &wire.AbortReason{Digest: m.getDigest(), Key: bytes.Clone(failure.Key), IsAdd: failure.Code == wire.ErrorCode_NOT_INTEGER}
 	}

@@ -102,8 +102,8 @@ func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool,
 	c.callUntilAnswered(&message.request, isCancelled, done)
 }
 
-func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID) *wire.Request {
-	body := &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants}
+func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID, hasAllParticipants bool) *wire.Request {
+	body := &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants, HasAllParticipants: hasAllParticipants}
 	return &wire.Request{Group: c.locateKey(id.Primary), Body: &wire.Request_Abort{Abort: body}}
 }
 

@@ -19,6 +19,8 @@ type recovery struct {
 	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
 	done   func(Outcome, error) // Nil once called.
 
+	hasAllParticipants bool // shards includes every participant of the commit.
+
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
 	isCounted bool // By recoveryCount.
 	outcome   Outcome
@@ -49,18 +51,18 @@ func (c *Coordinator) Abort(id TxnID, keys [][]byte, done func(Outcome, error)) 
 }
 
 func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	r := c.newRecovery(id, shards, done)
+	r := c.newCommitRecovery(id, shards, done)
 	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
 }
 
 // abortUntilAnswered is abortShards, but repeats Abort until the primary answers or the task is cancelled.
 func (c *Coordinator) abortUntilAnswered(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	return c.newRecovery(id, shards, done).startRepeatedAbort()
+	return c.newCommitRecovery(id, shards, done).startRepeatedAbort()
 }
 
 func (r *recovery) startRepeatedAbort() Task {
 	return r.start(nil, r.id.StartTS, func() {
-		request := r.newAbortRequest(r.id, slices.Clone(r.shards))
+		request := r.newAbortRequest(r.id, slices.Clone(r.shards), r.hasAllParticipants)
 		r.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
 	})
 }
@@ -105,6 +107,13 @@ func (c *Coordinator) newRecovery(id TxnID, shards []keyspace.GroupID, done func
 	id.Primary = bytes.Clone(id.Primary)
 	r := &recovery{Coordinator: c, id: id, done: done}
 	r.addShards(shards)
+	return r
+}
+
+// newCommitRecovery takes all participants of the commit of id, or none if that commit was not sent from here.
+func (c *Coordinator) newCommitRecovery(id TxnID, participants []keyspace.GroupID, done func(Outcome, error)) *recovery {
+	r := c.newRecovery(id, participants, done)
+	r.hasAllParticipants = len(participants) > 0
 	return r
 }
 
@@ -221,7 +230,7 @@ func (r *recovery) resolve(primaryResponse *wire.Response) {
 
 // abort passes requested to finalize.
 func (r *recovery) abort(requested State) {
-	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards)), func(response *wire.Response) { r.finalize(response, requested) })
+	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards), r.hasAllParticipants), func(response *wire.Response) { r.finalize(response, requested) })
 }
 
 // finalize sends the decision in primaryResponse to the secondaries. A requested state of Pending

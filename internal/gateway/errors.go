@@ -56,6 +56,7 @@ var errorCodes = []struct {
 }{
 	{errRestart, connect.CodeAborted},
 	{coordinator.ErrTxnTooOld, connect.CodeOutOfRange},
+	{coordinator.ErrNotPrepared, connect.CodeOutOfRange},
 	{coordinator.ErrOutcomeUnknown, connect.CodeUnavailable},
 	{coordinator.ErrTxnMismatch, connect.CodeAlreadyExists},
 	{coordinator.ErrTxnCommitted, connect.CodeFailedPrecondition},

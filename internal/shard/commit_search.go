@@ -22,12 +22,16 @@ type commitEvidence struct {
 // it also asks the participants that a record lists, or all shards if none of participants has a record.
 func (l *leader) searchCommit(id txnstate.ID, participants []keyspace.GroupID, isComplete bool, done func(commitEvidence)) {
 	var evidence commitEvidence
-	var listedShards []keyspace.GroupID
+	var listedShards, belowHorizonShards []keyspace.GroupID
 	isAsked := map[keyspace.GroupID]bool{l.config.Group: true, keyspace.LocateKey(id.Primary, l.config.ShardCount): true}
 	askShards := func(shards []keyspace.GroupID, nextStep func()) {
 		pendingCount := 1
 		finishShard := func() {
 			if pendingCount--; pendingCount == 0 {
+				// A shard that a record's participants omit has had no record to drop.
+				evidence.mayBeCommitted = evidence.commitTS != 0 || slices.ContainsFunc(belowHorizonShards, func(shard keyspace.GroupID) bool {
+					return isComplete || len(listedShards) == 0 || slices.Contains(listedShards, shard)
+				})
 				nextStep()
 			}
 		}
@@ -40,6 +44,9 @@ func (l *leader) searchCommit(id txnstate.ID, participants []keyspace.GroupID, i
 			l.inspectLock(shard, id, nil, func(response *wire.Response) {
 				if evidence.addResponse(id, shard, response); listedShards == nil {
 					listedShards = slices.Clone(response.GetStatus().GetParticipants())
+				}
+				if response.GetStatus().GetIsBelowHorizon() {
+					belowHorizonShards = append(belowHorizonShards, shard)
 				}
 				finishShard()
 			})
@@ -69,8 +76,6 @@ func (e *commitEvidence) addResponse(id txnstate.ID, shard keyspace.GroupID, res
 		e.failure = cmp.Or(e.failure, rpc.Errorf(wire.ErrorCode_UNAVAILABLE,
 			"a recovery may have lost the outcome of txn %v, and shard %d does not report its record: %s", id, shard, response.Error.Message))
 	case status.GetState() == wire.TxnState_COMMITTED:
-		e.commitTS, e.mayBeCommitted = status.CommitTs, true
-	case status.GetIsBelowHorizon():
-		e.mayBeCommitted = true
+		e.commitTS = status.CommitTs
 	}
 }

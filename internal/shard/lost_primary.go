@@ -43,7 +43,7 @@ func (l *leader) searchAndDecide(r request, command *wire.ShardCommand) {
 		r.Fail(err)
 		return
 	}
-	isComplete := command.Commit != nil
+	isComplete := command.Commit != nil || command.Abort.HasAllParticipants
 	if txn := l.locks.getTxn(id.StartTS); txn != nil {
 		participants, isComplete = txn.prewrite.Participants, true
 	}
