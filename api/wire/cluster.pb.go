@@ -823,10 +823,10 @@ type FenceResponse struct {
 	RestoreEnd      uint64                 `protobuf:"varint,1,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	RestoreLoad     uint64                 `protobuf:"varint,2,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64                 `protobuf:"fixed64,3,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
-	// The shard has had a forced election, so it may have lost later values.
-	MayLackEntries bool `protobuf:"varint,4,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch of the leader's term. Each forced election of the shard changes it, and may discard entries.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceResponse) Reset() {
@@ -880,11 +880,11 @@ func (x *FenceResponse) GetRestoreChecksum() uint64 {
 	return 0
 }
 
-func (x *FenceResponse) GetMayLackEntries() bool {
+func (x *FenceResponse) GetEpoch() uint64 {
 	if x != nil {
-		return x.MayLackEntries
+		return x.Epoch
 	}
-	return false
+	return 0
 }
 
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
@@ -3865,13 +3865,13 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"restoreEnd\x12;\n" +
 	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\x12!\n" +
 	"\frestore_load\x18\x1f \x01(\x04R\vrestoreLoad\x12)\n" +
-	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\xa8\x01\n" +
+	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\x94\x01\n" +
 	"\rFenceResponse\x12\x1f\n" +
 	"\vrestore_end\x18\x01 \x01(\x04R\n" +
 	"restoreEnd\x12!\n" +
 	"\frestore_load\x18\x02 \x01(\x04R\vrestoreLoad\x12)\n" +
-	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12(\n" +
-	"\x10may_lack_entries\x18\x04 \x01(\bR\x0emayLackEntries\"\xd2\x02\n" +
+	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd2\x02\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +

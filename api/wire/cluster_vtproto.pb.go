@@ -224,7 +224,7 @@ func (m *FenceResponse) CloneVT() *FenceResponse {
 	r.RestoreEnd = m.RestoreEnd
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
-	r.MayLackEntries = m.MayLackEntries
+	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1869,13 +1869,8 @@ func (m *FenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayLackEntries {
-		i--
-		if m.MayLackEntries {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -4833,8 +4828,8 @@ func (m *FenceResponse) SizeVT() (n int) {
 	if m.RestoreChecksum != 0 {
 		n += 9
 	}
-	if m.MayLackEntries {
-		n += 2
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7287,9 +7282,9 @@ func (m *FenceResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEntries", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
 			}
-			var v int
+			m.Epoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7299,12 +7294,11 @@ func (m *FenceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MayLackEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15098,9 +15092,9 @@ func (m *FenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEntries", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
 			}
-			var v int
+			m.Epoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15110,12 +15104,11 @@ func (m *FenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MayLackEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,7 +68,7 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 		err = r.startLoading(ctx, fence.TS)
 	case fence.RestoreEnd > r.state.LoadStartTs:
 		// Applications may have written since, if a forced election has discarded the later states.
-		return cmp.Or(r.finishLoading(ctx), errAlreadyRestored)
+		return cmp.Or(r.finishLoading(ctx, nil), errAlreadyRestored)
 	default:
 		err = r.deleteMarker(ctx)
 	}
@@ -75,13 +76,21 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 		return err
 	}
 	// From this record, the metadata group rebuilds a state that a forced election has discarded.
-	if _, err := r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum}); err != nil {
+	loadFence, err := r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum})
+	if err != nil {
 		return err
 	}
 	if err := r.loadEntries(ctx, file); err != nil {
 		return err
 	}
-	return r.finishLoading(ctx)
+	// A rerun writes nothing once a shard has recorded the end, so the epochs are also checked before that.
+	if fence, err = r.fenceShards(ctx, coordinator.LoadProgress{}); err != nil {
+		return err
+	}
+	if !slices.Equal(fence.Epochs, loadFence.Epochs) {
+		return errShardRecovered
+	}
+	return r.finishLoading(ctx, loadFence.Epochs)
 }
 
 func (r *restoreRun) fenceShards(ctx context.Context, progress coordinator.LoadProgress) (fence coordinator.Fence, err error) {

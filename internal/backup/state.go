@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +28,7 @@ var (
 
 	errAlreadyRestored = errors.New("an earlier run has finished the restore without reporting it")
 	errSuperseded      = errors.New("another restore has taken over")
+	errShardRecovered  = errors.New("a shard was recovered during the load, and may have lost keys")
 )
 
 // setPhase replaces r.state, or returns errSuperseded if another run has done so.
@@ -125,20 +128,28 @@ func (r *restoreRun) startLoading(ctx context.Context, fenceTS keyspace.Timestam
 }
 
 // finishLoading admits the applications. Each shard first records the end of the load, so one that has an
-// application's write also has that record.
-func (r *restoreRun) finishLoading(ctx context.Context) error {
-	if _, err := r.fenceShards(ctx, coordinator.LoadProgress{End: r.state.LoadStartTs + 1}); err != nil {
+// application's write also has that record. loadEpochs are the shards' epochs before this run's first batch,
+// or nil if an earlier run has written the keys.
+func (r *restoreRun) finishLoading(ctx context.Context, loadEpochs []uint64) error {
+	fence, err := r.fenceShards(ctx, coordinator.LoadProgress{End: r.state.LoadStartTs + 1})
+	if err != nil {
 		return err
+	}
+	if loadEpochs != nil && !slices.Equal(fence.Epochs, loadEpochs) {
+		// A later LoadStartTs invalidates the recorded end, so that a rerun writes all keys.
+		r.state = proto.CloneOf(r.state)
+		r.state.LoadStartTs = fence.TS
+		return cmp.Or(r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADING), errShardRecovered)
 	}
 	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)
 }
 
 // checkCurrent keeps txn from writing after a later run has fenced the shards: that run takes over
-// after this check, and so its fence is above the start timestamp.
+// after this check, and so its fence is above the start timestamp. A forced election may also have reverted the state.
 func (r *restoreRun) checkCurrent(ctx context.Context, txn *client.Txn) error {
 	txn.ID() // Takes the start timestamp. After a failure, txn refuses writes.
 	current, err := r.cluster.GetRestoreState(ctx)
-	if err == nil && current.RunId != r.id {
+	if err == nil && (current.RunId != r.id || current.Version != r.state.Version) {
 		return errSuperseded
 	}
 	return err

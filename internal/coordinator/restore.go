@@ -39,6 +39,7 @@ func (c *Coordinator) SetPin(pin *wire.PinRequest, done func(error)) {
 type Fence struct {
 	TS         keyspace.Timestamp
 	RestoreEnd keyspace.Timestamp // The highest wire.Watermarks.RestoreEnd of any shard.
+	Epochs     []uint64           // The wire.FenceResponse.Epoch of each shard, in ascending order of shard.
 }
 
 // LoadProgress holds the values to which a fence raises the wire.Watermarks of a restore. The zero value raises none.
@@ -56,7 +57,7 @@ func (c *Coordinator) FenceShards(progress LoadProgress, done func(Fence, error)
 				done(Fence{}, firstErr)
 				return
 			}
-			fence := Fence{TS: ts}
+			fence := Fence{TS: ts, Epochs: make([]uint64, c.shardCount)}
 			request := &wire.FenceRequest{Ts: ts, RestoreLoad: progress.Load, RestoreEnd: progress.End, RestoreChecksum: progress.Checksum}
 			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: request}
 			for index := range c.shardCount {
@@ -64,6 +65,7 @@ func (c *Coordinator) FenceShards(progress LoadProgress, done func(Fence, error)
 				c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {
 					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
 					fence.RestoreEnd = max(fence.RestoreEnd, response.GetFence().GetRestoreEnd())
+					fence.Epochs[index] = response.GetFence().GetEpoch()
 					if pendingCount--; pendingCount == 0 {
 						done(fence, firstErr)
 					}

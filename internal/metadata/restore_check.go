@@ -45,7 +45,7 @@ func (l *leader) startRestoreCheck() {
 			if latest.RestoreEnd = max(latest.RestoreEnd, fence.RestoreEnd); fence.RestoreLoad > latest.RestoreLoad {
 				latest.RestoreLoad, latest.RestoreChecksum = fence.RestoreLoad, fence.RestoreChecksum
 			}
-			if pendingCount--; pendingCount == 0 || !fence.MayLackEntries {
+			if pendingCount--; pendingCount == 0 || fence.Epoch == 0 {
 				pendingCount = 0
 				l.completeRestoreCheck(latest)
 			}
@@ -60,7 +60,9 @@ func (l *leader) startRestoreCheck() {
 func (l *leader) completeRestoreCheck(latest *wire.FenceResponse) {
 	l.editProposal().RestoreCheckedEpoch = l.latestMap.Epoch
 	state := cmp.Or(l.state.Restore, new(wire.RestoreState))
-	if latest.RestoreLoad <= latest.RestoreEnd || state.Phase == wire.RestorePhase_RESTORE_LOADING && state.LoadStartTs+1 >= latest.RestoreLoad {
+	// Every later phase keeps LoadStartTs, and follows the end of that load. A state of data directory format 2 has no checksum.
+	isLoadKnown := state.Checksum != 0 && state.LoadStartTs+1 >= latest.RestoreLoad
+	if latest.RestoreLoad <= latest.RestoreEnd || isLoadKnown {
 		return
 	}
 	l.config.Logger.Warn("the shards hold an unfinished restore whose state a forced election has lost", "load_start_ts", latest.RestoreLoad-1)

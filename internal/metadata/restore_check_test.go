@@ -32,9 +32,13 @@ func (g *recoveredGroup) Call(request *wire.Request, _ time.Duration, done func(
 
 func startRecoveredGroup(t *testing.T) *recoveredGroup {
 	g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{}}
+	g.forceElection()
+	return g
+}
+
+func (g *recoveredGroup) forceElection() {
 	g.config.Replica, g.config.Caller, g.config.GetNodeMap = g, g, func() *wire.ClusterMap { return g.clusterMap }
 	g.changeLeader()
-	return g
 }
 
 func (g *recoveredGroup) requestTimestamp() wire.ErrorCode {
@@ -48,7 +52,7 @@ func (g *recoveredGroup) readRestoreState() *wire.Response {
 
 func TestForcedElectionRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
 	g := startRecoveredGroup(t)
-	g.responses[1] = &wire.FenceResponse{MayLackEntries: true}
+	g.responses[1] = &wire.FenceResponse{Epoch: 1}
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.readRestoreState().Error.GetCode())
 
@@ -63,11 +67,11 @@ func TestForcedElectionRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
 }
 
 func TestForcedElectionAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T) {
-	lossy := &wire.FenceResponse{RestoreLoad: 513, MayLackEntries: true}
+	lossy := &wire.FenceResponse{RestoreLoad: 513, Epoch: 1}
 	for name, responses := range map[string]map[keyspace.GroupID]*wire.FenceResponse{
 		"no restore":             {3: {}},
 		"finished restore":       {1: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513}},
-		"all shards have a loss": {1: lossy, 2: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513, MayLackEntries: true}, 4: lossy},
+		"all shards have a loss": {1: lossy, 2: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513, Epoch: 1}, 4: lossy},
 	} {
 		g := startRecoveredGroup(t)
 		g.responses = responses
@@ -75,5 +79,19 @@ func TestForcedElectionAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T
 		g.responses = nil
 		g.changeLeader()
 		require.Zero(t, g.requestTimestamp(), "%s: the next leader needs no shard", name)
+	}
+}
+
+// An earlier forced election of the shards has discarded their record of the end of the load.
+func TestForcedElectionKeepsARestoreThatTheStateRecordsAsFinished(t *testing.T) {
+	for _, phase := range []wire.RestorePhase{wire.RestorePhase_RESTORE_LOADED, wire.RestorePhase_RESTORE_IDLE} {
+		for restoreLoad, expected := range map[uint64]wire.ErrorCode{513: 0, 1025: wire.ErrorCode_RESTORE_INCOMPLETE} {
+			g := &recoveredGroup{harness: startHarness(t, 3, Settings{})}
+			state := &wire.RestoreState{Version: 1, Phase: phase, Checksum: 7, RunId: "run", LoadStartTs: 512}
+			require.Nil(t, g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: state}}).response.Error)
+			g.responses = map[keyspace.GroupID]*wire.FenceResponse{1: {RestoreLoad: restoreLoad, RestoreChecksum: 7}}
+			g.forceElection()
+			require.Equal(t, expected, g.requestTimestamp(), "phase %v, restore_load %d", phase, restoreLoad)
+		}
 	}
 }

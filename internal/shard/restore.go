@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 )
@@ -18,7 +19,7 @@ func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 func (s *Shard) newFenceResponse() *wire.Response {
 	return &wire.Response{Body: &wire.Response_Fence{Fence: &wire.FenceResponse{
 		RestoreEnd: s.watermarks.RestoreEnd, RestoreLoad: s.watermarks.RestoreLoad, RestoreChecksum: s.watermarks.RestoreChecksum,
-		MayLackEntries: s.hasHadForcedElection(),
+		Epoch: recovery.GetEpoch(s.config.Replica.GetTerm().Term),
 	}}}
 }
 
