@@ -13,7 +13,9 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/server"
+	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -75,37 +77,92 @@ func (c *recoverableCluster) recoverFirstNode() {
 	}
 }
 
+// The steps of a restore that follow its last batch.
+const (
+	checkEpochsStep = 1 + iota
+	recordEndStep
+	setPhaseStep
+)
+
+// restoreAcrossRecover stops node 0 after the first batch, recovers it before recoverStep, and cancels the run before
+// cancelStep, unless that is 0.
+func (c *recoverableCluster) restoreAcrossRecover(file *File, restorer *client.Client, recoverStep, cancelStep int64) error {
+	require.NoError(c.t, c.servers[2].Close()) // Node 0 is then in the quorum of every entry up to the first batch.
+	var writtenCount, finalStepCount atomic.Int64
+	options := newOptions(func() {})
+	options.OnProgress = func(keyCount int) {
+		if writtenCount.Add(int64(keyCount)) == int64(keyCount) {
+			c.startNode(2)
+			c.waitUntilReady()
+			assert.NoError(c.t, c.servers[0].Close())
+		}
+	}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	return file.Restore(&stepContext{Context: ctx, onStep: func(int64) {
+		if writtenCount.Load() < file.KeyCount {
+			return
+		}
+		switch finalStepCount.Add(1) {
+		case recoverStep:
+			c.recoverFirstNode()
+		case cancelStep:
+			cancel()
+		}
+	}}, restorer, options)
+}
+
 func TestRestoreAcrossLossyRecoverSucceedsOnlyWithAllKeys(t *testing.T) {
 	slowtest.Require(t)
-	// The first step after the last batch checks the epochs, and the second records the end of the load.
-	for _, recoverStep := range []int64{1, 2} {
+	for _, recoverStep := range []int64{checkEpochsStep, recordEndStep} {
 		t.Run(fmt.Sprint("step ", recoverStep), func(t *testing.T) {
 			t.Parallel()
 			cluster := startRecoverableCluster(t, fmt.Sprint("127.0.71.", recoverStep))
 			restorer, entries := openClient(t, cluster.endpoints), newEntries("restored")
 			file, options := openEntries(t, entries), newOptions(func() {})
-			var writtenCount, finalStepCount atomic.Int64
-			require.NoError(t, cluster.servers[2].Close()) // Node 0 is then in the quorum of every entry up to the first batch.
-			options.OnProgress = func(keyCount int) {
-				if writtenCount.Add(int64(keyCount)) == int64(keyCount) {
-					cluster.startNode(2)
-					cluster.waitUntilReady()
-					assert.NoError(t, cluster.servers[0].Close())
-				}
-			}
-			ctx := &stepContext{Context: t.Context(), onStep: func(int64) {
-				if writtenCount.Load() == int64(len(entries)) && finalStepCount.Add(1) == recoverStep {
-					cluster.recoverFirstNode()
-				}
-			}}
-			require.ErrorIs(t, file.Restore(ctx, restorer, options), ErrIncomplete)
+			require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, recoverStep, 0), ErrIncomplete)
 			require.False(t, tryPut(t, openClient(t, cluster.endpoints), "key0", "application"))
 
-			options = newOptions(func() {})
 			require.NoError(t, file.Restore(t.Context(), restorer, options))
 			require.Equal(t, entries, backUpEntries(t, restorer, options))
 		})
 	}
+}
+
+func TestRerunLoadsKeysThatRecoverLostJustBeforeTheEndRecord(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster := startRecoverableCluster(t, "127.0.71.3")
+	restorer, entries := openClient(t, cluster.endpoints), newEntries("restored")
+	file, options := openEntries(t, entries), newOptions(func() {})
+	require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, recordEndStep, setPhaseStep), ErrIncomplete)
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	var violation error
+	if keyCount := len(backUpEntries(t, restorer, options)); keyCount != len(entries) {
+		violation = fmt.Errorf("the cluster has %d keys after a successful rerun, expected %d", keyCount, len(entries))
+	}
+	knownbug.ExpectRace(t, violation) // The cancelled run may still send its request.
+}
+
+func TestRerunKeepsWritesAfterRecoveriesLostEveryEndRecord(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster := startRecoverableCluster(t, "127.0.71.4")
+	restorer := openClient(t, cluster.endpoints)
+	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
+	require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, checkEpochsStep, 0), ErrIncomplete)
+	loading, err := restorer.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	// The first state stands for a metadata group that has seen the load finish, and the second for its later lossy recovery.
+	storeRestoreState(t, restorer, &wire.RestoreState{Checksum: loading.Checksum, FirstTs: loading.FirstTs, LoadStartTs: loading.LoadStartTs})
+	require.NoError(t, writeEntries(t.Context(), openClient(t, cluster.endpoints), newEntries("application")))
+	storeRestoreState(t, restorer, loading)
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	var violation error
+	if value := backUpEntries(t, restorer, options)["key0"]; value != "application" {
+		violation = fmt.Errorf("key0 has the value %q after the rerun, expected the application's", value)
+	}
+	knownbug.Expect(t, violation)
 }
 
 // A forced election can return the state to this run's RESTORE_CHECKING, in which a rerun refuses any key.
