@@ -1,20 +1,20 @@
-# Where the documents promised less than the brief, or contradicted each other
+# Where the documents promised less than the specification, or contradicted each other
 
 An independent reader (a model) listed 32 such places in the second version. This is how each was settled.
 
-## Less than the brief
+## Less than the specification
 
 | subject | result |
 | --- | --- |
 | Outcomes expire. | Intended: an expired outcome is an explicit error. The shorter retention of a late abort was a bug, and is fixed. |
-| P2 said "every transaction", and the brief "every read". | P2 has the brief's words again. A snapshot cannot also see later commits, so a transaction's reads start with its snapshot. |
+| P2 said "every transaction", and the specification "every read". | P2 has the specification's words again. A snapshot cannot also see later commits, so a transaction's reads start with its snapshot. |
 | `SkipLocked` omits entries. | Kept. The caller asks for it, and it returns only committed, current entries. A claim no longer skips an acknowledged job that nobody has reserved. |
-| An attempt that does not commit may see an older snapshot. | Kept. That snapshot is consistent and has every commit that preceded the transaction, which is what the brief requires. |
+| An attempt that does not commit may see an older snapshot. | Kept. That snapshot is consistent and has every commit that preceded the transaction, which is what the specification requires. |
 | `recover` can leave a transaction partly applied. | No fix is possible: it runs only after a majority has lost its data. What it loses beyond that was fixed, in the files `bug-recover-*`. |
 | Wire clients are trusted. | Timestamps, prewrites and decisions are now checked. No server can check a client's validations; the rest is a known issue. |
 | A shard waits for a dead node if another has rebooted. | Intended: the alternative trusts a stale disk. |
-| All transactions need the metadata group. | Kept. Each takes a timestamp, so each touches that group, and the brief lets those be delayed. |
-| An abort can leave locks on an unreachable shard. | As in the brief. They end when it reconnects, and heartbeats no longer keep them. |
+| All transactions need the metadata group. | Kept. Each takes a timestamp, so each touches that group, and the specification lets those be delayed. |
+| An abort can leave locks on an unreachable shard. | As in the specification. They end when it reconnects, and heartbeats no longer keep them. |
 | The peak load was shown on 48 nodes, not on a few hundred. | The README says so. [Performance](../docs/performance.md#faults) has the runs. |
 | A hot key commits a few hundred times a second. | A speed limit, not a fault. Its starvation bugs were fixed. |
 | Clusters of one or two nodes have fewer replicas. | Kept. A single node now refuses a stale directory that its marker reveals. |

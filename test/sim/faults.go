@@ -51,8 +51,8 @@ func (s *simulation) injectFaults() {
 	for index := range enabled {
 		enabled[index] = drawOne(random, faults)
 	}
-	if random.IntN(8) == 0 {
-		enabled = s.addTableDamage(enabled)
+	if draw := random.IntN(8); draw < 2 {
+		enabled = addTableDamage(enabled, draw == 0)
 	}
 	enabled = append(enabled, s.extraFaults...)
 	activeCount := 0

@@ -16,9 +16,9 @@ import (
 
 // addTableDamage returns the faults of a run that also damages tables: in each group either a large part
 // of one replica, or one entry of each replica.
-func (s *simulation) addTableDamage(enabled []fault) []fault {
+func addTableDamage(enabled []fault, isLargePart bool) []fault {
 	damage := fault{"damaged entries on all machines", (*simulation).damageEntries}
-	if s.scheduler.Rand().IntN(2) == 0 {
+	if isLargePart {
 		victims := map[keyspace.GroupID]*machine{}
 		damage = fault{"damaged table", func(s *simulation, target *machine) func() { return s.damageTable(target, victims) }}
 	}
