@@ -57,7 +57,7 @@ func readParity(space engine.Space, checkpointNumber, group uint64) (sum parity,
 func readDeferredBlocks(space engine.Space, checkpointNumber uint64, visit func(block decoder)) {
 	var visitedCount, blockCount uint64
 	damage := engine.CatchDamage(func() {
-		iterator := space.NewIterator(makeKey(deferredPrefix), makeKey(deferredPrefix+1))
+		iterator := space.NewIterator(makeKey(deferredPrefix, checkpointNumber), makeKey(deferredPrefix, checkpointNumber+1))
 		defer iterator.Close()
 		for ok := iterator.Last(); ok; ok = iterator.Prev() {
 			visit(iterator.Value())
@@ -68,7 +68,10 @@ func readDeferredBlocks(space engine.Space, checkpointNumber uint64, visit func(
 		return
 	}
 	if _, blockCount = readParity(space, checkpointNumber, 0); blockCount == 0 {
-		panic(damage)
+		if _, hasBlocks := space.Get(makeKey(deferredPrefix, checkpointNumber, 0), nil); hasBlocks {
+			panic(damage) // A checkpoint of an earlier version has no parity.
+		}
+		return // The iterator has read a table block that spans its bounds, such as one of an earlier checkpoint.
 	}
 	for index := blockCount - visitedCount; index > 0; index-- {
 		var block []byte
