@@ -25,7 +25,8 @@ const (
 type Budget struct {
 	// orderedSize is the size of a budget from NewOrdered, and otherwise 0.
 	orderedSize int64
-	isScaled    bool // See NewScaled.
+	isScaled    bool  // See NewScaled.
+	blockedSize int64 // See NewScaledWithBlockedPart.
 
 	mutex       sync.Mutex
 	freeSize    int64
@@ -68,6 +69,14 @@ func NewScaled(size int64) *Budget {
 	return b
 }
 
+// NewScaledWithBlockedPart is NewScaled for a budget of which blocked holders may keep blockedSize bytes indefinitely.
+// No reservation waits for them: one that exceeds the rest is granted once the others hold at most blockedSize bytes.
+func NewScaledWithBlockedPart(size, blockedSize int64) *Budget {
+	b := NewScaled(size)
+	b.blockedSize = blockedSize
+	return b
+}
+
 // NewReservation returns an empty reservation. abort makes its transfer fail and must not block. It is
 // called from another goroutine, and never after Release.
 func (b *Budget) NewReservation(abort func()) *Reservation {
@@ -84,6 +93,14 @@ func (r *Reservation) TryGrow(size int64) bool {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	return r.budget.tryGrant(r, size, len(r.budget.waiters) > 0)
+}
+
+// TryGrowWithinLimit is TryGrow for an ordered budget, but does not exceed its size even for the only reservation.
+func (r *Reservation) TryGrowWithinLimit(size int64) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.orderedSize-b.freeSize+size <= b.scaleSize(b.orderedSize) && b.tryGrant(r, size, len(b.waiters) > 0)
 }
 
 // Grow waits until size more bytes are reserved, or until ctx ends. Unless the budget is ordered, it takes at most half
@@ -212,16 +229,20 @@ func (b *Budget) removeWaiter(removed *waiter) {
 func (b *Budget) tryGrant(r *Reservation, size int64, hasEarlierWaiter bool) bool {
 	isGranted := 2*size <= b.freeSize
 	if b.orderedSize > 0 {
-		limit := b.orderedSize
-		if b.isScaled {
-			limit = heaplimit.ScaleLimit(limit)
-		}
-		isGranted = !hasEarlierWaiter && b.orderedSize-b.freeSize+min(size, limit) <= limit
+		usedSize := b.orderedSize - b.freeSize
+		isGranted = !hasEarlierWaiter && (usedSize+size <= b.scaleSize(b.orderedSize) || usedSize <= b.scaleSize(b.blockedSize))
 	}
 	if isGranted {
 		b.grant(r, size)
 	}
 	return isGranted
+}
+
+func (b *Budget) scaleSize(size int64) int64 {
+	if b.isScaled {
+		return heaplimit.ScaleLimit(size)
+	}
+	return size
 }
 
 func (b *Budget) grant(r *Reservation, size int64) {

@@ -45,9 +45,16 @@ func (b *budgets) countMaxCalls() int {
 // tieredBudget keeps small reservations from queueing behind large ones.
 type tieredBudget struct{ small, large *bufferbudget.Budget }
 
+// newTieredBudget returns a budget whose reservations do not wait for the calls that callGate leaves unchecked. These hold
+// at most 1/uncheckedDivisor of each tier of budgets.work. Their bodies, which that counts requestCopyCount times, hold
+// at most that part of the large tier of budgets.bodies, and half of its small one.
 func newTieredBudget(size int64) tieredBudget {
-	return tieredBudget{small: bufferbudget.NewOrdered(size / 4), large: bufferbudget.NewScaled(size - size/4)}
+	smallSize, largeSize := divideIntoTiers(size)
+	_, blockedSize := divideIntoTiers(size / uncheckedDivisor)
+	return tieredBudget{small: bufferbudget.NewOrdered(smallSize), large: bufferbudget.NewScaledWithBlockedPart(largeSize, blockedSize)}
 }
+
+func divideIntoTiers(size int64) (smallSize, largeSize int64) { return size / 4, size - size/4 }
 
 func (b tieredBudget) selectTier(size int64) *bufferbudget.Budget {
 	if size <= maxSmallSize {

@@ -73,10 +73,10 @@ func (p *gatePermit) tryGrow(size, totalSize int64) bool {
 	}
 	reservation := p.gate.unchecked.selectTier(totalSize).NewReservation(nil)
 	p.reservations = append(p.reservations, reservation)
-	return reservation.TryGrow(size)
+	return reservation.TryGrowWithinLimit(size)
 }
 
-// admitRequest covers cost bytes that the call already holds. It fails if callGate.unchecked is full, and a shard of
+// admitRequest covers cost bytes that the call already holds. It fails if they do not fit into callGate.unchecked, and a shard of
 // the call does not answer or one of its keys has a lasting lock.
 func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 	if cost <= inlineSize || p.tryGrow(cost, cost) {

@@ -93,8 +93,9 @@ func TestScansForAnUnavailableShardDelayNoOtherRead(t *testing.T) {
 			require.Less(t, time.Since(start), 10*time.Millisecond)
 
 			scans.Wait()
-			require.True(t, gate.unchecked.large.NewReservation(nil).TryGrow(memoryLimit), "all permits are released")
-			require.True(t, b.work.large.NewReservation(nil).TryGrow(memoryLimit), "all reservations are released")
+			_, largeSize := divideIntoTiers(b.workSize)
+			require.True(t, gate.unchecked.large.NewReservation(nil).TryGrowWithinLimit(largeSize/uncheckedDivisor), "all permits are released")
+			require.True(t, b.work.large.NewReservation(nil).TryGrowWithinLimit(largeSize), "all reservations are released")
 		})
 	}
 }

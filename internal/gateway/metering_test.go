@@ -88,8 +88,12 @@ func checkRefusalsBeforeBuffering(t *testing.T, protoMajor int) {
 			}
 			other.Release()
 			b := g.budgets
-			for _, budget := range []*bufferbudget.Budget{b.calls, b.bodies.small, b.bodies.large, b.work.small, b.work.large} {
-				require.True(t, budget.NewReservation(nil).TryGrow(testMemoryLimit), "%s: the request has kept memory", name)
+			smallBodiesSize, largeBodiesSize := divideIntoTiers(testMemoryLimit / 16)
+			smallWorkSize, largeWorkSize := divideIntoTiers(b.workSize)
+			for budget, size := range map[*bufferbudget.Budget]int64{
+				b.calls: b.callsSize, b.bodies.small: smallBodiesSize, b.bodies.large: largeBodiesSize, b.work.small: smallWorkSize, b.work.large: largeWorkSize,
+			} {
+				require.True(t, budget.NewReservation(nil).TryGrowWithinLimit(size), "%s: the request has kept memory", name)
 			}
 			require.Nil(t, g.client, name)
 		})

@@ -49,11 +49,13 @@ func (m *readMemory) Reserve(size int) error {
 		return nil
 	}
 	growth, totalSize := resultCopyCount*(neededSize-m.reservedSize), resultCopyCount*neededSize
-	if !m.permit.tryGrow(growth, totalSize) {
+	reservation := m.admission.addWorkReservation(totalSize)
+	if !reservation.TryGrow(growth) {
+		m.lacksBudget = true
 		return errNeedsMemory
 	}
-	if !m.admission.addWorkReservation(totalSize).TryGrow(growth) {
-		m.lacksBudget = true
+	if !m.permit.tryGrow(growth, totalSize) {
+		reservation.Release()
 		return errNeedsMemory
 	}
 	m.reservedSize = neededSize
@@ -80,6 +82,10 @@ func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resul
 		memory := &readMemory{limit: limit, isChecked: permit.isChecked, admission: a, permit: permit, reservedSize: reservedSize}
 		err := attempt(memory)
 		memory.close()
+		// A slow caller must not keep the unused part while it receives the response.
+		if unusedSize := resultCopyCount * (reservedSize - memory.usedSize); err == nil && unusedSize > inlineSize {
+			a.work[0].Shrink(unusedSize)
+		}
 		var blocked *coordinator.ScanBlockedError
 		if errors.As(err, &blocked) {
 			permit.getNeeds().setSnapshotKeys(blocked.Key)
