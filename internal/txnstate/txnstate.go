@@ -105,7 +105,11 @@ func DecideAbort(request *wire.AbortRequest, record Record, horizon keyspace.Tim
 		// The rollback marker rejects a delayed prewrite.
 		record.PrimaryHash, record.Participants = id.HashPrimary(), request.Participants
 	}
-	record.State, record.AbortReason = wire.TxnState_ABORTED, request.Reason
+	// A failed condition or add of other mutations would contradict the TXN_MISMATCH that a copy of their prewrite has got.
+	if reason := request.Reason; record.State == wire.TxnState_NONE || len(reason.GetKey()) == 0 || reason.Digest == record.Digest {
+		record.AbortReason = reason
+	}
+	record.State = wire.TxnState_ABORTED
 	return record, nil
 }
 
