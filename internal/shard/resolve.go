@@ -68,6 +68,7 @@ func (l *leader) sweep() {
 	}
 	for _, txn := range l.locks.txns {
 		if len(txn.waiters) > 0 {
+			l.reportLockWaits(txn)
 			l.expireWaiters(&txn.waiters)
 		}
 		l.resolve(txn)

@@ -41,14 +41,14 @@ func (l *leader) wake(waiters *[]request) {
 
 func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
 
-// reportLockWaits answers QUEUED once to each read and scan of waiters that has waited lockWaitReportDelay for a lock.
+// reportLockWaits answers QUEUED once to each read and scan that has waited lockWaitReportDelay for a lock of holder.
 // Its sender could not otherwise tell it from one in a backlog, and would start no other transaction. No other
 // report to a request with a body is due before its deadline.
-func (l *leader) reportLockWaits(waiters []request) {
+func (l *leader) reportLockWaits(holder *preparedTxn) {
 	now := l.config.Loop.Now()
-	for index := range waiters {
-		if r := &waiters[index]; r.nextReportAt != 0 && r.nextReportAt <= now && now < r.deadline && !r.isDropped() {
-			r.nextReportAt = r.deadline
+	for index := range holder.waiters {
+		if r := &holder.waiters[index]; r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline && !r.isDropped() {
+			r.lockWaitReportAt = r.deadline
 			r.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true})
 		}
 	}
@@ -56,7 +56,6 @@ func (l *leader) reportLockWaits(waiters []request) {
 
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
 func (l *leader) expireWaiters(waiters *[]request) {
-	l.reportLockWaits(*waiters)
 	*waiters = slices.DeleteFunc(*waiters, func(r request) bool {
 		if r.deadline > l.config.Loop.Now() {
 			return false
@@ -75,8 +74,8 @@ func (l *leader) expireWaiters(waiters *[]request) {
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
 	l.contention.record(held.mutation.Key, l.config.Loop.Now())
-	if r.nextReportAt == 0 && (r.Request.GetRead() != nil || r.Request.GetScan() != nil) {
-		r.nextReportAt = l.config.Loop.Now() + lockWaitReportDelay
+	if r.lockWaitReportAt == 0 && (r.Request.GetRead() != nil || r.Request.GetScan() != nil) {
+		r.lockWaitReportAt = l.config.Loop.Now() + lockWaitReportDelay
 	}
 	if l.reserveWaiter(&r, largeLockWaiters) {
 		l.insertWaiter(&held.txn.waiters, len(held.txn.waiters), r)
