@@ -61,5 +61,5 @@ flushes, so each batch writes these keys twice, under prefixes that fall into di
 - A damaged leader sends no snapshot, so it needs one peer that can catch up from its log. If that peer had restarted, it at first waited for a commit
   that could not happen. Making the leader step down did not help, because its log is the longest and it won again. Since 8443103, it needs no commit.
 - Replicas that are all damaged combine their readable parts, within the limits in `bug-damage-beside-lost-disk.md`.
-- A replica that cannot be repaired may block compactions of level 0. For its log, see `bug-damaged-replica-pins-log.md`.
+- For the compactions and the log of a replica that cannot be repaired, see `bug-damaged-table-stops-compactions.md` and `bug-damaged-replica-pins-log.md`.
 - The scrub reads through the page cache, so it does not see damage beneath a cached page.

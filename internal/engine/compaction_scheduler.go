@@ -11,18 +11,22 @@ import (
 // compactionBackoff limits the retries of a compaction whose input is damaged.
 const compactionBackoff = 250 * time.Millisecond
 
+// maxSuspendedCount bounds the threads and buffers of suspended compactions while all reads of a disk fail.
+const maxSuspendedCount = 8
+
 // compactionScheduler enforces the database's own concurrency limit, as Pebble's default scheduler
 // does, but on events alone: the default one also wakes an idle process every 100 ms.
 //
 // It implements pebble.CompactionScheduler and pebble.CompactionGrantHandle.
 type compactionScheduler struct {
-	db           pebble.DBForCompaction
-	runningCount atomic.Int64
-	isEnabled    atomic.Bool
-	hasFailed    atomic.Bool
-	wakeup       chan struct{}
-	stop         chan struct{}
-	granter      sync.WaitGroup
+	db             pebble.DBForCompaction
+	runningCount   atomic.Int64
+	suspendedCount atomic.Int64
+	isEnabled      atomic.Bool
+	hasFailed      atomic.Bool
+	wakeup         chan struct{}
+	stop           chan struct{}
+	granter        sync.WaitGroup
 }
 
 func newCompactionScheduler() *compactionScheduler {
@@ -100,6 +104,17 @@ func (s *compactionScheduler) Done() {
 func (s *compactionScheduler) release() {
 	s.runningCount.Add(-1)
 	s.UpdateGetAllowedWithoutPermission()
+}
+
+// runWithoutSlot releases the slot of the calling compaction during wait, after which that compaction must end without further work.
+// It does not call wait if maxSuspendedCount compactions are waiting.
+func (s *compactionScheduler) runWithoutSlot(wait func()) {
+	defer s.suspendedCount.Add(-1)
+	if s.suspendedCount.Add(1) <= maxSuspendedCount {
+		s.release()
+		wait()
+		s.runningCount.Add(1)
+	}
 }
 
 // Started runs on the goroutine of a compaction, which should not take a CPU from an event loop.

@@ -59,6 +59,7 @@ type Pebble struct {
 
 	config        PebbleConfig
 	db            *pebble.DB
+	scheduler     *compactionScheduler
 	readerOptions sstable.ReaderOptions
 	// missingTables holds the names of the tables that only the manifest had at opening. See pebble_missing.go.
 	missingTables []string
@@ -98,11 +99,12 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.tableSignal = make(chan struct{}, 1)
-	if err := p.open(); err != nil {
-		return nil, p.describeError(err)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p.stopBackground = cancel
+	if err := p.open(ctx); err != nil {
+		cancel()
+		return nil, p.describeError(err)
+	}
 	p.background.Go(func() { p.serveRewriteRequests(ctx) })
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
 	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
@@ -110,7 +112,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	return p, nil
 }
 
-func (p *Pebble) open() error {
+func (p *Pebble) open(ctx context.Context) error {
 	err := p.checkFormatVersion()
 	if err != nil {
 		return err
@@ -126,8 +128,12 @@ func (p *Pebble) open() error {
 	if err != nil {
 		return classifyOpenError(err)
 	}
-	scheduler := newCompactionScheduler()
-	options := p.buildOptions(scheduler)
+	p.scheduler = newCompactionScheduler()
+	options := p.buildOptions(p.scheduler)
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		p.handleCorruption(info)
+		p.suspendCompaction(ctx, info)
+	}
 	options.EnsureDefaults()
 	p.readerOptions = options.MakeReaderOptions()
 	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {
@@ -144,7 +150,7 @@ func (p *Pebble) open() error {
 	if err != nil {
 		return errors.Join(err, p.db.Close())
 	}
-	scheduler.enable()
+	p.scheduler.enable()
 	return nil
 }
 
@@ -250,7 +256,7 @@ func (p *Pebble) Flush() {
 }
 
 // waitForCompactions bounds the read amplification. Unlike Pebble's own write stall, it lets a repair
-// write while a damaged table makes every compaction of level 0 fail.
+// write while a damaged table keeps level 0 from being compacted.
 func (p *Pebble) waitForCompactions() {
 	isBehind := func() bool { return p.db.Metrics().Levels[0].Sublevels >= maxSublevelCount && !p.hasDamage() }
 	if !isBehind() {
