@@ -6,8 +6,6 @@
   and again in the responses to that record. If they differ, it ends as incomplete; in the second case it first raises `LoadStartTs`, which invalidates the recorded end.
   A run also stops writing if the version of the restore state has changed, because a rerun in a reverted `RESTORE_CHECKING` would refuse its keys.
 - Cost: one more entry per shard and run. A lossless `recover` during the load also needs a rerun.
-- Still open: if a run has written all keys and fails after some shard has recorded the end, a rerun writes nothing, even if `recover` has lost keys of another
-  shard. From the shards' records, that case looks like a finished restore with later writes of applications.
-  Expected failure: `TestRerunLoadsKeysThatRecoverLostJustBeforeTheEndRecord`.
+- That left a run that is interrupted after the record: see bug-restore-rerun-after-recover.md, whose fix replaces the raise of `LoadStartTs`.
 - Tests: `TestRestoreAcrossLossyRecoverSucceedsOnlyWithAllKeys` failed with `Expected error with "the restore is incomplete" in chain but got nil`, and
   `TestRunStopsWritingAfterLossOfItsLoadingState` with `Expected error with "another restore has taken over" in chain but got nil`.

@@ -642,8 +642,8 @@ type RestoreState struct {
 	RunId string `protobuf:"bytes,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// Set by the metadata group: the random timestamp to which the oracle skipped at the first RESTORE_LOADING, or 0.
 	FirstTs uint64 `protobuf:"varint,20,opt,name=first_ts,json=firstTs,proto3" json:"first_ts,omitempty"`
-	// The restore fence with which RESTORE_LOADING began. A shard's Watermarks.restore_end above it shows
-	// that the load is complete, whatever the phase.
+	// The restore fence with which RESTORE_LOADING began. Whatever the phase, a Watermarks.restore_end above it shows that
+	// its shard has been loaded, and an application_write_ts above it that an application has written there since.
 	LoadStartTs   uint64 `protobuf:"varint,6,opt,name=load_start_ts,json=loadStartTs,proto3" json:"load_start_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -734,8 +734,10 @@ type FenceRequest struct {
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Raises Watermarks.recovery_fence instead. The metadata group also accepts it, and passes it to every shard.
 	IsRecovery bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	// Raises Watermarks.restore_end to this value.
+	// Raises Watermarks.restore_end to this value, if the shard's epoch is still load_epoch.
 	RestoreEnd uint64 `protobuf:"varint,3,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
+	// The FenceResponse.epoch from before the sender wrote or checked the shard's keys.
+	LoadEpoch uint64 `protobuf:"varint,40,opt,name=load_epoch,json=loadEpoch,proto3" json:"load_epoch,omitempty"`
 	// For the metadata group: the sender's epoch. Leaders of that shard in earlier epochs then get no timestamp.
 	SenderEpoch *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
 	// Raise Watermarks.restore_load, and name its backup.
@@ -796,6 +798,13 @@ func (x *FenceRequest) GetRestoreEnd() uint64 {
 	return 0
 }
 
+func (x *FenceRequest) GetLoadEpoch() uint64 {
+	if x != nil {
+		return x.LoadEpoch
+	}
+	return 0
+}
+
 func (x *FenceRequest) GetSenderEpoch() *ShardEpoch {
 	if x != nil {
 		return x.SenderEpoch
@@ -824,9 +833,10 @@ type FenceResponse struct {
 	RestoreLoad     uint64                 `protobuf:"varint,2,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64                 `protobuf:"fixed64,3,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
 	// The epoch of the leader's term. Each forced election of the shard changes it, and may discard entries.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch              uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ApplicationWriteTs uint64 `protobuf:"varint,5,opt,name=application_write_ts,json=applicationWriteTs,proto3" json:"application_write_ts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FenceResponse) Reset() {
@@ -887,6 +897,13 @@ func (x *FenceResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *FenceResponse) GetApplicationWriteTs() uint64 {
+	if x != nil {
+		return x.ApplicationWriteTs
+	}
+	return 0
+}
+
 // Watermarks only rise. Invariant: outcome_horizon <= horizon <= safe_point.
 type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -902,13 +919,17 @@ type Watermarks struct {
 	RecoveryFence uint64 `protobuf:"varint,5,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// The latest epoch of this shard for which every shard has raised its recovery_fence.
 	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
-	// RestoreState.load_start_ts plus 1, once that restore has written all keys on all shards. Only a shard has it.
+	// RestoreState.load_start_ts plus 1, once that restore has written all keys on all shards. This shard's log
+	// then has its keys before this record. Only a shard has it.
 	RestoreEnd uint64 `protobuf:"varint,7,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	// The same value, from before that restore writes a key on any shard, and RestoreState.checksum. Only a shard has them.
 	RestoreLoad     uint64 `protobuf:"varint,30,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64 `protobuf:"fixed64,31,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest start_ts of a prewrite that took a lock and is not a restore's, or the recovery_fence at that prewrite
+	// if that is higher. Only a shard has it.
+	ApplicationWriteTs uint64 `protobuf:"varint,40,opt,name=application_write_ts,json=applicationWriteTs,proto3" json:"application_write_ts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -1000,6 +1021,13 @@ func (x *Watermarks) GetRestoreLoad() uint64 {
 func (x *Watermarks) GetRestoreChecksum() uint64 {
 	if x != nil {
 		return x.RestoreChecksum
+	}
+	return 0
+}
+
+func (x *Watermarks) GetApplicationWriteTs() uint64 {
+	if x != nil {
+		return x.ApplicationWriteTs
 	}
 	return 0
 }
@@ -3856,22 +3884,25 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\x19\n" +
 	"\bfirst_ts\x18\x14 \x01(\x04R\afirstTs\x12\"\n" +
-	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\xeb\x01\n" +
+	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\x8a\x02\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
 	"isRecovery\x12\x1f\n" +
 	"\vrestore_end\x18\x03 \x01(\x04R\n" +
-	"restoreEnd\x12;\n" +
+	"restoreEnd\x12\x1d\n" +
+	"\n" +
+	"load_epoch\x18( \x01(\x04R\tloadEpoch\x12;\n" +
 	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\x12!\n" +
 	"\frestore_load\x18\x1f \x01(\x04R\vrestoreLoad\x12)\n" +
-	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\x94\x01\n" +
+	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\xc6\x01\n" +
 	"\rFenceResponse\x12\x1f\n" +
 	"\vrestore_end\x18\x01 \x01(\x04R\n" +
 	"restoreEnd\x12!\n" +
 	"\frestore_load\x18\x02 \x01(\x04R\vrestoreLoad\x12)\n" +
 	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd2\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x120\n" +
+	"\x14application_write_ts\x18\x05 \x01(\x04R\x12applicationWriteTs\"\x84\x03\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -3884,7 +3915,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vrestore_end\x18\a \x01(\x04R\n" +
 	"restoreEnd\x12!\n" +
 	"\frestore_load\x18\x1e \x01(\x04R\vrestoreLoad\x12)\n" +
-	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\"@\n" +
+	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\x120\n" +
+	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
 	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\x88\x02\n" +
 	"\n" +

@@ -202,6 +202,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	r.Ts = m.Ts
 	r.IsRecovery = m.IsRecovery
 	r.RestoreEnd = m.RestoreEnd
+	r.LoadEpoch = m.LoadEpoch
 	r.SenderEpoch = m.SenderEpoch.CloneVT()
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
@@ -225,6 +226,7 @@ func (m *FenceResponse) CloneVT() *FenceResponse {
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
 	r.Epoch = m.Epoch
+	r.ApplicationWriteTs = m.ApplicationWriteTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +252,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.RestoreEnd = m.RestoreEnd
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
+	r.ApplicationWriteTs = m.ApplicationWriteTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1789,6 +1792,13 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoadEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RestoreChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreChecksum))
@@ -1869,6 +1879,11 @@ func (m *FenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplicationWriteTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplicationWriteTs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1922,6 +1937,13 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApplicationWriteTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplicationWriteTs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RestoreChecksum != 0 {
 		i -= 8
@@ -4809,6 +4831,9 @@ func (m *FenceRequest) SizeVT() (n int) {
 	if m.RestoreChecksum != 0 {
 		n += 10
 	}
+	if m.LoadEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoadEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4830,6 +4855,9 @@ func (m *FenceResponse) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.ApplicationWriteTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplicationWriteTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4867,6 +4895,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.RestoreChecksum != 0 {
 		n += 10
+	}
+	if m.ApplicationWriteTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplicationWriteTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7181,6 +7212,25 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestoreChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadEpoch", wireType)
+			}
+			m.LoadEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7295,6 +7345,25 @@ func (m *FenceResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationWriteTs", wireType)
+			}
+			m.ApplicationWriteTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplicationWriteTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7512,6 +7581,25 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestoreChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationWriteTs", wireType)
+			}
+			m.ApplicationWriteTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplicationWriteTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14991,6 +15079,25 @@ func (m *FenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadEpoch", wireType)
+			}
+			m.LoadEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15105,6 +15212,25 @@ func (m *FenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationWriteTs", wireType)
+			}
+			m.ApplicationWriteTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplicationWriteTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15322,6 +15448,25 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationWriteTs", wireType)
+			}
+			m.ApplicationWriteTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplicationWriteTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

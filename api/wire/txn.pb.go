@@ -1058,7 +1058,9 @@ type PrewriteRequest struct {
 	// In strictly ascending order of mutation_index. The leader checks them, and omits them from the log.
 	Conditions []*Condition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
-	ProofSecret   uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
+	ProofSecret uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
+	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
+	RestoreLoad   uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *PrewriteRequest) GetConditions() []*Condition {
 func (x *PrewriteRequest) GetProofSecret() uint64 {
 	if x != nil {
 		return x.ProofSecret
+	}
+	return 0
+}
+
+func (x *PrewriteRequest) GetRestoreLoad() uint64 {
+	if x != nil {
+		return x.RestoreLoad
 	}
 	return 0
 }
@@ -2259,7 +2268,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x86\x03\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xa9\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2275,7 +2284,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"conditions\x18\n" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
 	"conditions\x12!\n" +
-	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\"\xa6\x01\n" +
+	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12!\n" +
+	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +

@@ -347,6 +347,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.OnePhase = m.OnePhase
 	r.FailFast = m.FailFast
 	r.ProofSecret = m.ProofSecret
+	r.RestoreLoad = m.RestoreLoad
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1651,6 +1652,13 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreLoad != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreLoad))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ProofSecret != 0 {
 		i -= 8
@@ -3029,6 +3037,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.ProofSecret != 0 {
 		n += 9
+	}
+	if m.RestoreLoad != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreLoad))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5712,6 +5723,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
+			}
+			m.RestoreLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreLoad |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10304,6 +10334,25 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
+			}
+			m.RestoreLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreLoad |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

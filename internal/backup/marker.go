@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 // This file migrates a restore that was unfinished in data directory format 2, where the value of
@@ -26,6 +29,17 @@ func (r *restoreRun) readMarkerState(ctx context.Context) (*wire.RestoreState, e
 		}
 		return nil
 	})
+}
+
+// migrateLoadStart sets the LoadStartTs that such a restore lacks. An earlier rerun may have recorded it on the shards.
+func (r *restoreRun) migrateLoadStart(fence coordinator.Fence) {
+	r.state = proto.CloneOf(r.state)
+	r.state.LoadStartTs = chooseLoadStart(fence)
+	for _, shard := range fence.Shards {
+		if shard.RestoreLoad > 1 && shard.RestoreChecksum == r.checksum {
+			r.state.LoadStartTs = shard.RestoreLoad - 1
+		}
+	}
 }
 
 // deleteMarker precedes the entries of a rerun, which write markerKey again if the backup has it.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -14,8 +15,8 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/server"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -58,6 +59,13 @@ func (c *recoverableCluster) startNode(index int) {
 	c.servers[index] = started
 }
 
+// stopFirstNode replaces node 0 in the quorum with node 2, which must be stopped.
+func (c *recoverableCluster) stopFirstNode() {
+	c.startNode(2)
+	c.waitUntilReady()
+	assert.NoError(c.t, c.servers[0].Close())
+}
+
 // recoverFirstNode discards the writes that followed the stop of node 0: node 1 loses its disk, and node 2 stays down.
 func (c *recoverableCluster) recoverFirstNode() {
 	require.NoError(c.t, c.servers[1].Close())
@@ -92,9 +100,7 @@ func (c *recoverableCluster) restoreAcrossRecover(file *File, restorer *client.C
 	options := newOptions(func() {})
 	options.OnProgress = func(keyCount int) {
 		if writtenCount.Add(int64(keyCount)) == int64(keyCount) {
-			c.startNode(2)
-			c.waitUntilReady()
-			assert.NoError(c.t, c.servers[0].Close())
+			c.stopFirstNode()
 		}
 	}
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -114,7 +120,7 @@ func (c *recoverableCluster) restoreAcrossRecover(file *File, restorer *client.C
 
 func TestRestoreAcrossLossyRecoverSucceedsOnlyWithAllKeys(t *testing.T) {
 	slowtest.Require(t)
-	for _, recoverStep := range []int64{checkEpochsStep, recordEndStep} {
+	for _, recoverStep := range []int64{checkEpochsStep, recordEndStep, setPhaseStep} {
 		t.Run(fmt.Sprint("step ", recoverStep), func(t *testing.T) {
 			t.Parallel()
 			cluster := startRecoverableCluster(t, fmt.Sprint("127.0.71.", recoverStep))
@@ -132,37 +138,82 @@ func TestRestoreAcrossLossyRecoverSucceedsOnlyWithAllKeys(t *testing.T) {
 func TestRerunLoadsKeysThatRecoverLostJustBeforeTheEndRecord(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	cluster := startRecoverableCluster(t, "127.0.71.3")
+	cluster := startRecoverableCluster(t, "127.0.71.7")
 	restorer, entries := openClient(t, cluster.endpoints), newEntries("restored")
 	file, options := openEntries(t, entries), newOptions(func() {})
 	require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, recordEndStep, setPhaseStep), ErrIncomplete)
 	require.NoError(t, file.Restore(t.Context(), restorer, options))
-	var violation error
-	if keyCount := len(backUpEntries(t, restorer, options)); keyCount != len(entries) {
-		violation = fmt.Errorf("the cluster has %d keys after a successful rerun, expected %d", keyCount, len(entries))
-	}
-	knownbug.ExpectRace(t, violation) // The cancelled run may still send its request.
+	require.Equal(t, entries, backUpEntries(t, restorer, options))
 }
 
-func TestRerunKeepsWritesAfterRecoveriesLostEveryEndRecord(t *testing.T) {
+// The run has stored RESTORE_LOADED, but has not reported its success.
+func TestRerunLoadsKeysThatRecoverLostAfterTheFinalState(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	cluster := startRecoverableCluster(t, "127.0.71.4")
-	restorer := openClient(t, cluster.endpoints)
-	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
+	cluster := startRecoverableCluster(t, "127.0.71.6")
+	restorer, entries := openClient(t, cluster.endpoints), newEntries("restored")
+	file, options := openEntries(t, entries), newOptions(func() {})
+	reportErr := errors.New("the process ends before it reports")
+	var loaded *wire.RestoreState
+	require.NoError(t, cluster.servers[2].Close())
+	firstOptions := newOptions(cluster.stopFirstNode)
+	firstOptions.OnRestored = func(bool) (err error) {
+		loaded, err = restorer.GetRestoreState(t.Context())
+		return errors.Join(err, reportErr)
+	}
+	require.ErrorIs(t, file.Restore(t.Context(), restorer, firstOptions), reportErr)
+	cluster.recoverFirstNode()
+	require.NoError(t, retryTransient(t.Context(), time.Minute, func(ctx context.Context) error {
+		_, err := restorer.GetRestoreState(ctx)
+		return err
+	}))
+	storeRestoreState(t, restorer, loaded) // It stands for a metadata group that has kept its quorum.
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Equal(t, entries, backUpEntries(t, restorer, options))
+}
+
+// loseEveryEndRecord returns a cluster whose shards and metadata group have no record of the end of the load of file,
+// although runApplication has followed it.
+func loseEveryEndRecord(t *testing.T, host string, file *File, runApplication func(*client.Client)) (restorer, application *client.Client) {
+	cluster := startRecoverableCluster(t, host)
+	restorer = openClient(t, cluster.endpoints)
 	require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, checkEpochsStep, 0), ErrIncomplete)
 	loading, err := restorer.GetRestoreState(t.Context())
 	require.NoError(t, err)
 	// The first state stands for a metadata group that has seen the load finish, and the second for its later lossy recovery.
 	storeRestoreState(t, restorer, &wire.RestoreState{Checksum: loading.Checksum, FirstTs: loading.FirstTs, LoadStartTs: loading.LoadStartTs})
-	require.NoError(t, writeEntries(t.Context(), openClient(t, cluster.endpoints), newEntries("application")))
+	application = openClient(t, cluster.endpoints)
+	runApplication(application)
 	storeRestoreState(t, restorer, loading)
+	return restorer, application
+}
+
+func TestRerunKeepsWritesAfterRecoveriesLostEveryEndRecord(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
+	restorer, _ := loseEveryEndRecord(t, "127.0.71.4", file, func(application *client.Client) {
+		require.NoError(t, writeEntries(t.Context(), application, newEntries("application")))
+	})
 	require.NoError(t, file.Restore(t.Context(), restorer, options))
-	var violation error
-	if value := backUpEntries(t, restorer, options)["key0"]; value != "application" {
-		violation = fmt.Errorf("key0 has the value %q after the rerun, expected the application's", value)
+	require.Equal(t, newEntries("application"), backUpEntries(t, restorer, options))
+}
+
+func TestRerunKeepsADeletionAndFailsAfterRecoveriesLostEveryEndRecord(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	file, options := openEntries(t, newEntries("restored")), newOptions(func() {})
+	restorer, application := loseEveryEndRecord(t, "127.0.71.5", file, func(application *client.Client) { deleteKey(t, application, "key0") })
+	require.ErrorContains(t, file.Restore(t.Context(), restorer, options), "restore into a new cluster")
+	entries := backUpEntries(t, restorer, options)
+	require.NotContains(t, entries, "key0")
+	for key := range newEntries("") {
+		if shardCount := restorer.ShardCount(); keyspace.LocateKey([]byte(key), shardCount) != keyspace.LocateKey([]byte("key0"), shardCount) {
+			require.Equal(t, "restored", entries[key], "no application has written to the shard of %s", key)
+		}
 	}
-	knownbug.Expect(t, violation)
+	require.NoError(t, writeEntries(t.Context(), application, newEntries("application")))
+	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), ErrNotEmpty)
 }
 
 // A forced election can return the state to this run's RESTORE_CHECKING, in which a rerun refuses any key.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,10 @@ type restoreRun struct {
 	id       string
 	window   *transferWindow
 	state    *wire.RestoreState // The latest that the metadata group has reported.
+	// loadFence has the state of each shard before the first batch of this run.
+	loadFence coordinator.Fence
+	// absentKey is nil, or a key of the backup that a shard lacks and that this run must not write.
+	absentKey atomic.Pointer[string]
 }
 
 // Restore loads the backup into cluster, which must be empty or hold an unfinished restore of the
@@ -62,35 +67,33 @@ func (f *File) Restore(ctx context.Context, cluster *client.Client, options Opti
 // those that have a start timestamp: of applications, and of earlier runs.
 func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 	fence, err := r.fenceShards(ctx, coordinator.LoadProgress{})
-	switch {
-	case err != nil:
-	case r.state.Phase != wire.RestorePhase_RESTORE_LOADING:
-		err = r.startLoading(ctx, fence.TS)
-	case fence.RestoreEnd > r.state.LoadStartTs:
-		// Applications may have written since, if a forced election has discarded the later states.
-		return cmp.Or(r.finishLoading(ctx, nil), errAlreadyRestored)
-	default:
-		err = r.deleteMarker(ctx)
-	}
 	if err != nil {
 		return err
+	}
+	isRerun := r.state.Phase == wire.RestorePhase_RESTORE_LOADING
+	if !isRerun {
+		if err := r.startLoading(ctx, chooseLoadStart(fence)); err != nil {
+			return err
+		}
+	} else if r.state.LoadStartTs == 0 {
+		r.migrateLoadStart(fence)
 	}
 	// From this record, the metadata group rebuilds a state that a forced election has discarded.
-	loadFence, err := r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum})
-	if err != nil {
+	if r.loadFence, err = r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum}); err != nil {
 		return err
+	}
+	if isRerun && r.isWritable(r.findShard(markerKey)) {
+		if err := r.deleteMarker(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.loadEntries(ctx, file); err != nil {
 		return err
 	}
-	// A rerun writes nothing once a shard has recorded the end, so the epochs are also checked before that.
-	if fence, err = r.fenceShards(ctx, coordinator.LoadProgress{}); err != nil {
+	if err := r.finishLoading(ctx); err != nil || slices.ContainsFunc(r.loadFence.Shards, r.isWritable) {
 		return err
 	}
-	if !slices.Equal(fence.Epochs, loadFence.Epochs) {
-		return errShardRecovered
-	}
-	return r.finishLoading(ctx, loadFence.Epochs)
+	return errAlreadyRestored
 }
 
 func (r *restoreRun) fenceShards(ctx context.Context, progress coordinator.LoadProgress) (fence coordinator.Fence, err error) {
@@ -104,7 +107,8 @@ func (r *restoreRun) fenceShards(ctx context.Context, progress coordinator.LoadP
 func (r *restoreRun) runTxn(ctx context.Context, body func(context.Context, *client.Txn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.Timeout)
 	defer cancel()
-	return r.cluster.Run(ctx, coordinator.Options{LockTTL: lockTTL}, func(txn *client.Txn) error { return body(ctx, txn) })
+	options := coordinator.Options{LockTTL: lockTTL, RestoreLoad: r.state.LoadStartTs + 1}
+	return r.cluster.Run(ctx, options, func(txn *client.Txn) error { return body(ctx, txn) })
 }
 
 func (r *restoreRun) loadEntries(ctx context.Context, file *File) error {
@@ -112,9 +116,9 @@ func (r *restoreRun) loadEntries(ctx context.Context, file *File) error {
 	defer cancel(nil)
 	var writers errgroup.Group
 	writers.SetLimit(r.options.Concurrency)
-	err := splitIntoBatches(ctx, file, r.cluster.ShardCount(), func(batch block) {
+	err := splitIntoBatches(ctx, file, r.cluster.ShardCount(), func(shardIndex int, batch block) {
 		writers.Go(func() error {
-			err := r.writeBatch(ctx, batch)
+			err := r.loadBatch(ctx, r.loadFence.Shards[shardIndex], batch)
 			if err != nil {
 				cancel(err)
 			}
@@ -131,12 +135,13 @@ func (r *restoreRun) loadEntries(ctx context.Context, file *File) error {
 }
 
 // splitIntoBatches passes every entry of file to emit, in batches for the shards of a cluster.
-func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func(block)) error {
+func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func(shardIndex int, batch block)) error {
 	batches, fullSize := make([]block, shardCount), min(fullBatchSize, maxPendingSize/shardCount)
 	summary, err := readBackup(ctx, file.newReader(), func(key, value []byte) error {
-		batch := &batches[keyspace.LocateKey(key, shardCount)-1]
+		shardIndex := int(keyspace.LocateKey(key, shardCount) - 1)
+		batch := &batches[shardIndex]
 		if batch.appendEntry(key, value); len(batch.data) >= fullSize || batch.entryCount == fullBatchKeyCount {
-			emit(*batch)
+			emit(shardIndex, *batch)
 			*batch = block{}
 		}
 		return nil
@@ -147,18 +152,23 @@ func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func
 	if summary.Checksum != file.Checksum {
 		return errors.New("the file was replaced after its verification")
 	}
-	for _, batch := range batches {
+	for shardIndex, batch := range batches {
 		if batch.entryCount > 0 {
-			emit(batch)
+			emit(shardIndex, batch)
 		}
 	}
 	return nil
 }
 
-func (r *restoreRun) writeBatch(ctx context.Context, batch block) error {
-	err := r.window.runTransfer(len(batch.data), func() (int, error) {
-		return len(batch.data), r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
-	})
+func (r *restoreRun) loadBatch(ctx context.Context, shard *wire.FenceResponse, batch block) (err error) {
+	if !r.isLoaded(shard) {
+		err = r.window.runTransfer(len(batch.data), func() (int, error) {
+			if !r.isWritable(shard) {
+				return len(batch.data), r.findAbsentKey(ctx, batch)
+			}
+			return len(batch.data), r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
+		})
+	}
 	if err == nil {
 		r.options.OnProgress(batch.entryCount)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,8 @@ var (
 	ErrIncomplete = errors.New("the restore is incomplete")
 	// ErrStateUnknown means that the request that starts or ends a restore got no response.
 	ErrStateUnknown = errors.New("the restore may be incomplete")
+	// ErrKeysAbsent ends a restore that cannot be completed without the risk of undoing an application's deletions.
+	ErrKeysAbsent = errors.New("the cluster lacks keys of the backup")
 
 	errAlreadyRestored = errors.New("an earlier run has finished the restore without reporting it")
 	errSuperseded      = errors.New("another restore has taken over")
@@ -91,10 +94,16 @@ func (r *restoreRun) chooseFirstPhase(ctx context.Context) (phase wire.RestorePh
 		}
 		return state.Phase, err
 	}
-	if err = r.checkEmpty(ctx); errors.Is(err, ErrNotEmpty) && isSameBackup && state.Phase == wire.RestorePhase_RESTORE_LOADED {
+	err = r.checkEmpty(ctx)
+	if !errors.Is(err, ErrNotEmpty) || !isSameBackup || state.Phase != wire.RestorePhase_RESTORE_LOADED {
+		return wire.RestorePhase_RESTORE_CHECKING, err
+	}
+	// A state without LoadStartTs precedes the shards' records.
+	isLoaded, err := r.queryIsLoaded(ctx)
+	if err == nil && (isLoaded || state.LoadStartTs == 0) {
 		err = errAlreadyRestored
 	}
-	return wire.RestorePhase_RESTORE_CHECKING, err
+	return wire.RestorePhase_RESTORE_LOADING, err
 }
 
 // checkEmpty waits for the outcome of each transaction that holds a lock.
@@ -112,12 +121,12 @@ func (r *restoreRun) checkEmpty(ctx context.Context) error {
 
 // startLoading ends RESTORE_CHECKING, after the shards are fenced. If an application has committed
 // since acquire, it admits the applications again and returns ErrNotEmpty.
-func (r *restoreRun) startLoading(ctx context.Context, fenceTS keyspace.Timestamp) error {
+func (r *restoreRun) startLoading(ctx context.Context, loadStartTS keyspace.Timestamp) error {
 	err := r.checkEmpty(ctx)
 	switch {
 	case err == nil:
 		r.state = proto.CloneOf(r.state)
-		r.state.LoadStartTs = fenceTS
+		r.state.LoadStartTs = loadStartTS
 		return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADING)
 	case errors.Is(err, ErrNotEmpty):
 		if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE); err != nil {
@@ -127,21 +136,46 @@ func (r *restoreRun) startLoading(ctx context.Context, fenceTS keyspace.Timestam
 	return err
 }
 
-// finishLoading admits the applications. Each shard first records the end of the load, so one that has an
-// application's write also has that record. loadEpochs are the shards' epochs before this run's first batch,
-// or nil if an earlier run has written the keys.
-func (r *restoreRun) finishLoading(ctx context.Context, loadEpochs []uint64) error {
-	fence, err := r.fenceShards(ctx, coordinator.LoadProgress{End: r.state.LoadStartTs + 1})
+// finishLoading records the end of the load on each shard, and admits the applications.
+func (r *restoreRun) finishLoading(ctx context.Context) error {
+	// The metadata group takes one shard's record as the end of the whole load, so all epochs are checked first.
+	fence, err := r.fenceShards(ctx, coordinator.LoadProgress{})
 	if err != nil {
 		return err
 	}
-	if loadEpochs != nil && !slices.Equal(fence.Epochs, loadEpochs) {
-		// A later LoadStartTs invalidates the recorded end, so that a rerun writes all keys.
-		r.state = proto.CloneOf(r.state)
-		r.state.LoadStartTs = fence.TS
+	if !slices.EqualFunc(fence.Shards, r.loadFence.Shards, func(a, b *wire.FenceResponse) bool { return a.Epoch == b.Epoch }) {
+		return errShardRecovered
+	}
+	if key := r.absentKey.Load(); key != nil {
+		return cmp.Or(r.setPhase(ctx, wire.RestorePhase_RESTORE_IDLE), fmt.Errorf("%w, such as %.64q: `primakv recover` has lost them, or applications "+
+			"have deleted them. Their shards have writes of applications and were left unchanged, and the cluster serves applications again; "+
+			"for all keys of the backup, restore into a new cluster", ErrKeysAbsent, *key))
+	}
+	if fence, err = r.fenceShards(ctx, coordinator.LoadProgress{End: r.state.LoadStartTs + 1, LoadFence: r.loadFence}); err != nil {
+		return err
+	}
+	if !r.isEveryShardLoaded(fence) {
+		return errShardRecovered
+	}
+	if err := r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED); err != nil {
+		return err
+	}
+	return r.confirmLoad(ctx)
+}
+
+// confirmLoad makes the shards the last to answer before a success, because the request for RESTORE_LOADED may have waited
+// for a recovery. Applications are already admitted, so it outlasts a cancellation by RequestTimeout.
+func (r *restoreRun) confirmLoad(ctx context.Context) error {
+	queryCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(coordinator.RequestTimeout, cancel) })()
+	switch isLoaded, err := r.queryIsLoaded(queryCtx); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrStateUnknown, err)
+	case !isLoaded:
 		return cmp.Or(r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADING), errShardRecovered)
 	}
-	return r.setPhase(ctx, wire.RestorePhase_RESTORE_LOADED)
+	return nil
 }
 
 // checkCurrent keeps txn from writing after a later run has fenced the shards: that run takes over

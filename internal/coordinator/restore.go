@@ -37,15 +37,18 @@ func (c *Coordinator) SetPin(pin *wire.PinRequest, done func(error)) {
 
 // Fence is the result of FenceShards.
 type Fence struct {
-	TS         keyspace.Timestamp
-	RestoreEnd keyspace.Timestamp // The highest wire.Watermarks.RestoreEnd of any shard.
-	Epochs     []uint64           // The wire.FenceResponse.Epoch of each shard, in ascending order of shard.
+	TS     keyspace.Timestamp
+	Shards []*wire.FenceResponse // In ascending order of shard.
 }
 
-// LoadProgress holds the values to which a fence raises the wire.Watermarks of a restore. The zero value raises none.
+// LoadProgress holds the values to which a fence raises the wire.Watermarks of a restore. The zero value raises only the fence.
 type LoadProgress struct {
 	Load, End keyspace.Timestamp
 	Checksum  uint64
+	// LoadFence precedes the load. A shard records End only if it has had no forced election since.
+	LoadFence Fence
+	// IsQuery leaves the fence unchanged, so that running transactions can still commit.
+	IsQuery bool
 }
 
 // FenceShards calls done without an error once no transaction that began before the call can take another
@@ -57,15 +60,18 @@ func (c *Coordinator) FenceShards(progress LoadProgress, done func(Fence, error)
 				done(Fence{}, firstErr)
 				return
 			}
-			fence := Fence{TS: ts, Epochs: make([]uint64, c.shardCount)}
-			request := &wire.FenceRequest{Ts: ts, RestoreLoad: progress.Load, RestoreEnd: progress.End, RestoreChecksum: progress.Checksum}
-			pendingCount, body := c.shardCount, &wire.Request_Fence{Fence: request}
+			if progress.IsQuery {
+				ts = 1 // No transaction starts below it.
+			}
+			fence, pendingCount := Fence{TS: ts, Shards: make([]*wire.FenceResponse, c.shardCount)}, c.shardCount
 			for index := range c.shardCount {
 				shard := keyspace.GroupID(index + 1)
-				c.call(&wire.Request{Group: shard, Body: body}, func(response *wire.Response) {
-					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
-					fence.RestoreEnd = max(fence.RestoreEnd, response.GetFence().GetRestoreEnd())
-					fence.Epochs[index] = response.GetFence().GetEpoch()
+				request := &wire.FenceRequest{Ts: ts, RestoreLoad: progress.Load, RestoreEnd: progress.End, RestoreChecksum: progress.Checksum}
+				if progress.End != 0 {
+					request.LoadEpoch = progress.LoadFence.Shards[index].GetEpoch()
+				}
+				c.call(&wire.Request{Group: shard, Body: &wire.Request_Fence{Fence: request}}, func(response *wire.Response) {
+					firstErr, fence.Shards[index] = cmp.Or(firstErr, convertError(shard, response.Error)), response.GetFence()
 					if pendingCount--; pendingCount == 0 {
 						done(fence, firstErr)
 					}

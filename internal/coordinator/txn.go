@@ -24,6 +24,8 @@ type Options struct {
 	Retry RetryState
 	// HasOldStartTS tells Resume that the StartTS was issued before the transaction began. It must not read.
 	HasOldStartTS bool
+	// RestoreLoad is wire.PrewriteRequest.RestoreLoad. It requires DisableForwarding.
+	RestoreLoad keyspace.Timestamp
 }
 
 func (o *Options) check() error {

@@ -29,6 +29,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	if watermarks.GetRestoreLoad() > current.RestoreLoad {
 		current.RestoreLoad, current.RestoreChecksum = watermarks.RestoreLoad, watermarks.RestoreChecksum
 	}
+	current.ApplicationWriteTs = max(current.ApplicationWriteTs, watermarks.GetApplicationWriteTs())
 	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())

@@ -359,7 +359,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		a.data.MaybeScanArgs(a.t, "ttl", &ttl)
 		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
 			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
-			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(), Digest: a.getNumber("digest"),
+			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(), Digest: a.getNumber("digest"), RestoreLoad: a.getNumber("restore-load"),
 		}}
 		if prewrite := request.GetPrewrite(); a.data.HasArg("one-phase") {
 			prewrite.OnePhase, prewrite.Participants = true, []uint32{group}

@@ -106,6 +106,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 			return prewriteResult{err: err}
 		}
 	}
+	s.recordApplicationWrite(prewrite)
 	return prewriteResult{record: record, created: s.storePrepared(prewrite, record)}
 }
 

@@ -9,7 +9,10 @@ import (
 
 // handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.
 func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
-	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreEnd: fence.RestoreEnd, RestoreLoad: fence.RestoreLoad, RestoreChecksum: fence.RestoreChecksum}
+	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreLoad: fence.RestoreLoad, RestoreChecksum: fence.RestoreChecksum}
+	if fence.LoadEpoch == recovery.GetEpoch(l.config.Replica.GetTerm().Term) {
+		watermarks.RestoreEnd = fence.RestoreEnd
+	}
 	if fence.IsRecovery {
 		watermarks = &wire.Watermarks{RecoveryFence: fence.Ts}
 	}
@@ -19,15 +22,29 @@ func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 func (s *Shard) newFenceResponse() *wire.Response {
 	return &wire.Response{Body: &wire.Response_Fence{Fence: &wire.FenceResponse{
 		RestoreEnd: s.watermarks.RestoreEnd, RestoreLoad: s.watermarks.RestoreLoad, RestoreChecksum: s.watermarks.RestoreChecksum,
-		Epoch: recovery.GetEpoch(s.config.Replica.GetTerm().Term),
+		Epoch: recovery.GetEpoch(s.config.Replica.GetTerm().Term), ApplicationWriteTs: s.watermarks.ApplicationWriteTs,
 	}}}
 }
 
-// decidePrewrite is txnstate.DecidePrewrite, but creates no record below the restore fence.
+// recordApplicationWrite keeps the evidence of a write in the same entry as the write, so a forced election discards both
+// or neither. One that discards a restore fence admits earlier transactions, but only after a later recovery fence.
+func (s *Shard) recordApplicationWrite(prewrite *wire.PrewriteRequest) {
+	if current := s.watermarks; prewrite.RestoreLoad == 0 {
+		current.ApplicationWriteTs = max(current.ApplicationWriteTs, prewrite.StartTs, current.RecoveryFence)
+	}
+}
+
+// decidePrewrite is txnstate.DecidePrewrite, but creates no record below the restore fence, and none for a restore that an
+// application's write has followed.
 func (s *Shard) decidePrewrite(prewrite *wire.PrewriteRequest, before txnstate.Record) (txnstate.Record, *wire.Error) {
 	record, err := txnstate.DecidePrewrite(prewrite, before, s.watermarks.SafePoint)
-	if err == nil && before.State == wire.TxnState_NONE && prewrite.StartTs < s.watermarks.RestoreFence {
+	switch {
+	case err != nil || before.State != wire.TxnState_NONE:
+	case prewrite.StartTs < s.watermarks.RestoreFence:
 		return before, rpc.Errorf(wire.ErrorCode_RESTORE_INCOMPLETE, "txn %d began before a restore, which began at %d", prewrite.StartTs, s.watermarks.RestoreFence)
+	case prewrite.RestoreLoad != 0 && prewrite.RestoreLoad <= s.watermarks.ApplicationWriteTs:
+		return before, rpc.Errorf(wire.ErrorCode_RESTORE_INCOMPLETE, "an application wrote at %d, after the start of the restore at %d",
+			s.watermarks.ApplicationWriteTs, prewrite.RestoreLoad-1)
 	}
 	return record, err
 }
