@@ -77,7 +77,8 @@ type ShardCommand struct {
 	LeaseEnd   uint64      `protobuf:"varint,5,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
 	Watermarks *Watermarks `protobuf:"bytes,6,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// If set, a successful prewrite commits at this timestamp.
-	OnePhaseCommitTs uint64 `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
+	OnePhaseCommitTs uint64          `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
+	IdleTimes        []*LockIdleTime `protobuf:"bytes,8,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -161,6 +162,66 @@ func (x *ShardCommand) GetOnePhaseCommitTs() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetIdleTimes() []*LockIdleTime {
+	if x != nil {
+		return x.IdleTimes
+	}
+	return nil
+}
+
+// LockIdleTime is the time for which leaders have had no heartbeat of a prepared transaction. The next leader deducts it from the TTL.
+type LockIdleTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	IdleMs        uint32                 `protobuf:"varint,2,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockIdleTime) Reset() {
+	*x = LockIdleTime{}
+	mi := &file_wire_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockIdleTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockIdleTime) ProtoMessage() {}
+
+func (x *LockIdleTime) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockIdleTime.ProtoReflect.Descriptor instead.
+func (*LockIdleTime) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockIdleTime) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *LockIdleTime) GetIdleMs() uint32 {
+	if x != nil {
+		return x.IdleMs
+	}
+	return 0
+}
+
 // StoredValues names the mutations of a transaction in ShardState.prepared whose values have their own keys in the engine.
 type StoredValues struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +235,7 @@ type StoredValues struct {
 
 func (x *StoredValues) Reset() {
 	*x = StoredValues{}
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +247,7 @@ func (x *StoredValues) String() string {
 func (*StoredValues) ProtoMessage() {}
 
 func (x *StoredValues) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +260,7 @@ func (x *StoredValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValues.ProtoReflect.Descriptor instead.
 func (*StoredValues) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredValues) GetStartTs() uint64 {
@@ -230,15 +291,17 @@ type ShardState struct {
 	LeaseEnd   uint64                 `protobuf:"varint,2,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
 	Watermarks *Watermarks            `protobuf:"bytes,3,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// In strictly ascending order of both fields.
-	LateAborts    []*LateAbort    `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
-	StoredValues  []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
+	LateAborts   []*LateAbort    `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
+	StoredValues []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
+	// Of the transactions in prepared. It omits those with 0.
+	IdleTimes     []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +313,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +326,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardState) GetPrepared() []*PrewriteRequest {
@@ -301,6 +364,13 @@ func (x *ShardState) GetStoredValues() []*StoredValues {
 	return nil
 }
 
+func (x *ShardState) GetIdleTimes() []*LockIdleTime {
+	if x != nil {
+		return x.IdleTimes
+	}
+	return nil
+}
+
 // LateAbort keeps the primary records from start_ts onward until the outcome horizon exceeds safe_point.
 type LateAbort struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +383,7 @@ type LateAbort struct {
 
 func (x *LateAbort) Reset() {
 	*x = LateAbort{}
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +395,7 @@ func (x *LateAbort) String() string {
 func (*LateAbort) ProtoMessage() {}
 
 func (x *LateAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +408,7 @@ func (x *LateAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAbort.ProtoReflect.Descriptor instead.
 func (*LateAbort) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LateAbort) GetStartTs() uint64 {
@@ -362,7 +432,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0ewire/txn.proto\"D\n" +
 	"\n" +
 	"ShardEntry\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xf1\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xac\x03\n" +
 	"\fShardCommand\x129\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1d.primakv.wire.PrewriteRequestR\bprewrite\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.primakv.wire.CommitRequestR\x06commit\x129\n" +
@@ -372,11 +442,16 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\x06 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
 	"watermarks\x12-\n" +
-	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\"h\n" +
+	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\x129\n" +
+	"\n" +
+	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\"B\n" +
+	"\fLockIdleTime\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x17\n" +
+	"\aidle_ms\x18\x02 \x01(\rR\x06idleMs\"h\n" +
 	"\fStoredValues\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
 	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\x99\x02\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd4\x02\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -387,7 +462,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\vlate_aborts\x18\x04 \x03(\v2\x17.primakv.wire.LateAbortR\n" +
 	"lateAborts\x12?\n" +
 	"\rstored_values\x18\n" +
-	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\"E\n" +
+	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\x129\n" +
+	"\n" +
+	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\"E\n" +
 	"\tLateAbort\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
 	"\n" +
@@ -405,35 +482,38 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 	return file_wire_shard_proto_rawDescData
 }
 
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_shard_proto_goTypes = []any{
 	(*ShardEntry)(nil),      // 0: primakv.wire.ShardEntry
 	(*ShardCommand)(nil),    // 1: primakv.wire.ShardCommand
-	(*StoredValues)(nil),    // 2: primakv.wire.StoredValues
-	(*ShardState)(nil),      // 3: primakv.wire.ShardState
-	(*LateAbort)(nil),       // 4: primakv.wire.LateAbort
-	(*PrewriteRequest)(nil), // 5: primakv.wire.PrewriteRequest
-	(*CommitRequest)(nil),   // 6: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil), // 7: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),    // 8: primakv.wire.AbortRequest
-	(*Watermarks)(nil),      // 9: primakv.wire.Watermarks
+	(*LockIdleTime)(nil),    // 2: primakv.wire.LockIdleTime
+	(*StoredValues)(nil),    // 3: primakv.wire.StoredValues
+	(*ShardState)(nil),      // 4: primakv.wire.ShardState
+	(*LateAbort)(nil),       // 5: primakv.wire.LateAbort
+	(*PrewriteRequest)(nil), // 6: primakv.wire.PrewriteRequest
+	(*CommitRequest)(nil),   // 7: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil), // 8: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),    // 9: primakv.wire.AbortRequest
+	(*Watermarks)(nil),      // 10: primakv.wire.Watermarks
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
-	5,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
-	6,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
-	7,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
-	8,  // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
-	9,  // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
-	5,  // 6: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	9,  // 7: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	4,  // 8: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
-	2,  // 9: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
+	7,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
+	8,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
+	9,  // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
+	10, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
+	2,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
+	6,  // 7: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	10, // 8: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	5,  // 9: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	3,  // 10: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
+	2,  // 11: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -449,7 +529,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

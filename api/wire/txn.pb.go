@@ -135,7 +135,8 @@ type TxnStatus struct {
 	// Prewrite and InspectLock only: a commit timestamp from which on no read on this shard has missed the locks.
 	// InspectLock reports 2^64 - 1 if only an earlier leader knew one.
 	MinCommitTs uint64 `protobuf:"varint,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed.
+	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed. Also set with NONE if a forced
+	// election may have discarded the primary record, and no prewrite can create it again.
 	LockExpired bool `protobuf:"varint,5,opt,name=lock_expired,json=lockExpired,proto3" json:"lock_expired,omitempty"`
 	// The AbortRequest.reason of the request that aborted the transaction, if it had one.
 	AbortReason *AbortReason `protobuf:"bytes,6,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
@@ -1060,7 +1061,10 @@ type PrewriteRequest struct {
 	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
 	ProofSecret uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
 	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
-	RestoreLoad   uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	RestoreLoad uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	// Another coordinator may have committed start_ts, even with other mutations. If a forced election may have
+	// discarded that commit, the primary's shard creates no record and answers TXN_TOO_OLD.
+	IsRepeatable  bool `protobuf:"varint,13,opt,name=is_repeatable,json=isRepeatable,proto3" json:"is_repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1181,13 @@ func (x *PrewriteRequest) GetRestoreLoad() uint64 {
 		return x.RestoreLoad
 	}
 	return 0
+}
+
+func (x *PrewriteRequest) GetIsRepeatable() bool {
+	if x != nil {
+		return x.IsRepeatable
+	}
+	return false
 }
 
 type ValidateRequest struct {
@@ -1416,11 +1427,13 @@ func (x *AbortRequest) GetHasAllParticipants() bool {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	// The leader confirms its leadership even for a decided record, which a forced election may have discarded.
+	NeedsCurrentLeader bool `protobuf:"varint,3,opt,name=needs_current_leader,json=needsCurrentLeader,proto3" json:"needs_current_leader,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1465,6 +1478,13 @@ func (x *GetStatusRequest) GetPrimary() []byte {
 		return x.Primary
 	}
 	return nil
+}
+
+func (x *GetStatusRequest) GetNeedsCurrentLeader() bool {
+	if x != nil {
+		return x.NeedsCurrentLeader
+	}
+	return false
 }
 
 // FinalizeRequest sends the primary record's outcome to a secondary shard.
@@ -1563,8 +1583,11 @@ type InspectLockRequest struct {
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// This shard's part of CommitRequest.prewrite_proofs, which tells a later leader the bound. May be empty.
 	PrewriteProof []byte `protobuf:"bytes,3,opt,name=prewrite_proof,json=prewriteProof,proto3" json:"prewrite_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender searches for a commit that a forced election may have discarded. A shard that answers PREPARED
+	// then commits the locks only on a later answer of the primary's current leader.
+	IsCommitSearch bool `protobuf:"varint,4,opt,name=is_commit_search,json=isCommitSearch,proto3" json:"is_commit_search,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InspectLockRequest) Reset() {
@@ -1616,6 +1639,13 @@ func (x *InspectLockRequest) GetPrewriteProof() []byte {
 		return x.PrewriteProof
 	}
 	return nil
+}
+
+func (x *InspectLockRequest) GetIsCommitSearch() bool {
+	if x != nil {
+		return x.IsCommitSearch
+	}
+	return false
 }
 
 // HeartbeatRequest restarts the TTL of some transactions' locks on one shard.
@@ -2268,7 +2298,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xa9\x03\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xce\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2285,7 +2315,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
 	"conditions\x12!\n" +
 	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12!\n" +
-	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\"\xa6\x01\n" +
+	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\x12#\n" +
+	"\ris_repeatable\x18\r \x01(\bR\fisRepeatable\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
@@ -2303,21 +2334,23 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
 	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\x120\n" +
-	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"G\n" +
+	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"y\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\fR\aprimary\"\xd0\x01\n" +
+	"\aprimary\x18\x02 \x01(\fR\aprimary\x120\n" +
+	"\x14needs_current_leader\x18\x03 \x01(\bR\x12needsCurrentLeader\"\xd0\x01\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\x12%\n" +
 	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProof\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"p\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\x9a\x01\n" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
-	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"-\n" +
+	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\x12(\n" +
+	"\x10is_commit_search\x18\x04 \x01(\bR\x0eisCommitSearch\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xf8\x02\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +

@@ -348,6 +348,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.FailFast = m.FailFast
 	r.ProofSecret = m.ProofSecret
 	r.RestoreLoad = m.RestoreLoad
+	r.IsRepeatable = m.IsRepeatable
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -486,6 +487,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	}
 	r := new(GetStatusRequest)
 	r.StartTs = m.StartTs
+	r.NeedsCurrentLeader = m.NeedsCurrentLeader
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -534,6 +536,7 @@ func (m *InspectLockRequest) CloneVT() *InspectLockRequest {
 	}
 	r := new(InspectLockRequest)
 	r.StartTs = m.StartTs
+	r.IsCommitSearch = m.IsCommitSearch
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1660,6 +1663,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.IsRepeatable {
+		i--
+		if m.IsRepeatable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ProofSecret != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProofSecret))
@@ -2024,6 +2037,16 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsCurrentLeader {
+		i--
+		if m.NeedsCurrentLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Primary) > 0 {
 		i -= len(m.Primary)
 		copy(dAtA[i:], m.Primary)
@@ -2135,6 +2158,16 @@ func (m *InspectLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCommitSearch {
+		i--
+		if m.IsCommitSearch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.PrewriteProof) > 0 {
 		i -= len(m.PrewriteProof)
@@ -3038,6 +3071,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.ProofSecret != 0 {
 		n += 9
 	}
+	if m.IsRepeatable {
+		n += 2
+	}
 	if m.RestoreLoad != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreLoad))
 	}
@@ -3151,6 +3187,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NeedsCurrentLeader {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3200,6 +3239,9 @@ func (m *InspectLockRequest) SizeVT() (n int) {
 	l = len(m.PrewriteProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCommitSearch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5723,6 +5765,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeatable = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
@@ -6489,6 +6551,26 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				m.Primary = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCurrentLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCurrentLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6789,6 +6871,26 @@ func (m *InspectLockRequest) UnmarshalVT(dAtA []byte) error {
 				m.PrewriteProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCommitSearch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCommitSearch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10334,6 +10436,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeatable = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
@@ -11087,6 +11209,26 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Primary = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCurrentLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCurrentLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11378,6 +11520,26 @@ func (m *InspectLockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PrewriteProof = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCommitSearch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCommitSearch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
