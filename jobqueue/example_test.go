@@ -44,6 +44,9 @@ func sendReceipt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// After the lease has expired, another worker may run the job.
+	ctx, cancel := context.WithDeadline(ctx, claimed[0].Lease.Expiry)
+	defer cancel()
 	fmt.Printf("sending %s\n", claimed[0].Job.Payload)
 
 	// This fails with ErrLeaseLost if the job was requeued in the meantime.

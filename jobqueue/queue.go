@@ -68,6 +68,7 @@ type Queue struct {
 	refresher   partitionRefresher
 	discovery   backgroundTask
 	passedHeads passedHeadTable
+	lateClaims  *lateClaimTable
 
 	recountWaits      waitLimiter
 	recounts          sync.Map // From a clusterTenant to a *readyRecount.
@@ -90,7 +91,10 @@ func New(config Config) (*Queue, error) {
 		}
 	}
 	config.Partitions = maps.Clone(config.Partitions)
-	return &Queue{config: config, partitions: newPartitionCache(), refresher: partitionRefresher{waiterCounts: map[*primakv.Client]int{}}}, nil
+	return &Queue{
+		config: config, partitions: newPartitionCache(), lateClaims: newLateClaimTable(),
+		refresher: partitionRefresher{waiterCounts: map[*primakv.Client]int{}},
+	}, nil
 }
 
 // PartitionCount returns the number of partitions of the Ready index of tenant.

@@ -16,18 +16,37 @@ import (
 // could leave a job leased to nobody until RequeueStalled finds it.
 const claimGracePeriod = time.Second
 
+// addGracePeriod returns a context that ends claimGracePeriod after callerCtx.
+func addGracePeriod(callerCtx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(callerCtx))
+	unsubscribe := context.AfterFunc(callerCtx, func() { time.AfterFunc(claimGracePeriod, cancel) })
+	return ctx, func() {
+		unsubscribe()
+		cancel()
+	}
+}
+
 // WaitAndClaim blocks until it has leased 1 to limit due jobs of tenant, from any one of its partitions,
 // in a transaction of its own. It expires the overdue jobs that it meets, and does not return them.
+// At least half of LeaseDuration remains of each returned lease: it renews them after a slow commit.
 //
 // An enqueue, or the ReadyAt of a delayed job, wakes one waiting worker per job. The waiting workers
 // of a client share one long poll per shard, and run no transactions.
 //
-// When ctx ends, a claim in progress gets one more second and may still succeed.
+// When ctx ends, a claim in progress gets one more second and may still succeed. A claim that commits
+// later, or after an outage has made the call turn to other jobs, is returned by a call with the same client.
 func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
 	err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err())
+	group := workerGroup{client, tenant}
 	for partition := anyPartition; err == nil; partition, err = q.waitForJob(ctx, client, tenant) {
-		if claimed, err := q.commitClaim(ctx, client, tenant, partition, limit); err != nil || len(claimed) > 0 {
-			return claimed, err
+		claimed := q.lateClaims.takeJobs(group, limit)
+		if len(claimed) == 0 {
+			if claimed, err = q.commitClaim(ctx, client, tenant, partition, limit); err != nil {
+				return nil, err
+			}
+		}
+		if claimed = q.renewAgedLeases(ctx, group, claimed); len(claimed) > 0 {
+			return claimed, nil
 		}
 	}
 	return nil, err
@@ -48,25 +67,28 @@ func (q *Queue) canGuessPartition(tenant string) bool {
 	return !isPaused || time.Now().After(guessAgainAt.(time.Time))
 }
 
-// updater is the part of [*primakv.Client] that commitClaim uses.
-type updater interface {
+func (q *Queue) pauseGuesses(tenant string) { q.guessAgainAt.Store(tenant, time.Now().Add(guessPause)) }
+
+// claimClient is the part of [*primakv.Client] that commitClaim uses.
+type claimClient interface {
+	Abort(ctx context.Context, id primakv.TxnID, keys ...[]byte) (primakv.Outcome, error)
 	Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error
 }
 
 // commitClaim also commits if it finds no job, since an invalid entry wakes workers until it is repaired.
-func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
+func (q *Queue) commitClaim(callerCtx context.Context, client claimClient, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
 	if partition == anyPartition && !q.canGuessPartition(tenant) {
 		return nil, nil
 	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(callerCtx))
+	ctx, cancel := addGracePeriod(callerCtx)
 	defer cancel()
-	defer context.AfterFunc(callerCtx, func() { time.AfterFunc(claimGracePeriod, cancel) })()
 	isUnavailable := false
 	claim := func(txn *primakv.Txn) error {
 		if isUnavailable {
 			return nil
 		}
 		q.claimAttemptCount.Add(1)
+		getClientTxn(txn).CancelCommitInOutage()
 		storedCount, err := q.getCachedPartitionCount(ctx, txn, tenant)
 		if err != nil {
 			return err
@@ -78,7 +100,7 @@ func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant st
 			return nil
 		}
 		if isUnavailable = errors.Is(err, primakv.ErrUnavailable); isUnavailable {
-			q.guessAgainAt.Store(tenant, time.Now().Add(guessPause))
+			q.pauseGuesses(tenant)
 		}
 		return err
 	}
@@ -87,30 +109,42 @@ func (q *Queue) commitClaim(callerCtx context.Context, client updater, tenant st
 	for err = client.Update(ctx, claim); errors.Is(err, primakv.ErrTxnTooOld) && callerCtx.Err() == nil; {
 		err = client.Update(ctx, claim)
 	}
-	if err != nil {
+	claimed = slices.DeleteFunc(claimed, func(c ClaimedJob) bool { return c.Job.State == Dead })
+	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
+		go q.lateClaims.settleClaim(workerGroup{client, tenant}, unknown.ID, claimed)
+	}
+	switch {
+	case err == nil:
+		return claimed, nil
+	case errors.Is(err, context.Canceled) && callerCtx.Err() == nil: // By CancelCommitInOutage.
+		q.pauseGuesses(tenant)
+		return nil, nil
+	default:
 		return nil, errors.Join(callerCtx.Err(), err)
 	}
-	return slices.DeleteFunc(claimed, func(c ClaimedJob) bool { return c.Job.State == Dead }), nil
 }
 
-// waitForJob returns a partition of tenant that has a due entry.
+// waitForJob returns a partition of tenant that has a due entry, or anyPartition once there is a late claim.
 func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant string) (int, error) {
 	q.refresher.addWaiter(q, client)
 	defer q.refresher.removeWaiter(client)
 	for {
-		waitCtx, cancel := context.WithCancel(ctx)
-		unsubscribe := q.partitions.afterIncrease(cancel)
-		partition, err := q.watchPartitions(waitCtx, cancel, client, tenant)
-		unsubscribe()
-		cancel()
-		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+		if partition, err := q.watchPartitions(ctx, client, tenant); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
 			return partition, err
 		}
 	}
 }
 
-// watchPartitions omits the partitions that an outage blocks, and calls cancel when their pause has ended.
-func (q *Queue) watchPartitions(ctx context.Context, cancel func(), client *primakv.Client, tenant string) (int, error) {
+// watchPartitions omits the partitions that an outage blocks. It returns context.Canceled when their pause has ended,
+// and after a change of the partition counts or the late claims.
+func (q *Queue) watchPartitions(ctx context.Context, client *primakv.Client, tenant string) (int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer q.partitions.afterIncrease(cancel)()
+	defer q.lateClaims.afterAddition(cancel)()
+	if q.lateClaims.hasJobs(workerGroup{client, tenant}) {
+		return anyPartition, ctx.Err()
+	}
 	var partitions []int
 	var prefixes [][]byte
 	partitionCount := max(q.PartitionCount(tenant), q.partitions.getCount(tenant))

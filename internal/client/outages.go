@@ -35,6 +35,30 @@ func (t *Txn) CheckShardsOnFailure(keys iter.Seq[[]byte]) {
 	t.checkedKeys = append(t.checkedKeys, keys)
 }
 
+// CancelCommitInOutage makes the commit of t end with context.Canceled if the shard of its primary is unavailable.
+// It would otherwise wait for its outcome until that shard returns.
+func (t *Txn) CancelCommitInOutage() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isCancelledInOutage = true
+}
+
+// withOutageCancel returns a context that also ends once a ping of the shard of key has timed out.
+func (c *Client) withOutageCancel(ctx context.Context, key []byte) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(outageTimeout, func() {
+		defer cancel()
+		shard := keyspace.LocateKey(key, c.ShardCount())
+		for ctx.Err() == nil && !errors.Is(c.PingShard(ctx, shard), coordinator.ErrUnavailable) {
+			time.Sleep(outageTimeout)
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
 // checkShards follows a call that returned err. It requires t.mutex.
 func (t *Txn) checkShards(ctx context.Context, err error) {
 	if err == nil || ctx.Err() == nil && !errors.Is(err, coordinator.ErrUnavailable) {

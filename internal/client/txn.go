@@ -29,6 +29,8 @@ type Txn struct {
 	fetchCount int
 	// checkedKeys are those of CheckShardsOnFailure. Guarded by mutex.
 	checkedKeys []iter.Seq[[]byte]
+	// isCancelledInOutage is set by CancelCommitInOutage. Guarded by mutex.
+	isCancelledInOutage bool
 }
 
 // Begin implements primakv.Client.Begin.
@@ -276,6 +278,11 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 	defer t.mutex.Unlock()
 	if err := t.client.checkActive(ctx); err != nil {
 		t.txn.Discard(err)
+	}
+	if t.isCancelledInOutage {
+		var cancel context.CancelFunc
+		ctx, cancel = t.client.withOutageCancel(ctx, t.txn.ID().Primary)
+		defer cancel()
 	}
 	w := t.client.newWaiter()
 	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))

@@ -18,6 +18,19 @@ import (
 // killMajorityOfAShard kills two of five nodes, but leaves a majority to the shards of sparedKeys. It returns a
 // predicate for the keys that are still available.
 func killMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKeys ...string) (isAvailable func(key string) bool) {
+	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, sparedKeys...)
+	killNodes(t, cluster, nodeIndexes)
+	return isAvailable
+}
+
+func killNodes(t *testing.T, cluster *localcluster.Cluster, nodeIndexes []int) {
+	for _, index := range nodeIndexes {
+		require.NoError(t, cluster.Kill(index))
+	}
+}
+
+// chooseMajorityOfAShard is killMajorityOfAShard for a caller that kills the nodes later.
+func chooseMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKeys ...string) (nodeIndexes []int, isAvailable func(key string) bool) {
 	client := cluster.DialAdmin()
 	defer client.Close()
 	status, err := client.GetStatus(newContext(t))
@@ -34,10 +47,10 @@ func killMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKey
 	}
 	for _, node := range status.Nodes {
 		if slices.Contains(victims, node.Id) {
-			require.NoError(t, cluster.Kill(slices.Index(cluster.Endpoints(), node.Address)))
+			nodeIndexes = append(nodeIndexes, slices.Index(cluster.Endpoints(), node.Address))
 		}
 	}
-	return isAvailable
+	return nodeIndexes, isAvailable
 }
 
 func TestWorkerServesTheOtherPartitionsOfAnUnavailableOne(t *testing.T) {

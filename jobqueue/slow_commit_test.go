@@ -1,0 +1,117 @@
+package jobqueue
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/primakvtest"
+)
+
+const testTenant = "tenant"
+
+// startQueueWithJobs returns a queue with jobCount due jobs of testTenant.
+func startQueueWithJobs(t *testing.T, leaseDuration time.Duration, jobCount int) (*Queue, *primakv.Client) {
+	client := primakvtest.StartCluster(t)
+	queue, err := New(Config{LeaseDuration: leaseDuration})
+	require.NoError(t, err)
+	require.NoError(t, client.Update(t.Context(), func(txn *primakv.Txn) (err error) {
+		for index := 0; index < jobCount && err == nil; index++ {
+			_, err = queue.Enqueue(t.Context(), txn, Job{ID: NewID(), Tenant: testTenant})
+		}
+		return err
+	}))
+	_, err = queue.waitForJob(t.Context(), client, testTenant)
+	require.NoError(t, err)
+	return queue, client
+}
+
+func TestWaitAndClaimRenewsALeaseThatItsCommitHasUsedUp(t *testing.T) {
+	const leaseDuration, lockDuration = time.Second, 1500 * time.Millisecond
+	queue, client := startQueueWithJobs(t, leaseDuration, 2)
+	ctx := t.Context()
+	// Only the commit of a claim needs the counter.
+	holder, err := client.Begin(ctx, primakv.WithLockTTL(time.Minute))
+	require.NoError(t, err)
+	require.NoError(t, holder.Delete(queue.appendCounterKey(nil, Running, testTenant, 0)))
+	_, err = holder.Prepare(ctx)
+	require.NoError(t, err)
+	unlockAt, rollbackResult := time.Now().Add(lockDuration), make(chan error, 1)
+	time.AfterFunc(lockDuration, func() { rollbackResult <- holder.Rollback(ctx) })
+
+	claimed, err := queue.WaitAndClaim(ctx, client, testTenant, 2)
+	require.NoError(t, err)
+	require.NoError(t, <-rollbackResult)
+	require.Len(t, claimed, 2)
+	for _, c := range claimed {
+		require.GreaterOrEqual(t, c.Lease.Expiry.Sub(unlockAt), leaseDuration/2, "the rest of the lease after the commit")
+		require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) error {
+			_, err := queue.CompleteIf(ctx, txn, c, time.Now())
+			return err
+		}), "the returned lease is the stored one")
+	}
+}
+
+func TestWaitAndClaimEndsWithALeaseDurationBelowItsCommitLatency(t *testing.T) {
+	queue, client := startQueueWithJobs(t, time.Nanosecond, 1)
+	claimed, err := queue.WaitAndClaim(t.Context(), client, testTenant, 1)
+	require.NoError(t, err)
+	require.Len(t, claimed, 1)
+}
+
+func TestRenewalOmitsARevokedLease(t *testing.T) {
+	queue, client := startQueueWithJobs(t, time.Hour, 2)
+	ctx := t.Context()
+	claimed, err := queue.WaitAndClaim(ctx, client, testTenant, 2)
+	require.NoError(t, err)
+	var revoked Lease
+	require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
+		_, revoked, err = queue.RequeueStalled(ctx, txn, queue.LocateEntry(claimed[0].Lease.Entry()), time.Now().Add(2*time.Hour))
+		return err
+	}))
+	claimed[0].Lease.Expiry = time.Now()
+
+	renewed := queue.renewAgedLeases(ctx, workerGroup{client, testTenant}, claimed)
+	require.Len(t, renewed, 1)
+	require.NotEqual(t, revoked.JobID, renewed[0].Job.ID)
+}
+
+// interruptedClient commits, and then fails as an Update does that an outage has kept from learning that.
+type interruptedClient struct{ *primakv.Client }
+
+func (c interruptedClient) Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error {
+	unknown := new(primakv.OutcomeUnknownError)
+	if err := c.Client.Update(ctx, func(txn *primakv.Txn) error {
+		defer func() { unknown.ID = txn.ID() }()
+		return body(txn)
+	}, options...); err != nil {
+		return err
+	}
+	return errors.Join(unknown, context.Canceled)
+}
+
+func TestWaitingWorkersGetTheJobsOfAClaimThatCommittedLate(t *testing.T) {
+	const jobCount = 2
+	queue, client := startQueueWithJobs(t, time.Hour, jobCount)
+	interrupted := workerGroup{interruptedClient{client}, testTenant}
+	claimed, err := queue.commitClaim(t.Context(), interrupted.client, testTenant, 0, jobCount)
+	require.NoError(t, err)
+	require.Empty(t, claimed)
+	require.Eventually(t, func() bool { return queue.lateClaims.hasJobs(interrupted) }, time.Minute, time.Millisecond)
+
+	results := make(chan []ClaimedJob, jobCount)
+	for range jobCount {
+		go func() {
+			claimed, _ := queue.WaitAndClaim(t.Context(), client, testTenant, 1)
+			results <- claimed
+		}()
+	}
+	require.Eventually(t, func() bool { return queue.CountWaitingWorkers() == jobCount }, time.Minute, time.Millisecond)
+	lateJobs := queue.lateClaims.takeJobs(interrupted, jobCount)
+	queue.lateClaims.addJobs(workerGroup{client, testTenant}, lateJobs)
+	require.ElementsMatch(t, [][]ClaimedJob{lateJobs[:1], lateJobs[1:]}, [][]ClaimedJob{<-results, <-results})
+}
