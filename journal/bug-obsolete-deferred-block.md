@@ -11,6 +11,4 @@ That `Get` skips older tables by their Bloom filters. The format is unchanged.
 **Rejected.** A parity record with a block count of 0 left a key in an empty store, and failed `TestExpiredDataLeavesEngine`.
 A range tombstone over the checkpoint's own number does not help: by Pebble's source, `SeekPrefixGE` still seeks in the older levels.
 
-**Limit.** If the damaged table block spans the key of that `Get`, or of the parity, and the table's Bloom filter gives a false positive, `Open` still fails. That was not reproduced.
-
 **Test.** `TestDamagedObsoleteDeferredBlockLosesNoKey`. Before the fix, `Open` failed with `space 1 is damaged: simulated checksum mismatch`, and `Export` returned 0 of 300 records.

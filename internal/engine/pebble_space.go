@@ -62,7 +62,15 @@ func (s *pebbleSpace) Get(key, buffer []byte) ([]byte, bool) {
 	if found {
 		buffer = append(buffer, iterator.Value()...)
 	}
-	s.checkRead(iterator.Close(), isMirrored(s.id, key))
+	err := iterator.Close()
+	if pebble.IsCorruptionError(err) && !found && !isMirrored(s.id, key) {
+		// An iterator seeks in all levels. pebble.DB.Get stops at the newest entry, which may be above the damaged table.
+		if value, closer, getErr := s.engine.db.Get(*storedKey); getErr == nil {
+			buffer, found = append(buffer, value...), true
+			err = closer.Close()
+		}
+	}
+	s.checkRead(err, isMirrored(s.id, key))
 	return buffer, found
 }
 
