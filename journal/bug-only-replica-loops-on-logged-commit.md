@@ -11,7 +11,7 @@ only that key is. The leader refuses requests for unknown state with `UNAVAILABL
 
 **Cost.** The shard is read-only meanwhile, and keeps the effects of its log in memory, even above the budget. Its log and its records of aborts grow without a checkpoint, and its record floor stays where it was.
 
-**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`). Damage to the checkpoint's header stops an only replica, since its locks are then unknown (`TestOnlyReplicaOpensWithDamagedHeader`).
+**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`).
 
 **Tests,** with their failures before the fix:
 

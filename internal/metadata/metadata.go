@@ -21,7 +21,7 @@ import (
 
 const formatVersion = 1
 
-var stateKey = []byte("state")
+var stateKey = engine.DuplicatedKey{Primary: []byte("state"), Copy: []byte("copy")}
 
 // Config holds the dependencies of a Group.
 type Config struct {
@@ -54,7 +54,7 @@ type Group struct {
 func Open(config Config) *Group {
 	config.Settings = config.Settings.WithDefaults()
 	g := &Group{config: config, state: new(wire.MetadataState)}
-	if checkpoint, found := config.Space.Get(stateKey, nil); found {
+	if checkpoint, found := stateKey.Get(config.Space); found {
 		g.Apply(checkpoint, false)
 	}
 	return g
@@ -132,7 +132,7 @@ func (g *Group) IsFull() bool { return false }
 // BeginCheckpoint implements multiraft.StateMachine.
 func (g *Group) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	data := encodeState(g.state)
-	return func(batch engine.Batch) { batch.Set(stateKey, data) }, func() {}
+	return func(batch engine.Batch) { stateKey.Set(batch, data) }, func() {}
 }
 
 // Close implements multiraft.StateMachine.

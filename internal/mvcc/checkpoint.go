@@ -54,7 +54,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.cleanup.beginCheckpoint(s.safePoint, s.maxCommitTS)
 	lockValues := s.lockValues
 	s.lockValues = lockValueChanges{}
-	estimatedSize := lockValues.addedBytes + s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + len(state)
+	estimatedSize := lockValues.addedBytes + s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + 2*len(state)
 	// extraBytes is at least the dirty bytes, so that a checkpoint that defers most items again makes progress in
 	// proportion to that cost. A large batch reserves minExtraBytes, because its buffer would otherwise double.
 	minExtraBytes := int(min(s.budget.limit/8+1, maxUnstoredBytes))
@@ -77,7 +77,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	write = func(batch engine.Batch) {
 		batch.Reserve(estimatedSize + items.estimateBaseBytes())
 		items.write(batch)
-		batch.Set(makeKey(manifestPrefix), append(manifest, state...))
+		manifestKey.Set(batch, append(manifest, state...))
 		lockValues.write(batch)
 		primary.write(batch)
 		secondary.write(batch)
@@ -137,7 +137,7 @@ func (s *Store) restoreCheckpoint() (state []byte) {
 
 // restoreManifest returns the caller's state, or false if the space has no checkpoint.
 func (s *Store) restoreManifest() (state []byte, found bool) {
-	manifest, found := s.space.Get(makeKey(manifestPrefix), nil)
+	manifest, found := manifestKey.Get(s.space)
 	if !found {
 		return nil, false
 	}

@@ -21,7 +21,7 @@ const (
 // A checkpoint with any other key is not exported.
 var exportedPrefixes = []byte{
 	deferredPrefix, dataPrefix, lockValuePrefix, manifestPrefix, primaryOutcomePrefix, primaryOutcomePrefix + 1,
-	secondaryOutcomePrefix, secondaryOutcomePrefix + 1, purgePrefix, undoPrefix, parityPrefix,
+	secondaryOutcomePrefix, secondaryOutcomePrefix + 1, purgePrefix, undoPrefix, parityPrefix, manifestCopyPrefix,
 }
 
 // privateBudgetBytes is the memory of the store of an Exporter or an Importer.

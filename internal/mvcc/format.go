@@ -3,6 +3,8 @@ package mvcc
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/primakv/primakv/internal/engine"
 )
 
 // formatVersion is the first byte of the manifest and covers all keys of the space.
@@ -20,7 +22,10 @@ const (
 	purgePrefix            = 't' // + expiry timestamp, checkpoint, index: keys of stored tombstones.
 	undoPrefix             = 'u' // + address: a chunk. + address, 0: the base of a blind write.
 	parityPrefix           = 'v' // + checkpoint, group: the parity of a group of deferred blocks, and the number of all.
+	manifestCopyPrefix     = 'w' // The same value as under manifestPrefix.
 )
+
+var manifestKey = engine.DuplicatedKey{Primary: makeKey(manifestPrefix), Copy: makeKey(manifestCopyPrefix)}
 
 func appendDataKey(buffer, key []byte) []byte {
 	return append(append(buffer, dataPrefix), key...)

@@ -115,7 +115,7 @@ func TestExpiredDataLeavesEngine(t *testing.T) {
 	store.DropOutcomes(math.MaxUint64, math.MaxUint64)
 	runCheckpoint(store)
 	for prefix := range byte(math.MaxUint8) {
-		if prefix != manifestPrefix {
+		if prefix != manifestPrefix && prefix != manifestCopyPrefix {
 			require.Zero(t, countKeys(space, prefix), "prefix %q", prefix)
 		}
 	}

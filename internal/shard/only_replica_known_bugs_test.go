@@ -5,10 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -19,14 +15,4 @@ func TestOnlyReplicaAcceptsWritesAfterSkippedCommand(t *testing.T) {
 		violation = fmt.Errorf("a prewrite of an undamaged key got %s", output)
 	}
 	knownbug.Expect(t, violation)
-}
-
-func TestOnlyReplicaOpensWithDamagedHeader(t *testing.T) {
-	h, storage := newHarness(t), engine.NewMemory()
-	s := h.openShard(storage.Space(1))
-	applyCommand(t, s, &wire.ShardCommand{Prewrite: newPutPrewrite(10, 1), OnePhaseCommitTs: 11})
-	require.Zero(t, s.Report().LockCount)
-	beginCheckpoint(s)()
-	storage.CorruptRange(1, []byte("m"), []byte("n"))
-	knownbug.Expect(t, engine.CatchDamage(func() { h.openShard(storage.Space(1)) }))
 }
