@@ -1080,7 +1080,7 @@ func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
 type ClusterMap struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Rises with each change of nodes or of a group's node_ids, but not with leader_node_id.
+	// Rises with each change of nodes, of shard_epochs or of a group's node_ids, but not with leader_node_id.
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by group, so the shard count is one less than the length.
@@ -1091,7 +1091,9 @@ type ClusterMap struct {
 	// The epoch of the metadata group's term in which the map was made. See package recovery.
 	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Above every timestamp of earlier epochs, and below every timestamp of this one.
-	OracleFloor   uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
+	OracleFloor uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
+	// The highest epoch that each shard has announced, if any, in ascending order of shard.
+	ShardEpochs   []*ShardEpoch `protobuf:"bytes,12,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1175,13 @@ func (x *ClusterMap) GetOracleFloor() uint64 {
 		return x.OracleFloor
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetShardEpochs() []*ShardEpoch {
+	if x != nil {
+		return x.ShardEpochs
+	}
+	return nil
 }
 
 type Node struct {
@@ -2279,12 +2288,13 @@ type ShardReport struct {
 	Overloads           uint64                 `protobuf:"varint,13,opt,name=overloads,proto3" json:"overloads,omitempty"`
 	InvariantViolations uint64                 `protobuf:"varint,14,opt,name=invariant_violations,json=invariantViolations,proto3" json:"invariant_violations,omitempty"`
 	// The node's monotonic clock, from which two reports give a rate.
-	ClockMs       uint64            `protobuf:"varint,15,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	WriteLatency  *LatencyHistogram `protobuf:"bytes,16,opt,name=write_latency,json=writeLatency,proto3" json:"write_latency,omitempty"`
-	OldestLocks   []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
-	ContendedKeys []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockMs        uint64            `protobuf:"varint,15,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	WriteLatency   *LatencyHistogram `protobuf:"bytes,16,opt,name=write_latency,json=writeLatency,proto3" json:"write_latency,omitempty"`
+	OldestLocks    []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
+	ContendedKeys  []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
+	AnnouncedEpoch uint64            `protobuf:"varint,40,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2441,6 +2451,13 @@ func (x *ShardReport) GetContendedKeys() []*ContendedKey {
 		return x.ContendedKeys
 	}
 	return nil
+}
+
+func (x *ShardReport) GetAnnouncedEpoch() uint64 {
+	if x != nil {
+		return x.AnnouncedEpoch
+	}
+	return 0
 }
 
 type LatencyHistogram struct {
@@ -3512,8 +3529,6 @@ type MetadataState struct {
 	Retention   *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
 	Restore     *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	Downtimes   *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
-	// The highest epoch that each shard has announced, if any. An entry has only those that it raises.
-	ShardEpochs []*ShardEpoch `protobuf:"bytes,30,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
 	// The latest epoch of the metadata group in which restore has been compared with the shards.
 	RestoreCheckedEpoch uint64 `protobuf:"varint,40,opt,name=restore_checked_epoch,json=restoreCheckedEpoch,proto3" json:"restore_checked_epoch,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -3588,13 +3603,6 @@ func (x *MetadataState) GetRestore() *RestoreState {
 func (x *MetadataState) GetDowntimes() *NodeDowntimes {
 	if x != nil {
 		return x.Downtimes
-	}
-	return nil
-}
-
-func (x *MetadataState) GetShardEpochs() []*ShardEpoch {
-	if x != nil {
-		return x.ShardEpochs
 	}
 	return nil
 }
@@ -3918,7 +3926,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\x120\n" +
 	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
-	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\x88\x02\n" +
+	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xc5\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3929,7 +3937,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12!\n" +
-	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\"s\n" +
+	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\x12;\n" +
+	"\fshard_epochs\x18\f \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\"s\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4010,7 +4019,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xa9\x05\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xd2\x05\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -4032,7 +4041,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18\x0f \x01(\x04R\aclockMs\x12C\n" +
 	"\rwrite_latency\x18\x10 \x01(\v2\x1e.primakv.wire.LatencyHistogramR\fwriteLatency\x128\n" +
 	"\foldest_locks\x18\x11 \x03(\v2\x15.primakv.wire.OldLockR\voldestLocks\x12A\n" +
-	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\"A\n" +
+	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\x12'\n" +
+	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\"A\n" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
 	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"=\n" +
@@ -4113,7 +4123,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xb2\x03\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xfb\x02\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
@@ -4121,9 +4131,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
-	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x12;\n" +
-	"\fshard_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\x122\n" +
-	"\x15restore_checked_epoch\x18( \x01(\x04R\x13restoreCheckedEpoch\"A\n" +
+	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x122\n" +
+	"\x15restore_checked_epoch\x18( \x01(\x04R\x13restoreCheckedEpochJ\x04\b\x1e\x10\x1f\"A\n" +
 	"\rNodeDowntimes\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
 	"\fNodeDowntime\x12\x17\n" +
@@ -4234,57 +4243,57 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	4,  // 4: primakv.wire.FenceRequest.sender_epoch:type_name -> primakv.wire.ShardEpoch
 	16, // 5: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
 	17, // 6: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	1,  // 7: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	20, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	22, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	23, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	26, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	37, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	39, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	24, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	27, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	35, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	36, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	41, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	21, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	27, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	38, // 21: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	40, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	34, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	15, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	15, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 28: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	15, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	28, // 30: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	51, // 31: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	52, // 32: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	29, // 33: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	30, // 34: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	32, // 35: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	33, // 36: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	31, // 37: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	31, // 38: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	31, // 39: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	13, // 40: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	15, // 41: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 42: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	52, // 43: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	43, // 44: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 45: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 46: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	13, // 47: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 48: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	1,  // 49: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	51, // 50: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	52, // 51: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	29, // 52: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	15, // 53: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 54: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	10, // 55: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 56: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	4,  // 57: primakv.wire.MetadataState.shard_epochs:type_name -> primakv.wire.ShardEpoch
+	4,  // 7: primakv.wire.ClusterMap.shard_epochs:type_name -> primakv.wire.ShardEpoch
+	1,  // 8: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	20, // 9: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	22, // 10: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	23, // 11: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	26, // 12: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	37, // 13: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	39, // 14: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	24, // 15: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	27, // 16: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	35, // 17: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	36, // 18: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	41, // 19: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	21, // 20: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	27, // 21: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	38, // 22: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	40, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	34, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	15, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	15, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	15, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	28, // 31: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	51, // 32: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	52, // 33: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	29, // 34: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	30, // 35: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	32, // 36: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	33, // 37: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	31, // 38: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	31, // 39: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	31, // 40: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	13, // 41: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	15, // 42: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	1,  // 43: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	52, // 44: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	43, // 45: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 46: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 47: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	13, // 48: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 49: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	1,  // 50: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	51, // 51: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	52, // 52: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	29, // 53: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	15, // 54: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 55: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	10, // 56: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	47, // 57: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
 	48, // 58: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
 	13, // 59: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
 	50, // 60: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample

@@ -305,6 +305,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.ShardEpochs; rhs != nil {
+		tmpContainer := make([]*ShardEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ShardEpochs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -765,6 +772,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.InvariantViolations = m.InvariantViolations
 	r.ClockMs = m.ClockMs
 	r.WriteLatency = m.WriteLatency.CloneVT()
+	r.AnnouncedEpoch = m.AnnouncedEpoch
 	if rhs := m.OldestLocks; rhs != nil {
 		tmpContainer := make([]*OldLock, len(rhs))
 		for k, v := range rhs {
@@ -1172,13 +1180,6 @@ func (m *MetadataState) CloneVT() *MetadataState {
 	r.Restore = m.Restore.CloneVT()
 	r.Downtimes = m.Downtimes.CloneVT()
 	r.RestoreCheckedEpoch = m.RestoreCheckedEpoch
-	if rhs := m.ShardEpochs; rhs != nil {
-		tmpContainer := make([]*ShardEpoch, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ShardEpochs = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2065,6 +2066,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ShardEpochs) > 0 {
+		for iNdEx := len(m.ShardEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ShardEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if m.OracleFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OracleFloor))
@@ -3191,6 +3204,13 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ContendedKeys) > 0 {
 		for iNdEx := len(m.ContendedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -4343,20 +4363,6 @@ func (m *MetadataState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.ShardEpochs) > 0 {
-		for iNdEx := len(m.ShardEpochs) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ShardEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xf2
-		}
-	}
 	if m.Downtimes != nil {
 		size, err := m.Downtimes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4950,6 +4956,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.OracleFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OracleFloor))
 	}
+	if len(m.ShardEpochs) > 0 {
+		for _, e := range m.ShardEpochs {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5504,6 +5516,9 @@ func (m *ShardReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AnnouncedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5910,12 +5925,6 @@ func (m *MetadataState) SizeVT() (n int) {
 	if m.Downtimes != nil {
 		l = m.Downtimes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.ShardEpochs) > 0 {
-		for _, e := range m.ShardEpochs {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.RestoreCheckedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreCheckedEpoch))
@@ -7897,6 +7906,40 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardEpochs = append(m.ShardEpochs, &ShardEpoch{})
+			if err := m.ShardEpochs[len(m.ShardEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10692,6 +10735,25 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedEpoch", wireType)
+			}
+			m.AnnouncedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13324,40 +13386,6 @@ func (m *MetadataState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShardEpochs", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShardEpochs = append(m.ShardEpochs, &ShardEpoch{})
-			if err := m.ShardEpochs[len(m.ShardEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCheckedEpoch", wireType)
@@ -15768,6 +15796,40 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardEpochs = append(m.ShardEpochs, &ShardEpoch{})
+			if err := m.ShardEpochs[len(m.ShardEpochs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18615,6 +18677,25 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedEpoch", wireType)
+			}
+			m.AnnouncedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21268,40 +21349,6 @@ func (m *MetadataState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Downtimes = &NodeDowntimes{}
 			}
 			if err := m.Downtimes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShardEpochs", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShardEpochs = append(m.ShardEpochs, &ShardEpoch{})
-			if err := m.ShardEpochs[len(m.ShardEpochs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -48,6 +48,8 @@ func (l *leader) start() {
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
+	// A forced election may have discarded a recovery fence, which was below OracleFloor.
+	l.retention.recoveryFence = max(l.retention.recoveryFence, l.latestMap.OracleFloor)
 	l.startRestoreCheck()
 	l.tick()
 }

@@ -80,9 +80,6 @@ func (g *Group) Apply(data []byte, _ bool) {
 	if update.Restore.GetVersion() > g.state.Restore.GetVersion() {
 		g.state.Restore = update.Restore
 	}
-	for _, announced := range update.ShardEpochs {
-		g.raiseShardEpoch(announced)
-	}
 	if update.ClusterMap != nil {
 		g.state.ClusterMap = update.ClusterMap
 		g.config.OnClusterMap(update.ClusterMap)

@@ -40,9 +40,7 @@ func (l *leader) handleFence(call rpc.Call, fence *wire.FenceRequest) {
 	case len(l.broadcast.calls) >= maxWaitingCalls:
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d recovery fences are pending", maxWaitingCalls))
 	default:
-		if !l.hasShardEpoch(fence.SenderEpoch) {
-			l.editProposal().ShardEpochs = append(l.editProposal().ShardEpochs, fence.SenderEpoch)
-		}
+		l.raiseShardEpoch(fence.SenderEpoch.GetShard(), fence.SenderEpoch.GetEpoch())
 		l.broadcast.calls = append(l.broadcast.calls, call)
 		l.proposeFence()
 	}

@@ -39,10 +39,15 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		record.report, record.heardAt, record.earlierDowntime = report, l.config.Loop.Now(), 0
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
+			l.raiseShardEpoch(replica.GetStatus().GetGroup(), replica.GetShard().GetAnnouncedEpoch())
 		}
 		if node.Zone != report.Zone {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
+	}
+	if fence := l.state.Retention.GetWatermarks().GetRecoveryFence(); fence < l.latestMap.OracleFloor {
+		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "after a recovery, the committed recovery fence is %d, expected at least %d", fence, l.latestMap.OracleFloor))
+		return
 	}
 	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {

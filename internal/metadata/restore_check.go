@@ -38,7 +38,7 @@ func (l *leader) startRestoreCheck() {
 		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: 1}} // No transaction starts below it.
 		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, restoreCheckTimeout, func(response *wire.Response) {
 			fence := response.GetFence()
-			if fence == nil || !l.isCurrent() || pendingCount == 0 {
+			if fence == nil || fence.Epoch < getShardEpoch(l.latestMap, shard) || !l.isCurrent() || pendingCount == 0 {
 				l.config.Loop.After(restoreCheckRetryDelay, func() { askShard(shard) })
 				return
 			}

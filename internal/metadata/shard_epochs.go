@@ -11,31 +11,38 @@ import (
 
 // A forced election may have only one of a shard's replicas, so the others can form a majority that knows nothing of it.
 // The shard announces its new epoch before it accepts a prewrite, and its leaders in earlier epochs then get no timestamp.
+// The epochs are part of the cluster map, which every node stores, so they outlast a forced election of the metadata group.
+// If no node with the latest map was reachable then, the reports of the shard's replicas supply them again.
 
-// findShardEpoch searches state.ShardEpochs, which is in ascending order of shard.
-func (g *Group) findShardEpoch(shard keyspace.GroupID) (index int, found bool) {
-	return slices.BinarySearchFunc(g.state.ShardEpochs, shard, func(stored *wire.ShardEpoch, shard keyspace.GroupID) int { return cmp.Compare(stored.Shard, shard) })
+func findShardEpoch(clusterMap *wire.ClusterMap, shard keyspace.GroupID) (index int, found bool) {
+	return slices.BinarySearchFunc(clusterMap.GetShardEpochs(), shard, func(stored *wire.ShardEpoch, shard keyspace.GroupID) int { return cmp.Compare(stored.Shard, shard) })
 }
 
-// getShardEpoch returns the highest committed epoch of shard, or 0.
-func (g *Group) getShardEpoch(shard keyspace.GroupID) uint64 {
-	if index, found := g.findShardEpoch(shard); found {
-		return g.state.ShardEpochs[index].Epoch
+// getShardEpoch returns the highest epoch of shard in clusterMap, or 0.
+func getShardEpoch(clusterMap *wire.ClusterMap, shard keyspace.GroupID) uint64 {
+	if index, found := findShardEpoch(clusterMap, shard); found {
+		return clusterMap.ShardEpochs[index].Epoch
 	}
 	return 0
 }
 
-func (g *Group) raiseShardEpoch(announced *wire.ShardEpoch) {
-	if index, found := g.findShardEpoch(announced.Shard); !found {
-		g.state.ShardEpochs = slices.Insert(g.state.ShardEpochs, index, announced)
-	} else if announced.Epoch > g.state.ShardEpochs[index].Epoch {
-		g.state.ShardEpochs[index] = announced
+// raiseShardEpoch proposes epoch, unless the map has it or a later one.
+func (l *leader) raiseShardEpoch(shard keyspace.GroupID, epoch uint64) {
+	if epoch <= getShardEpoch(l.latestMap, shard) {
+		return
 	}
+	l.editMap(func(next *wire.ClusterMap) {
+		if index, found := findShardEpoch(next, shard); found {
+			next.ShardEpochs[index].Epoch = epoch
+		} else {
+			next.ShardEpochs = slices.Insert(next.ShardEpochs, index, &wire.ShardEpoch{Shard: shard, Epoch: epoch})
+		}
+	})
 }
 
-// hasShardEpoch reports whether announced, which may be nil, needs no further entry.
-func (g *Group) hasShardEpoch(announced *wire.ShardEpoch) bool {
-	return announced.GetEpoch() <= g.getShardEpoch(announced.GetShard())
+// hasShardEpoch reports whether announced, which may be nil, is committed.
+func (l *leader) hasShardEpoch(announced *wire.ShardEpoch) bool {
+	return announced.GetEpoch() <= getShardEpoch(l.state.ClusterMap, announced.GetShard())
 }
 
 func (l *leader) handleGetTimestamps(call rpc.Call, request *wire.GetTimestampsRequest) {
@@ -45,7 +52,7 @@ func (l *leader) handleGetTimestamps(call rpc.Call, request *wire.GetTimestampsR
 	}
 	var laterEpochs []*wire.ShardEpoch
 	for _, sender := range request.GetLeaderEpochs() {
-		if epoch := l.getShardEpoch(sender.GetShard()); epoch > sender.GetEpoch() {
+		if epoch := getShardEpoch(l.latestMap, sender.GetShard()); epoch > sender.GetEpoch() {
 			laterEpochs = append(laterEpochs, &wire.ShardEpoch{Shard: sender.GetShard(), Epoch: epoch})
 		}
 	}

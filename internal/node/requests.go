@@ -22,7 +22,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 		return
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
-	clusterMap.Epoch, clusterMap.OracleFloor = current.Epoch, current.OracleFloor
+	clusterMap.Epoch, clusterMap.OracleFloor, clusterMap.ShardEpochs = current.Epoch, current.OracleFloor, current.ShardEpochs
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
 	}

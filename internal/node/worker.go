@@ -96,6 +96,6 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
 		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
-		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys,
+		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, AnnouncedEpoch: report.AnnouncedEpoch,
 	}
 }

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/txnstate"
+)
+
+// splitNodes returns the node numbers of the metadata group, of shard 1, and of neither. The two groups must share no node.
+func (c *cluster) splitNodes() (metadata, shard, others []int) {
+	groups := c.getNode(1).ClusterMap().Groups
+	for number := 1; number <= len(c.processes); number++ {
+		switch {
+		case slices.Contains(groups[keyspace.MetadataGroup].NodeIds, uint32(number)):
+			metadata = append(metadata, number)
+		case slices.Contains(groups[1].NodeIds, uint32(number)):
+			shard = append(shard, number)
+		default:
+			others = append(others, number)
+		}
+	}
+	require.Len(c.t, shard, 3)
+	return metadata, shard, others
+}
+
+func (c *cluster) stopNodes(numbers ...int) {
+	for _, number := range numbers {
+		c.stopNode(number)
+	}
+}
+
+// recoverMetadataGroup discards the entries that followed the stop of voters[0]. Two voters lose their disks, and two stay down.
+func (c *cluster) recoverMetadataGroup(voters []int, markers map[uint32]recovery.Marker) {
+	c.stopNodes(voters[1:]...)
+	c.restartNode(voters[0])
+	for _, number := range voters[1:3] {
+		delete(markers, uint32(number))
+		c.startEmptyNode(number, voters[0])
+	}
+	c.scheduler.Advance(5 * time.Second)
+	c.recoverAndWait(voters[0])
+}
+
+func newMarkerConfig(markers map[uint32]recovery.Marker) Config {
+	return Config{OpenMarker: func(_ string, nodeID uint32, groupCount int) recovery.Marker {
+		if markers[nodeID] == nil {
+			markers[nodeID] = make(recovery.Marker, groupCount)
+		}
+		return markers[nodeID]
+	}}
+}
+
+// The metadata group loses the entry with the shard's epoch. Only an uninvolved node, or only the shard's replicas, can supply it.
+func TestRecoveredMetadataGroupRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
+	for name, hasUninvolvedNode := range map[string]bool{"an uninvolved node runs": true, "the recovered node returns later": false} {
+		t.Run(name, func(t *testing.T) {
+			markers := map[uint32]recovery.Marker{}
+			c := startCluster(t, 11, 2, newMarkerConfig(markers)) // The oracle needs shard 2 to check for a restore.
+			metadata, shard, others := c.splitNodes()
+			recovered, moved, dead := shard[0], shard[1], shard[2]
+			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "old", 1))
+			c.scheduler.Advance(time.Second)
+
+			c.stopNodes(metadata[0], dead)
+			formerProcess, formerMarker := c.stopNode(moved), markers[uint32(moved)]
+			delete(markers, uint32(moved))
+			c.startEmptyNode(moved, recovered)
+			c.scheduler.Advance(5 * time.Second)
+			c.recoverAndWait(recovered)
+			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "new", 1))
+
+			c.stopNodes(recovered, moved)
+			if !hasUninvolvedNode {
+				c.stopNodes(others...)
+			}
+			c.recoverMetadataGroup(metadata, markers)
+			if !hasUninvolvedNode {
+				for _, number := range append(others, recovered) {
+					c.restartNode(number)
+				}
+				c.scheduler.Advance(5 * time.Second)
+				c.stopNode(recovered)
+			}
+
+			markers[uint32(moved)] = formerMarker
+			require.NoError(t, c.startNode(moved, formerProcess))
+			c.restartNode(dead)
+			c.scheduler.Advance(5 * time.Second)
+			require.Empty(t, c.readValue())
+
+			c.restartNode(recovered)
+			c.recoverAndWait(recovered)
+			require.Equal(t, "new", c.readValue())
+		})
+	}
+}
+
+// Shard 2 has lost its lock and announces a recovery fence while shard 1 is down. The metadata group then loses that fence.
+func TestCommitDoesNotOvertakeARecoveryFenceThatTheMetadataGroupHasLost(t *testing.T) {
+	var signer proof.Signer
+	markers := map[uint32]recovery.Marker{}
+	config := newMarkerConfig(markers)
+	config.ProofKey = signer.GetOrCreateKey()
+	c := startCluster(t, 11, 2, config)
+	metadata, shard, _ := c.splitNodes()
+	startTS := c.getTimestamp()
+	require.Nil(t, c.prewriteValue(1, startTS, "value", 1, 2))
+	commitTS := c.getTimestamp()
+	c.stopNodes(append(shard, metadata[0])...)
+	c.scheduler.Advance(3 * time.Second)
+	require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
+
+	c.recoverMetadataGroup(metadata, markers)
+	for _, number := range shard {
+		c.restartNode(number)
+	}
+	c.scheduler.Advance(5 * time.Second)
+	commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
+	for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
+		secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
+		commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
+	}
+	response := c.callLeader(&wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}})
+	require.Equal(t, wire.TxnState_ABORTED, response.GetStatus().GetState())
+}
