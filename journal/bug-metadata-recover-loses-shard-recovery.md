@@ -22,8 +22,9 @@ needs no new field, but that entry may not be synced, and its epoch would then s
 **Cost.** Each announcement is a new map version, which all nodes store, and the map keeps one entry per recovered shard. After a recovery of the metadata group alone,
 the commit of an older transaction takes one more round trip and needs all of its shards.
 
-**Limit.** While no node that has seen the epoch has been reachable since the metadata group's recovery, nothing can refuse the two stale replicas. That is the
-remaining case of bug-stale-majority-after-recover.md.
+**Still open.** If every node that has seen the epoch is down during the metadata group's recovery, the two stale replicas serve until a recovered replica returns.
+While all of these nodes stay down, no participant can tell that run from one without the first recovery, as in bug-stale-majority-after-recover.md. An uninvolved node that
+returns could supply the epoch, but replaces its map instead. Expected failure: `TestMetadataGroupRecoveredWithoutAShardEpochRefusesTheStaleMajority`.
 
 **Tests.** Both cases of `TestRecoveredMetadataGroupRefusesAShardMajorityFromBeforeRecover` failed with `Should be empty, but was old`.
 `TestCommitDoesNotOvertakeARecoveryFenceThatTheMetadataGroupHasLost` failed with `expected: 3, actual: 2`, that is, committed instead of aborted.

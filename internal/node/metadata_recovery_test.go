@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // splitNodes returns the node numbers of the metadata group, of shard 1, and of neither. The two groups must share no node.
@@ -58,49 +60,73 @@ func newMarkerConfig(markers map[uint32]recovery.Marker) Config {
 	}}
 }
 
-// The metadata group loses the entry with the shard's epoch. Only an uninvolved node, or only the shard's replicas, can supply it.
+// epochSource is what can tell a recovered metadata group of a shard's epoch.
+type epochSource int
+
+const (
+	noSource       epochSource = iota
+	uninvolvedNode             // It runs during the recovery of the metadata group.
+	returningNode              // The shard's recovered node runs for a while afterward.
+)
+
+// startStaleMajority recovers shard 1, which then has the value "new", and makes the metadata group lose that epoch. It then
+// starts the dead node and the emptied node's former host, which have the value "old". The recovered node is down.
+func startStaleMajority(t *testing.T, source epochSource) (c *cluster, recovered int) {
+	markers := map[uint32]recovery.Marker{}
+	c = startCluster(t, 11, 2, newMarkerConfig(markers)) // The oracle needs shard 2 to check for a restore.
+	metadata, shard, others := c.splitNodes()
+	recovered, moved, dead := shard[0], shard[1], shard[2]
+	require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "old", 1))
+	c.scheduler.Advance(time.Second)
+
+	c.stopNodes(metadata[0], dead)
+	formerProcess, formerMarker := c.stopNode(moved), markers[uint32(moved)]
+	delete(markers, uint32(moved))
+	c.startEmptyNode(moved, recovered)
+	c.scheduler.Advance(5 * time.Second)
+	c.recoverAndWait(recovered)
+	require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "new", 1))
+
+	c.stopNodes(recovered, moved)
+	if source != uninvolvedNode {
+		c.stopNodes(others...)
+	}
+	c.recoverMetadataGroup(metadata, markers)
+	for _, number := range others {
+		c.restartNode(number)
+	}
+	if source == returningNode {
+		c.restartNode(recovered)
+		c.scheduler.Advance(5 * time.Second)
+		c.stopNode(recovered)
+	}
+
+	markers[uint32(moved)] = formerMarker
+	require.NoError(t, c.startNode(moved, formerProcess))
+	c.restartNode(dead)
+	c.scheduler.Advance(5 * time.Second)
+	return c, recovered
+}
+
 func TestRecoveredMetadataGroupRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
-	for name, hasUninvolvedNode := range map[string]bool{"an uninvolved node runs": true, "the recovered node returns later": false} {
+	for name, source := range map[string]epochSource{"an uninvolved node runs": uninvolvedNode, "the recovered node returns later": returningNode} {
 		t.Run(name, func(t *testing.T) {
-			markers := map[uint32]recovery.Marker{}
-			c := startCluster(t, 11, 2, newMarkerConfig(markers)) // The oracle needs shard 2 to check for a restore.
-			metadata, shard, others := c.splitNodes()
-			recovered, moved, dead := shard[0], shard[1], shard[2]
-			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "old", 1))
-			c.scheduler.Advance(time.Second)
-
-			c.stopNodes(metadata[0], dead)
-			formerProcess, formerMarker := c.stopNode(moved), markers[uint32(moved)]
-			delete(markers, uint32(moved))
-			c.startEmptyNode(moved, recovered)
-			c.scheduler.Advance(5 * time.Second)
-			c.recoverAndWait(recovered)
-			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "new", 1))
-
-			c.stopNodes(recovered, moved)
-			if !hasUninvolvedNode {
-				c.stopNodes(others...)
-			}
-			c.recoverMetadataGroup(metadata, markers)
-			if !hasUninvolvedNode {
-				for _, number := range append(others, recovered) {
-					c.restartNode(number)
-				}
-				c.scheduler.Advance(5 * time.Second)
-				c.stopNode(recovered)
-			}
-
-			markers[uint32(moved)] = formerMarker
-			require.NoError(t, c.startNode(moved, formerProcess))
-			c.restartNode(dead)
-			c.scheduler.Advance(5 * time.Second)
+			c, recovered := startStaleMajority(t, source)
 			require.Empty(t, c.readValue())
-
 			c.restartNode(recovered)
 			c.recoverAndWait(recovered)
 			require.Equal(t, "new", c.readValue())
 		})
 	}
+}
+
+func TestMetadataGroupRecoveredWithoutAShardEpochRefusesTheStaleMajority(t *testing.T) {
+	c, _ := startStaleMajority(t, noSource)
+	var violation error
+	if value := c.readValue(); value != "" {
+		violation = fmt.Errorf("shard 1 returned %q while the only nodes with the value %q were down", value, "new")
+	}
+	knownbug.Expect(t, violation)
 }
 
 // Shard 2 has lost its lock and announces a recovery fence while shard 1 is down. The metadata group then loses that fence.
