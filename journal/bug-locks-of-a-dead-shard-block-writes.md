@@ -14,7 +14,9 @@ A fixed partition was rejected, because it would leave a load on one shard only 
 A transaction that needed more than its primary shard's part, 1 MiB with 16 shards at 256 MiB, was still refused. [Stored values](bug-lock-values-stay-in-memory.md) no longer count against it.
 An overdraft for each primary shard was rejected, because it would allow a transaction of the largest size per shard.
 
-**Still open.** Keys, and values below 256 bytes, stay in memory, so unresolvable locks of very many such keys still cause that refusal.
-`TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues` is the expected failure.
+Keys, and values below 256 bytes, stay in memory, so unresolvable locks of very many such keys kept the overdraft, and still caused that refusal. Now a wait of 3 s without a release
+starts a second overdraft, for one transaction at a time whose primary shard has no older locks beyond its part. It ends at the excess of 60 MiB at which a follower reports a shortage, and takes no right from the first.
+The first such transaction waits for those 3 s. If its locks cannot be resolved either, as after the loss of a second shard, later ones are refused: memory that cannot be released has to have a bound.
+Before the fix, `TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues` failed with `should not contain "20: error OVERLOADED"`.
 
-**Tests.** `TestLocksOfOnePrimaryShardDoNotBlockThoseOfAnother`, `TestShareBoundsWhatIsGrantedBeyondTheLimit`.
+**Tests.** `TestLocksOfOnePrimaryShardDoNotBlockThoseOfAnother`, `TestShareBoundsWhatIsGrantedBeyondTheLimit`, `internal/lockbudget/stall_test.go`.

@@ -27,7 +27,7 @@ const (
 	MinLargeSize = 16 << 10
 	// maxOverdraftSize is the excess over the limit from which no further transaction may overdraw it.
 	maxOverdraftSize = 2 * keyspace.MaxTxnSize
-	// maxExcessSize is above the excess that Reserve can cause: maxOverdraftSize and the locks of the largest transaction.
+	// maxExcessSize is above the excess that the overdraft can cause: maxOverdraftSize and the locks of the largest transaction.
 	maxExcessSize = maxOverdraftSize + 4*keyspace.MaxTxnSize
 	// minTransitLimit keeps the replication of a node with little memory busy.
 	minTransitLimit = 4 << 20
@@ -48,6 +48,8 @@ type Budget struct {
 	waiters      []*Reservation     // Ordered by startTS.
 	transitQueue []*Reservation     // Granted reservations that wait in BeginTransit, in the order of their calls.
 	releaseCount uint64
+	// stalledTS is the key of usageByTxn that was the oldest at the last RecordStall, or 0. See stall.go.
+	stalledTS, secondOverdraftTS keyspace.Timestamp
 	// These include what is granted from a Share, which largeUsage and usageByTxn do not.
 	smallUsageByShare, largeUsageByShare map[Share]int64
 	txnUsagesByShare                     map[Share]txnUsages // The parts of largeUsageByShare.
@@ -121,7 +123,7 @@ func (b *Budget) Reserve(share Share, startTS keyspace.Timestamp, size int, onGr
 		return r, true
 	}
 	index, _ := slices.BinarySearchFunc(b.waiters, startTS, func(w *Reservation, ts keyspace.Timestamp) int { return cmp.Compare(w.startTS, ts) })
-	if (index == 0 || startTS == b.overdraftTS) && b.tryGrant(r) {
+	if (index == 0 || startTS == b.overdraftTS || startTS == b.secondOverdraftTS) && b.tryGrant(r) {
 		b.grantWaiters() // The transaction may have obtained the overdraft.
 		return r, true
 	}
@@ -221,6 +223,12 @@ func (b *Budget) removeTxn(startTS keyspace.Timestamp) {
 	if b.overdraftTS == startTS {
 		b.overdraftTS = 0
 	}
+	if b.secondOverdraftTS == startTS {
+		b.secondOverdraftTS = 0
+	}
+	if b.stalledTS == startTS {
+		b.stalledTS = 0
+	}
 }
 
 func (b *Budget) grantWaiters() {
@@ -232,10 +240,10 @@ func (b *Budget) grantWaiters() {
 	b.grantWaitersBeyondStoredUsage()
 }
 
-// grantOverdraftWaiters lets the transaction with the overdraft pass the waiters, which may wait for its end.
+// grantOverdraftWaiters lets the transactions with an overdraft pass the waiters, which may wait for their end.
 func (b *Budget) grantOverdraftWaiters() {
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *Reservation) bool {
-		isGranted := waiter.startTS == b.overdraftTS && b.tryGrant(waiter)
+		isGranted := (waiter.startTS == b.overdraftTS || waiter.startTS == b.secondOverdraftTS) && b.tryGrant(waiter)
 		if isGranted {
 			waiter.onGrant()
 		}
@@ -281,13 +289,15 @@ func (b *Budget) grantFromShare(r *Reservation) {
 
 func (b *Budget) tryGrant(r *Reservation) bool {
 	usage := b.largeUsage
-	if usage+r.size > b.limit && b.ignoresStoredUsage(r) {
+	if usage+r.size > b.limit && b.storedUsage > 0 && b.isAmongOldestOfShare(r) {
 		usage -= b.storedUsage
 	}
 	switch {
 	case usage+r.size <= b.limit, r.startTS == b.overdraftTS:
 	case (b.overdraftTS == 0 || r.startTS < b.overdraftTS) && usage < b.limit+maxOverdraftSize:
 		b.overdraftTS = r.startTS
+	case b.mayUseSecondOverdraft(r):
+		b.secondOverdraftTS = r.startTS
 	default:
 		return false
 	}

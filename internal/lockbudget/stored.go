@@ -39,11 +39,8 @@ func (b *Budget) addShareUsage(r *Reservation, delta int64) {
 	}
 }
 
-// ignoresStoredUsage reports whether there is such usage, and the transactions of r.share that are older than that of r fit r.share.
-func (b *Budget) ignoresStoredUsage(r *Reservation) bool {
-	if b.storedUsage == 0 {
-		return false
-	}
+// isAmongOldestOfShare reports whether the transactions of r.share that are older than that of r fit r.share.
+func (b *Budget) isAmongOldestOfShare(r *Reservation) bool {
 	freeSize := b.getShareSize(r.share)
 	for startTS, usage := range b.txnUsagesByShare[r.share] {
 		if startTS < r.startTS {
@@ -55,9 +52,9 @@ func (b *Budget) ignoresStoredUsage(r *Reservation) bool {
 	return true
 }
 
-// grantWaitersBeyondStoredUsage lets the waiters that ignore storedUsage pass the others, in their own order.
+// grantWaitersBeyondStoredUsage lets the waiters that ignore storedUsage, or may use the second overdraft, pass the others, in their own order.
 func (b *Budget) grantWaitersBeyondStoredUsage() {
-	if b.storedUsage == 0 || len(b.waiters) == 0 {
+	if b.storedUsage == 0 && b.stalledTS == 0 || len(b.waiters) == 0 {
 		return
 	}
 	isFull, fullShares := false, map[Share]bool{}
@@ -65,7 +62,7 @@ func (b *Budget) grantWaitersBeyondStoredUsage() {
 		if isFull || fullShares[waiter.share] {
 			return false
 		}
-		if !b.ignoresStoredUsage(waiter) {
+		if !b.isAmongOldestOfShare(waiter) {
 			fullShares[waiter.share] = true
 			return false
 		}

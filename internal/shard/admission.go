@@ -230,14 +230,14 @@ func (l *leader) grantAdmission(a *admission) {
 }
 
 // scheduleProgressCheck refuses the prewrite of a if the node releases no large lock for rpc.MaxQueueTime,
-// unless it waits only for a slow replication.
+// unless it waits only for a slow replication, or the stall lets a prewrite proceed.
 func (l *leader) scheduleProgressCheck(a *admission, remainingCount int) {
 	budget := l.config.Budgets.locks
 	releaseCount := budget.GetReleaseCount()
 	l.config.Loop.After(rpc.MaxQueueTime, func() {
 		switch {
 		case a.state != admissionWaiting:
-		case budget.GetReleaseCount() == releaseCount && !budget.IsWaitingForReplication():
+		case budget.GetReleaseCount() == releaseCount && !budget.IsWaitingForReplication() && !budget.RecordStall():
 			l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
 			a.release()
 		case remainingCount == 1:

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +9,6 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func newRemotePrimaryPrewrite(startTS keyspace.Timestamp, valueSize int) *wire.PrewriteRequest {
@@ -84,9 +81,13 @@ func TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues(t *testing.T)
 	h.sendPut(20, 2*largeValueSize)
 	beginCheckpoint(h.leader)()
 	h.loop.Advance(rpc.MaxQueueTime)
-	var violation error
-	if slices.Contains(h.output, "20: error OVERLOADED") {
-		violation = errors.New("the prewrite was refused, although the shard of its primary key is available")
-	}
-	knownbug.Expect(t, violation)
+	require.NotContains(t, h.output, "20: error OVERLOADED", "the shard of its primary key is available")
+	require.Contains(t, h.output, "20: error BLOCKED")
+	require.Contains(t, h.sendPut(20, 2*largeValueSize)[0], "prepared")
+	h.sendAbort(20)
+	require.Contains(t, h.sendPut(21, 2*largeValueSize)[0], "prepared", "the next transaction does not wait")
+
+	h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: newRemotePrimaryPrewrite(13, largeValueSize)}})
+	h.loop.Advance(rpc.MaxQueueTime)
+	require.Contains(t, h.output, "remote: error OVERLOADED", "the locks still count for their own primary shard")
 }
