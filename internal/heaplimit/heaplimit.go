@@ -15,12 +15,17 @@ const MinLargeSize = 128 << 10
 
 // IsExceeded reports whether the memory in use, garbage included, exceeds the limit of debug.SetMemoryLimit.
 func IsExceeded() bool {
+	usage, limit := readUsage()
+	return usage > limit
+}
+
+func readUsage() (usage, limit uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
-	return samples[1].Value.Uint64()-samples[2].Value.Uint64()-samples[3].Value.Uint64() > samples[0].Value.Uint64()
+	return samples[1].Value.Uint64() - samples[2].Value.Uint64() - samples[3].Value.Uint64(), samples[0].Value.Uint64()
 }
 
 var isCollecting atomic.Bool
@@ -37,6 +42,17 @@ func RecordAllocation(size int) {
 
 // IsCollecting reports that a collection of RecordAllocation is in progress. An event loop then defers large allocations.
 func IsCollecting() bool { return isCollecting.Load() }
+
+// WaitIfFarExceeded is WaitForCollection for the allocations of at least MinLargeSize whose delay has a cost, such as those
+// for replication. It waits only if size is that large, and the usage exceeds the limit by a quarter.
+func WaitIfFarExceeded(size int) {
+	if size < MinLargeSize {
+		return
+	}
+	if usage, limit := readUsage(); usage > limit+limit/4 {
+		runtime.GC()
+	}
+}
 
 // WaitForCollection blocks for a complete garbage collection if IsExceeded. Concurrent callers share the collection.
 // It does not wait for more than one, because the live memory itself may exceed the limit.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -110,7 +111,11 @@ func (r *replica) startCheckpoint() {
 	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
 	var committed *wire.ReplicaState
+	hasLargeEntry := r.applyReservation != nil && r.applyReservation.index <= state.AppliedIndex
 	w.loop.Go(func() {
+		if hasLargeEntry { // The next large entry waits for this one, so neither is copied while a slow collection is behind.
+			heaplimit.WaitForCollection()
+		}
 		batch := space.NewBatch()
 		if r.machine.catch(func() { write(batch) }) {
 			commitState(batch, state)

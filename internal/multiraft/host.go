@@ -44,6 +44,7 @@ type Host struct {
 	releaser      *logReleaser
 	health        *health.Monitor
 	queueBudget   *loadcontrol.QueueBudget
+	appendBudget  appendBudget
 	applyBudget   entryBudget
 	sendBudget    entryBudget
 	replicaCount  atomic.Int64
@@ -71,6 +72,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h := &Host{config: config, electionTicks: config.Timing.countTicks(config.Timing.ElectionTimeout)}
 	h.releaser, h.health = newLogReleaser(h), h.newHealthMonitor()
 	h.queueBudget = loadcontrol.NewQueueBudget(max(config.MemoryLimit/4, minQueueBudget), len(config.Loops))
+	h.appendBudget.limit = max(config.MemoryLimit/4, minAppendBudget)
 	h.applyBudget.limit, h.sendBudget.limit = config.MemoryLimit/8, config.MemoryLimit/8
 	h.lastSpace.Store(uint32(lastSpace))
 	if topology.isReplicated && len(topology.addresses) == 1 {
@@ -106,7 +108,11 @@ func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
 func (h *Host) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	for _, w := range h.workers {
 		if w.hasWorkIn(frame) {
-			w.loop.Dispatch(func() { w.handleFrame(frame, responder) })
+			admitted, charged, dropped := w.admitAppends(frame)
+			w.loop.Dispatch(func() {
+				w.handleFrame(admitted, responder)
+				w.finishAppends(charged, dropped)
+			})
 		}
 	}
 }

@@ -9,17 +9,15 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
 )
 
-// maxRetainedBufferSize is the largest encoding buffer that a logWriter keeps between records.
-const maxRetainedBufferSize = 1 << 20
+// maxRetainedBufferSize is the largest encoding buffer that a logWriter keeps between records. The log copies it.
+const maxRetainedBufferSize = wal.MaxCopiedPartSize
 
-// The numbers of wire.LogRecord.entries and wire.RaftEntry.data.
-const (
-	recordEntriesField protowire.Number = 7
-	entryDataField     protowire.Number = 2
-)
+// recordEntriesField is the number of wire.LogRecord.entries.
+const recordEntriesField protowire.Number = 7
 
 // logWriter appends the records of one loop and makes them durable with one Sync per batch.
 type logWriter struct {
@@ -60,17 +58,13 @@ func (l *logWriter) append(record *wire.LogRecord) (wal.Position, *syncBatch) {
 }
 
 // encodeRecordInParts returns parts whose concatenation encodes record, and which alias the data of its entries.
-// This is valid because a protobuf message is the concatenation of its fields, in any order.
 func encodeRecordInParts(record *wire.LogRecord) [][]byte {
 	entries := record.Entries
 	record.Entries = nil
 	parts := [][]byte{mustSucceed(record.MarshalVT())}
 	record.Entries = entries
 	for _, entry := range entries {
-		fields := mustSucceed((&wire.RaftEntry{Term: entry.Term, Type: entry.Type}).MarshalVT())
-		fields = protowire.AppendVarint(protowire.AppendTag(fields, entryDataField, protowire.BytesType), uint64(len(entry.Data)))
-		header := protowire.AppendVarint(protowire.AppendTag(nil, recordEntriesField, protowire.BytesType), uint64(len(fields)+len(entry.Data)))
-		parts = append(parts, append(header, fields...), entry.Data)
+		parts = append(parts, rpc.AppendEntryHeader(nil, recordEntriesField, entry), entry.Data)
 	}
 	return parts
 }

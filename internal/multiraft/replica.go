@@ -33,6 +33,8 @@ type replica struct {
 	background     backgroundApply
 	// applyReservation is nil unless a large entry waits for it, or for a checkpoint after its application.
 	applyReservation *entryReservation
+	// droppedAppendSize is the size of an append that found no room in the appendBudget, or 0 if a later one was stepped.
+	droppedAppendSize int64
 	// heldAcknowledgement is nil unless the replica is falling behind.
 	heldAcknowledgement *raftpb.Message
 	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.
@@ -178,7 +180,9 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.receiveSnapshotChunk(message)
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		r.acceptTransfer(message)
+	case r.isWaitingForAppendBudget():
 	default:
+		r.droppedAppendSize = 0
 		r.stepAppend(decodeMessage(message))
 	}
 }

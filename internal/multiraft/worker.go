@@ -13,7 +13,7 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// worker holds the replicas of one loop. All of its state is confined to that loop.
+// worker holds the replicas of one loop. Its state, except appendUsage, is confined to that loop.
 type worker struct {
 	host     *Host
 	config   *Config
@@ -33,6 +33,9 @@ type worker struct {
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
 	checkpointCount int              // The checkpoints in progress.
+
+	appendUsage        appendUsage // Any goroutine may use it.
+	handledAppendSizes appendSizes // The part of appendUsage whose entries the next processBatch writes.
 
 	endedCheckpointCount uint64
 	isShuttingDown       bool
@@ -136,6 +139,7 @@ func (w *worker) processBatch() {
 	}
 	clear(w.dirtyReplicas)
 	w.dirtyReplicas = w.dirtyReplicas[:0]
+	w.releaseAppendsAfterSync()
 	w.writer.startSync()
 }
 

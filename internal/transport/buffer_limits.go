@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 const (
@@ -26,6 +27,12 @@ func (c *connection) reserveMemory(reader io.Reader, size int) error {
 	r.reservation = c.receiveBudget.NewReservation(func() { c.abort(errStalledFrame) })
 	if err := r.reservation.Grow(c.ctx, int64(size)); err != nil {
 		return err
+	}
+	// A leader drops the prewrites that must wait, so their senders can produce garbage at the speed of their links.
+	if c.handlerBudget != nil && getSizeClass(size) == largeFrame {
+		heaplimit.WaitForCollection()
+	} else {
+		heaplimit.WaitIfFarExceeded(size)
 	}
 	r.watchedReader = r.reservation.WatchReader(reader)
 	return nil

@@ -47,7 +47,7 @@ func mayStartFrame(class sizeClass, isIncomplete [sizeClassCount]bool) bool {
 func newFragment(part []byte, bodySize int) *frameBuffer {
 	fragment := frameBuffers.Get().(*frameBuffer)
 	fragment.bytes = append(binary.BigEndian.AppendUint32(fragment.bytes, uint32(bodySize)), part...)
-	binary.BigEndian.PutUint32(fragment.bytes, fragmentFlag|uint32(len(fragment.getBody())))
+	binary.BigEndian.PutUint32(fragment.bytes, fragmentFlag|uint32(fragment.getBodySize()))
 	return fragment
 }
 

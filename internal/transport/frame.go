@@ -64,12 +64,17 @@ type message interface {
 func appendMessage(frame []byte, field protowire.Number, body message, size int) []byte {
 	frame = protowire.AppendTag(frame, field, protowire.BytesType)
 	frame = protowire.AppendVarint(frame, uint64(size))
-	start := len(frame)
-	frame = slices.Grow(frame, size)[:start+size]
-	if written, err := body.MarshalToSizedBufferVT(frame[start:]); err != nil || written != size {
+	return updateHeader(appendBody(frame, body, size))
+}
+
+// appendBody adds the encoding of body, which has size bytes, to buffer.
+func appendBody(buffer []byte, body message, size int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if written, err := body.MarshalToSizedBufferVT(buffer[start:]); err != nil || written != size {
 		panic(fmt.Sprintf("encoded %d bytes of %T, expected %d: %v", written, body, size, err))
 	}
-	return updateHeader(frame)
+	return buffer
 }
 
 func updateHeader(frame []byte) []byte {

@@ -112,10 +112,14 @@ func (p *Pool) sendRequest(address string, request *wire.Request, send sendFunc)
 	}
 }
 
-// SendRaft implements rpc.Sender. A message above MaxFrameSize is logged and dropped.
+// SendRaft implements rpc.Sender. A message above MaxFrameSize is logged and dropped. A node's pool drops
+// the appends that exceed its ServerConfig.BufferLimit for one peer.
 func (p *Pool) SendRaft(address string, message *wire.RaftMessage) {
 	connection := p.getIdentifiedConnection(address, getStreamID(raftMessageField, message))
 	if connection == nil {
+		return
+	}
+	if server := p.server.Load(); server != nil && message.Type == wire.RaftMessageType_RAFT_APPEND && !connection.queue.admitsAppend(message, server.config.BufferLimit) {
 		return
 	}
 	if err := connection.send(raftMessageField, message); err != nil {

@@ -22,12 +22,26 @@ const (
 var errQueueFull = errors.New("the peer does not read fast enough")
 
 // frameBuffer is an encoded frame with its header.
-type frameBuffer struct{ bytes []byte }
+type frameBuffer struct {
+	bytes []byte
+	// sharedEnd is the immutable rest of the body, which only a frame that is sent in fragments may have.
+	sharedEnd     []byte
+	isLargeAppend bool // It counts toward backlog.largeAppendSize.
+}
 
 // frameBuffers is shared by all connections, so that an idle one holds no send buffer.
 var frameBuffers = sync.Pool{New: func() any { return &frameBuffer{bytes: make([]byte, frameHeaderSize, 1024)} }}
 
-func (b *frameBuffer) getBody() []byte { return b.bytes[frameHeaderSize:] }
+func (b *frameBuffer) getBodySize() int { return len(b.bytes) - frameHeaderSize + len(b.sharedEnd) }
+
+// getBodyPart returns at most maxSize bytes of the body, and at least one, from offset onward.
+func (b *frameBuffer) getBodyPart(offset, maxSize int) []byte {
+	part := b.bytes[frameHeaderSize:]
+	if offset >= len(part) {
+		part, offset = b.sharedEnd, offset-len(part)
+	}
+	return part[offset:min(offset+maxSize, len(part))]
+}
 
 func (b *frameBuffer) release() {
 	if cap(b.bytes) <= 2*targetFrameSize {
@@ -46,6 +60,8 @@ type sendQueue struct {
 	hasToken    bool // The queue holds the write token. Invariant: false if a frame is queued or isClosed.
 	isClosed    bool
 	hasCalls    bool // frames holds more than Raft messages.
+	// pausedGroups holds the groups that have lost an append since the backlog was last within its limit. See admitsAppend.
+	pausedGroups map[uint32]bool
 	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
 	unsentSize atomic.Int64
 	// totalUnsentSize, unless it is nil, includes unsentSize. The queues of a Server's clients share it.
@@ -63,7 +79,7 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	// A large message is encoded outside the mutex, so that it does not delay other senders.
 	var ownFrame *frameBuffer
 	if fieldSize > targetFrameSize {
-		ownFrame = &frameBuffer{appendMessage(make([]byte, frameHeaderSize, frameHeaderSize+fieldSize), field, body, size)}
+		ownFrame = newLargeFrame(field, body, size)
 	}
 
 	q.mutex.Lock()
@@ -74,6 +90,9 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	frames, frameSize := q.selectFrames(getStreamID(field, body), field != raftMessageField)
 	if ownFrame != nil {
 		*frames = append(*frames, ownFrame)
+		if ownFrame.isLargeAppend {
+			q.backlog.largeAppendSize += ownFrame.getBodySize()
+		}
 	} else {
 		last := getOpenFrame(frames, frameSize-fieldSize)
 		last.bytes = appendMessage(last.bytes, field, body, size)
@@ -123,7 +142,7 @@ func (q *sendQueue) addUnsentSize(delta int) {
 func (q *sendQueue) finishWrite(frame *frameBuffer) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addUnsentSize(-len(frame.getBody()))
+	q.addUnsentSize(-frame.getBodySize())
 	frame.release()
 }
 
@@ -138,7 +157,7 @@ func (q *sendQueue) selectFrames(id streamID, isCall bool) (frames *[]*frameBuff
 
 // getOpenFrame returns the last of frames, after adding one unless its body has at most maxSize bytes.
 func getOpenFrame(frames *[]*frameBuffer, maxSize int) *frameBuffer {
-	if len(*frames) == 0 || len((*frames)[len(*frames)-1].getBody()) > maxSize {
+	if len(*frames) == 0 || (*frames)[len(*frames)-1].getBodySize() > maxSize {
 		*frames = append(*frames, frameBuffers.Get().(*frameBuffer))
 	}
 	return (*frames)[len(*frames)-1]
@@ -160,14 +179,14 @@ func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls bool
 	defer q.mutex.Unlock()
 	frames, hasCalls = append(frames, q.frames...), q.hasCalls
 	for _, frame := range q.frames {
-		q.queuedBytes -= len(frame.getBody())
+		q.queuedBytes -= frame.getBodySize()
 	}
 	clear(q.frames)
 	q.frames, q.hasCalls = q.frames[:0], false
 	if !q.backlog.isEmpty() {
 		next, size := q.backlog.takeNext()
 		frames, q.queuedBytes = append(frames, next), q.queuedBytes-size
-		q.addUnsentSize(len(next.getBody()) - size)
+		q.addUnsentSize(next.getBodySize() - size)
 	}
 	switch {
 	case !q.backlog.isEmpty():

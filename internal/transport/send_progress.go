@@ -18,7 +18,7 @@ func (p *Pool) TrackBacklog(address string) (getUnsentSize func() int64) {
 	}
 	endOffset := calls.totalTakenSize.Load() - int64(calls.takenSize)
 	for _, frame := range calls.frames {
-		endOffset += int64(len(frame.getBody()))
+		endOffset += int64(frame.getBodySize())
 	}
 	return func() int64 { return max(endOffset-calls.totalTakenSize.Load(), 0) }
 }

@@ -58,6 +58,8 @@ type backlog struct {
 	streamsByID map[streamID]*stream
 	// isIncomplete marks the size classes that have a frame of which only some fragments have been taken.
 	isIncomplete [sizeClassCount]bool
+	// largeAppendSize is the size of the appends above targetFrameSize that are not completely taken.
+	largeAppendSize int
 }
 
 func (b *backlog) isEmpty() bool { return len(b.streams) == 0 }
@@ -81,14 +83,18 @@ func (b *backlog) takeNext() (next *frameBuffer, size int) {
 	index := slices.IndexFunc(b.streams, b.maySend)
 	s := b.streams[index]
 	b.streams = slices.Delete(b.streams, index, index+1)
-	next, body := s.frames[0], s.frames[0].getBody()
-	size = min(len(body)-s.takenSize, maxFragmentSize)
-	if size < len(body) {
-		next = newFragment(body[s.takenSize:][:size], len(body))
-		b.isIncomplete[getSizeClass(len(body))] = s.takenSize+size < len(body)
+	next, size = s.frames[0], s.frames[0].getBodySize()
+	bodySize := size
+	if bodySize > maxFragmentSize {
+		part := next.getBodyPart(s.takenSize, maxFragmentSize)
+		next, size = newFragment(part, bodySize), len(part)
+		b.isIncomplete[getSizeClass(bodySize)] = s.takenSize+size < bodySize
 	}
 	s.totalTakenSize.Add(int64(size))
-	if s.takenSize += size; s.takenSize == len(body) {
+	if s.takenSize += size; s.takenSize == bodySize {
+		if s.frames[0].isLargeAppend {
+			b.largeAppendSize -= bodySize
+		}
 		s.frames[0] = nil
 		s.frames, s.takenSize = s.frames[1:], 0
 	}
@@ -101,6 +107,6 @@ func (b *backlog) takeNext() (next *frameBuffer, size int) {
 }
 
 func (b *backlog) maySend(s *stream) bool {
-	size := len(s.frames[0].getBody())
+	size := s.frames[0].getBodySize()
 	return s.takenSize > 0 || size <= maxFragmentSize || mayStartFrame(getSizeClass(size), b.isIncomplete)
 }

@@ -48,7 +48,7 @@ type FileLog struct {
 	codec  frameCodec
 
 	mutex            sync.Mutex // Guards this group. Never held during I/O.
-	queue            []byte     // The frames that end at position end and that the writer has not taken.
+	queue            frameQueue // The frames that end at position end and that the writer has not taken.
 	waiters          []func()
 	end              Position
 	recordEnd        Position // The end of the last record. Only sync markers follow it.
@@ -143,10 +143,13 @@ func (l *FileLog) Append(parts ...[]byte) Position {
 	}
 	l.mutex.Lock()
 	header.position = l.end
-	l.queue = l.codec.appendFrame(l.queue, header, parts...)
+	l.queue.buffer = l.codec.appendFrame(l.queue.buffer, header)
+	for _, part := range parts {
+		l.queue.appendPart(part)
+	}
 	l.end += Position(header.getFrameSize())
 	l.recordEnd = l.end
-	shouldWrite := len(l.queue) >= writeThreshold
+	shouldWrite := l.queue.getSize() >= writeThreshold
 	l.mutex.Unlock()
 	if shouldWrite {
 		wake(l.writerWakeup)

@@ -9,6 +9,9 @@ package wal
 // difference of two approximates the bytes between them.
 type Position uint64
 
+// MaxCopiedPartSize is the size, in bytes, above which Log.Append may retain a part of a record.
+const MaxCopiedPartSize = 1 << 20
+
 // Log is an append-only sequence of records. It is safe for concurrent use.
 //
 // A crash keeps a prefix of the records, which includes all that preceded the last completed Sync.
@@ -17,7 +20,8 @@ type Log interface {
 	// It may also visit released records, provided that it visits all records after them. record
 	// is valid only during the call.
 	Replay(visit func(position Position, record []byte))
-	// Append queues a copy of the concatenation of parts as one record, without blocking.
+	// Append queues the concatenation of parts as one record, without blocking. It copies the parts of at most
+	// MaxCopiedPartSize bytes. A larger one must not change until the record is durable.
 	Append(parts ...[]byte) Position
 	// Sync calls done once all records appended so far are durable. The callbacks run in the order
 	// of the calls, on any goroutine, and delay the next sync while they run.

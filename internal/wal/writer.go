@@ -4,12 +4,9 @@ import (
 	"github.com/primakv/primakv/internal/durable"
 )
 
-// maxRetainedQueueSize bounds the buffer that is kept after a burst.
-const maxRetainedQueueSize = 4 << 20
-
 // writeGroup is the work that the writer takes from the queue at once.
 type writeGroup struct {
-	frames    []byte
+	frames    frameQueue
 	start     Position
 	waiters   []func()
 	segment   *segment
@@ -30,25 +27,21 @@ func (l *FileLog) runWriter() {
 
 // takeGroup exchanges the buffers of group, which is committed, for the queued ones.
 func (l *FileLog) takeGroup(group *writeGroup) {
-	if cap(group.frames) > maxRetainedQueueSize {
-		group.frames = nil
-	}
 	clear(group.waiters)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	group.frames, l.queue = l.queue, group.frames[:0]
+	group.frames, l.queue = l.queue, group.frames
 	group.waiters, l.waiters = l.waiters, group.waiters[:0]
-	group.start = l.end - Position(len(group.frames))
+	group.start = l.end - Position(group.frames.getSize())
 	group.segment = l.segments[len(l.segments)-1]
 	group.isFinal = l.isClosing
 	group.needsSync = l.recordEnd > l.durable && (len(group.waiters) > 0 || group.isFinal)
 }
 
 func (l *FileLog) commitGroup(group *writeGroup) {
-	if len(group.frames) > 0 {
-		l.check(group.segment.write(group.frames, group.start))
-	}
-	end := group.start + Position(len(group.frames))
+	l.check(group.frames.writeTo(group.segment, group.start))
+	end := group.start + Position(group.frames.getSize())
+	group.frames.reset()
 	isSegmentFull := end-group.segment.start >= l.config.segmentSize
 	if group.needsSync || isSegmentFull {
 		l.check(group.segment.sync())
@@ -75,7 +68,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 func (l *FileLog) markDurable(end Position) {
 	l.mutex.Lock()
 	l.durable = end
-	l.queue = l.codec.appendMarker(l.queue, l.end, end)
+	l.queue.buffer = l.codec.appendMarker(l.queue.buffer, l.end, end)
 	l.end += headerSize + markerPayloadSize
 	l.mutex.Unlock()
 	wake(l.writerWakeup)
