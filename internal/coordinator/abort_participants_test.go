@@ -28,7 +28,7 @@ func TestResumedCommitReportsAnOutcomeLostByARecovery(t *testing.T) {
 	committed, _ := h.commit(txn)
 	h.skipSent()
 	h.answer(newFailure(wire.ErrorCode_TXN_TOO_OLD), "prewrite@1")
-	require.True(t, h.expectSent("abort@1")[0].GetAbort().HasAllParticipants)
+	require.False(t, h.expectSent("abort@1")[0].GetAbort().HasAllParticipants, "an earlier commit may have had other mutations")
 	h.answer(newFailure(wire.ErrorCode_NOT_PREPARED), "abort@1")
 	committed.expect(ErrOutcomeUnknown, ErrNotPrepared)
 }

@@ -92,9 +92,15 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 		}
 	case command.Watermarks != nil:
 		s.applyWatermarks(command.Watermarks)
-		if origin != nil {
+		switch {
+		case origin == nil:
+		case origin.Request.GetInspectLock() != nil:
+			s.leader.dispatch(*origin)
+		default:
 			origin.Reply(s.newFenceResponse())
 		}
+	case command.IdleTimes != nil:
+		s.applyIdleTimes(command.IdleTimes)
 	case command.LeaseEnd != 0:
 		s.leaseEnd = max(s.leaseEnd, command.LeaseEnd)
 		if origin != nil {

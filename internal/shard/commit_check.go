@@ -91,7 +91,8 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 		if shard == l.config.Group {
 			recordAnswer(shard, &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: txn.getCommitBound(claimed)})
 		} else {
-			l.inspectLock(shard, id, claimed.AppendTo(nil), func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })
+			inspect := &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary, PrewriteProof: claimed.AppendTo(nil)}
+			l.inspectLock(shard, inspect, func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })
 		}
 	}
 }
@@ -108,7 +109,7 @@ func (l *leader) listOtherShards(participants []keyspace.GroupID) []keyspace.Gro
 	return slices.DeleteFunc(slices.Clone(participants), func(shard keyspace.GroupID) bool { return shard == l.config.Group })
 }
 
-func (l *leader) inspectLock(shard keyspace.GroupID, id txnstate.ID, prewriteProof []byte, done func(*wire.Response)) {
-	body := &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary, PrewriteProof: prewriteProof}}
-	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolveTimeout, done)
+func (l *leader) inspectLock(shard keyspace.GroupID, inspect *wire.InspectLockRequest, done func(*wire.Response)) {
+	body := &wire.Request_InspectLock{InspectLock: inspect}
+	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, outcomeTimeout, done)
 }

@@ -41,7 +41,7 @@ func (l *leader) searchCommit(id txnstate.ID, participants []keyspace.GroupID, i
 			}
 			isAsked[shard] = true
 			pendingCount++
-			l.inspectLock(shard, id, nil, func(response *wire.Response) {
+			l.inspectLock(shard, &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary, IsCommitSearch: true}, func(response *wire.Response) {
 				if evidence.addResponse(id, shard, response); listedShards == nil {
 					listedShards = slices.Clone(response.GetStatus().GetParticipants())
 				}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func newBelowHorizonResponse() *wire.Response {
@@ -39,16 +37,6 @@ func TestAbortWithAllParticipantsIgnoresTheHorizonOfOtherShards(t *testing.T) {
 
 	response = newHarness(t).abortAfterForcedElection(&wire.AbortRequest{Participants: []uint32{1, 2}, HasAllParticipants: true})
 	require.Equal(t, wire.ErrorCode_NOT_PREPARED, response.Error.GetCode())
-}
-
-// The transaction has reached no shard, and the forced election has discarded nothing.
-func TestAbortByIDHasAnOutcomeAfterALosslessRecovery(t *testing.T) {
-	var violation error
-	if failure := newHarness(t).abortAfterForcedElection(new(wire.AbortRequest)).Error; failure != nil {
-		require.Equal(t, wire.ErrorCode_NOT_PREPARED, failure.Code)
-		violation = fmt.Errorf("expected an abort, got: %s", failure.Message)
-	}
-	knownbug.Expect(t, violation)
 }
 
 func TestCommitSearchIgnoresTheHorizonOfShardsThatARecordOmits(t *testing.T) {

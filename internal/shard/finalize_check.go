@@ -34,7 +34,8 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
 	switch record := l.getRecord(id.StartTS); {
 	// The participants of a record include this shard, so the primary has checked these locks before a commit.
-	case l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof), l.isAbortByCoordinator(finalize):
+	case !l.mayBeLostCommit(finalize) && l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof),
+		l.isAbortByCoordinator(finalize):
 		l.dispatch(r)
 	case l.holdsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id): // finalize can change nothing.
 		l.dispatch(r)
@@ -61,10 +62,27 @@ func (l *leader) isAbortByCoordinator(finalize *wire.FinalizeRequest) bool {
 	return !isDeciding
 }
 
+// mayBeLostCommit reports whether a forced election of the primary's shard may have discarded the commit in
+// finalize. That shard may have aborted the transaction since, so only a new answer of its current leader counts.
+func (l *leader) mayBeLostCommit(finalize *wire.FinalizeRequest) bool {
+	return finalize.State == wire.TxnState_COMMITTED && finalize.StartTs < l.getRecoveryFence()
+}
+
+// getSearchCount returns 0 if startTS has no lock.
+func (l *leader) getSearchCount(startTS keyspace.Timestamp) int {
+	if txn := l.locks.getTxn(startTS); txn != nil {
+		return txn.searchCount
+	}
+	return 0
+}
+
 func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 	l.waiterCount++
-	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, resolveTimeout, func(response *wire.Response) {
+	searchCount := l.getSearchCount(id.StartTS)
+	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{
+		StartTs: id.StartTS, Primary: id.Primary, NeedsCurrentLeader: l.mayBeLostCommit(r.Request.GetFinalize()),
+	}}
+	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
 		l.waiterCount--
 		switch finalize, status := r.Request.GetFinalize(), response.GetStatus(); {
 		case !l.isCurrent():
@@ -80,6 +98,8 @@ func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 		case finalize.State == wire.TxnState_COMMITTED && !slices.Contains(status.GetParticipants(), l.config.Group):
 			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize txn %v as committed: its participants %v omit shard %d",
 				id, status.GetParticipants(), l.config.Group))
+		case finalize.State == wire.TxnState_COMMITTED && l.getSearchCount(id.StartTS) > searchCount:
+			l.confirmFinalize(r, id) // The response may precede the forced election that caused the search.
 		default:
 			l.dispatch(r)
 		}

@@ -11,6 +11,15 @@ func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
 		return
 	}
 	s.leader.setReportedFence(watermarks.GetRecoveryFence())
+	// After a forced election, the shards keep their secondary records as long as primary ones, because a search for a lost
+	// commit needs them. This shard's safe point holds back the horizon until the metadata group has the fence.
+	if s.leader.announcement.epoch != 0 {
+		return
+	}
+	if watermarks.GetOutcomeHorizon() < min(s.leader.getRecoveryFence(), watermarks.GetHorizon()) {
+		watermarks = watermarks.CloneVT()
+		watermarks.Horizon = watermarks.OutcomeHorizon
+	}
 	current := s.watermarks
 	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
 		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon || watermarks.GetRecoveryFence() > current.RecoveryFence

@@ -30,6 +30,7 @@ type preparedTxn struct {
 	inlineLock [decode.InlineMutationCount]lock // Backs locks unless there are more.
 	index      int                              // Invariant: lockTable.txns[index] is this transaction.
 	createdAt  time.Duration
+	idleMs     uint32 // Replicated. See wire.LockIdleTime.
 
 	size        int                     // The result of measurePrewrite.
 	reservation *lockbudget.Reservation // Nil unless the prewrite is large.
@@ -48,6 +49,11 @@ type leaderTxnState struct {
 	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
+	// The next idle time is due idleInterval after ttlStartedAt. hasIdleTime means that the last one in the log is not 0.
+	ttlStartedAt, idleInterval time.Duration
+	hasIdleTime                bool
+	// searchCount is the number of searches for a lost commit that this leader has answered with PREPARED.
+	searchCount int
 	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed minCommitTS.
 	isInherited bool
 	// The recovery fence at the start of the last successful checkLocks, and its commit timestamp.

@@ -35,6 +35,11 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
+	if prewrite.IsRepeatable && l.holdsKey(prewrite.Primary) && l.mayHaveLostCommit(prewrite.StartTs) {
+		// The participants of a new record would hide those of the lost one from searchCommit.
+		l.refuse(r, rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d has no record and is below recovery fence %d", prewrite.StartTs, l.getRecoveryFence()))
+		return
+	}
 	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // handleQuery serves GetStatus, InspectLock and ListLocks. They have no timestamp for the read
 // lease to cover, so the leader confirms its leadership first, unless the answer is terminal.
 func (l *leader) handleQuery(r request) {
-	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() {
+	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() && !r.Request.GetGetStatus().GetNeedsCurrentLeader() {
 		l.answerQuery(r)
 		return
 	}
@@ -63,17 +63,41 @@ func (l *leader) answerQuery(r request) {
 		r.Fail(err)
 		return
 	}
+	if txn := l.locks.getTxn(id.StartTS); txn != nil && r.Request.GetInspectLock() != nil && l.delayInspection(r, txn) {
+		return
+	}
 	response := l.buildRecordResponse(id, record, nil)
 	if response.Error != nil {
 		r.Reply(response)
 		return
 	}
-	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
+	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS)) ||
+		record.State == wire.TxnState_NONE && l.holdsKey(id.Primary) && l.mayHaveLostCommit(id.StartTS) && id.StartTS < l.watermarks.SafePoint
 	if inspect := r.Request.GetInspectLock(); inspect != nil && record.State == wire.TxnState_PREPARED {
-		response.GetStatus().MinCommitTs = l.locks.getTxn(id.StartTS).getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))
+		txn := l.locks.getTxn(id.StartTS)
+		response.GetStatus().MinCommitTs = txn.getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))
+		if inspect.IsCommitSearch {
+			txn.searchCount++
+		}
 	}
 	response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id)
 	r.Reply(response)
+}
+
+// delayInspection reports whether it has taken over r, an InspectLock of txn, until a command is applied.
+func (l *leader) delayInspection(r request, txn *preparedTxn) bool {
+	switch startTS := txn.prewrite.StartTs; {
+	case txn.release != nil: // Readers already see the outcome, which is not durable yet.
+		l.waiterCount++
+		txn.waiters = append(txn.waiters, r)
+		l.config.Replica.RequestProposal()
+	case r.Request.GetInspectLock().IsCommitSearch && startTS >= l.watermarks.RecoveryFence:
+		// The search has overtaken the recovery fence, which mayBeLostCommit needs on later leaders too.
+		l.propose(&wire.ShardCommand{Watermarks: &wire.Watermarks{RecoveryFence: startTS + 1}}, r)
+	default:
+		return false
+	}
+	return true
 }
 
 // listLocks returns one page of the locks. Released locks block nobody and are left out.

@@ -21,16 +21,15 @@ const (
 	statusLatencyFactor = 8
 	maxStatusInterval   = 2 * time.Second
 	// outcomeTimeout is long because a timeout discards a slow answer, and the lock stays until one arrives.
-	outcomeTimeout = 5 * time.Second
-	// resolveTimeout bounds the queries to other shards for which a request waits.
-	resolveTimeout    = time.Second
+	outcomeTimeout    = 5 * time.Second
 	resolveRetryDelay = 50 * time.Millisecond
 )
 
-// trackTxn starts this term's view of txn, with a full TTL.
+// trackTxn starts this term's view of txn, with the TTL that earlier leaders have left.
 func (l *leader) trackTxn(txn *preparedTxn, minCommitTS keyspace.Timestamp) {
 	txn.minCommitTS, txn.statusDueAt = minCommitTS, l.config.Loop.Now()+l.getStatusInterval()
-	l.restartTTL(txn)
+	txn.hasIdleTime = txn.idleMs > 0
+	l.restartTTL(txn, txn.getInheritedTTL())
 	l.scheduleSweep()
 }
 
@@ -38,19 +37,24 @@ func (l *leader) getStatusInterval() time.Duration {
 	return min(max(statusInterval, statusLatencyFactor*l.primaryLatency), maxStatusInterval)
 }
 
-func (l *leader) restartTTL(txn *preparedTxn) {
-	txn.expiresAt = l.config.Loop.Now() + txn.getTTL()
+func (l *leader) restartTTL(txn *preparedTxn, ttl time.Duration) {
+	txn.ttlStartedAt, txn.idleInterval = l.config.Loop.Now(), firstIdleInterval
+	txn.expiresAt = txn.ttlStartedAt + ttl
 	txn.nextCheckAt = min(txn.expiresAt, txn.statusDueAt)
 }
 
 func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
 
 func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
+	var resets []*wire.LockIdleTime
 	for _, startTS := range heartbeat.StartTs {
 		if txn := l.locks.getTxn(startTS); txn != nil {
-			l.restartTTL(txn)
+			if l.restartTTL(txn, txn.getTTL()); txn.hasIdleTime {
+				txn.hasIdleTime, resets = false, append(resets, &wire.LockIdleTime{StartTs: startTS})
+			}
 		}
 	}
+	l.replicateIdleTimes(resets)
 	r.Reply(new(wire.Response))
 }
 
@@ -73,6 +77,7 @@ func (l *leader) sweep() {
 		}
 		l.resolve(txn)
 	}
+	l.proposeIdleTimes()
 	l.expireWaiters(&l.lease.waiters)
 	l.expireOracleWaiters(&l.oracle.checking)
 	l.expireOracleWaiters(&l.oracle.arrived)
@@ -144,7 +149,14 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	switch {
 	case status.GetState() == wire.TxnState_COMMITTED && slices.Contains(status.Participants, l.config.Group):
 		finalize.State, finalize.CommitTs = wire.TxnState_COMMITTED, status.CommitTs
+		if l.mayBeLostCommit(finalize) {
+			l.confirmFinalize(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}), txn.getID())
+			return
+		}
 	case status.GetState() == wire.TxnState_ABORTED:
+	case status.GetState() == wire.TxnState_NONE && status.GetLockExpired():
+		l.restartTTL(txn, 0) // The primary record is lost, so no Commit can succeed.
+		return
 	case status.GetState() == wire.TxnState_COMMITTED, response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY:
 		// A different commit with the same start timestamp took the primary record, so the one
 		// that left this lock can never commit.

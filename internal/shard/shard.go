@@ -93,6 +93,7 @@ func Open(config Config) *Shard {
 	for _, prewrite := range state.Prepared {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
+	s.applyIdleTimes(state.IdleTimes)
 	s.lateAborts = state.LateAborts
 	for _, stored := range state.StoredValues {
 		s.restoreStoredValues(stored)
@@ -114,7 +115,7 @@ func (s *Shard) IsFull() bool {
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts}
+	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, IdleTimes: s.listIdleTimes()}
 	s.checkpointLocks(state)
 	encodedState, err := state.MarshalVT()
 	if err != nil {

@@ -76,7 +76,7 @@ func (l *leader) queryPrimary(txn *preparedTxn) {
 	id, sentAt := txn.getID(), l.config.Loop.Now()
 	txn.isQueriedForWatch = true
 	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, resolveTimeout, func(response *wire.Response) {
+	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
 		if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
 			return
 		}
