@@ -9,7 +9,7 @@
 - Rejected: committing the restored lock for a repeated commit when all other records are dropped. The lost decision may have been an abort.
 - Cost: such an abort, and the expiry of such a lock, waits for all participants. An `Abort` that names none and finds no record asks all shards, and reports an unknown outcome
   once the horizon has passed the transaction, even if it never committed.
-- Not covered: a `Finalize` from before the loss that reaches a prepared secondary between the search and the abort's own `Finalize`. It was not reproduced.
+- Gaps of this fix: bug-stale-finalize-after-recover.md, bug-inspection-of-a-released-lock.md and bug-other-mutations-abort-a-lost-commit.md.
 - Tests: the scripts `lost_commit` (found `commit 10: error TXN_ABORTED aborted` before the fix) and `lost_commit_resolution` (found no `inspect`),
   `TestSecondaryResolvesALockWhoseOutcomeThePrimaryHasLost` (no `inspect`) and `TestLostCommitIsNotAppliedBelowALaterVersion` (`actual: "abort 10: aborted"`).
   The script `recovery_fence` has one more query before an abort.
