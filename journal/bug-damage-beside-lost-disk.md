@@ -34,3 +34,10 @@ In 126, some range was unreadable in the latest checkpoints, and the group staye
 - Its entries read its own damaged data, or its manifest or deferred items are damaged. Real nodes showed this with random adds to 200,000 counters, after `kill -9` and one flipped bit each.
   Whether an add is accepted depends on the unreadable value, and only a later state of that value is available. Expected failure: `TestDamagedReplicasWhoseLogsNeedTheirDamagedValuesRecover`.
 - It lacks the entries, and the range is unchanged, but the bound does not show that. In 6 of 1,000 seeds with damage, a group stayed stopped although other replicas had equal records; one of them was the loop above.
+
+**A failed idea for the first case.** A replica with an earlier checkpoint could repair that checkpoint from a later one, whose changes show which ranges are still the same, and then apply its log.
+That is unsafe, because garbage collection is not a change. In a trial with the exporter and importer, a key was written at 10, and the checkpoints had the safe points 5 and 20.
+`ChangedSince(key, 7)` was true in the original and false in the repaired checkpoint, so the replica would accept a logged prewrite that its peers had refused. It would not help with changed counters either.
+
+**Not built.** A replica could skip the commands that need its damage, as an only replica does, and export the rest of its state at the target. That needs a checkpoint that is never stored,
+a safe point that skipped locks still hold back, and unknown ranges for versions, outcomes and lock values. Each transaction with an unknown key also makes its other keys unknown, so it would not always suffice.

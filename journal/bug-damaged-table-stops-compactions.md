@@ -7,6 +7,9 @@
 **Fix.** The engine suspends that compaction at the failed read, outside the concurrency limit, until the damage ends or the engine closes. Pebble picks no input of a running compaction,
 so it compacts the other ranges, and merges the tables above the held ones within level 0. To Pebble this is a slow compaction, so a crash leaves only unreferenced outputs.
 
+**An incomplete first version.** Within level 0, Pebble merges only four or more tables that share a key. Each table of deferred blocks overlaps only its neighbours, so 99 checkpoints still left 99 of them.
+While a compaction is suspended, each batch therefore also deletes the range keys of the prefixes that it writes, which widens their tables and changes no entry. The same load then left 3 to 5 tables per prefix.
+
 **Rejected.**
 
 - Manual compactions around the damage: Pebble picks the failing automatic one first, and tables would still accumulate in the damaged range.
@@ -15,7 +18,9 @@ so it compacts the other ranges, and merges the tables above the held ones withi
 
 **Cost.** The suspended compaction retains the tables of the time at which it began, which can double the disk usage. Pebble extends a compaction over the neighbouring tables that overlap nothing in the base level.
 Those ranges, which in a new store include other replicas, are then merged only within level 0, which drops overwritten values but keeps deletions.
+Widened tables make compactions rewrite more meanwhile. If one is damaged too, an export can stop earlier than at its first key.
 Pebble's event does not name the reader, so the engine recognizes a compaction by a function on the stack. The tests fail if Pebble renames it.
 
 **Tests.** `TestTablesDoNotAccumulateAboveDamagedTable`. Before the fix: `level 0 has more than 12 sublevels in round 11`.
+`TestTablesOfAscendingKeysDoNotAccumulateBesideDamagedTable` failed on the first version with `level 0 has more than 12 tables of the blocks`.
 `TestSuspendedCompactionEndsWhenItsSpaceIsDropped` and `TestSuspendedCompactionEndsWhenFailedReadSucceeds` cover the ends of a suspension.

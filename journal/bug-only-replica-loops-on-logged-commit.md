@@ -11,7 +11,11 @@ only that key is. The leader refuses requests for unknown state with `UNAVAILABL
 
 **Cost.** The shard is read-only meanwhile, and keeps the effects of its log in memory, even above the budget. Its log and its records of aborts grow without a checkpoint, and its record floor stays where it was.
 
-**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`).
+**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`). Three designs were examined, and none was built:
+
+- Writes without checkpoints make the memory and the log grow without bound, and each failed read applies that log again. A limit on them only postpones the read-only state.
+- A checkpoint that stores the unknown keys only after a checksum mismatch still loses acknowledged writes if the wrong bytes were in the page cache, or if the operator could have restored the table.
+- A checkpoint could store the skipped commands with their watermarks, for a later attempt. The safe point and the record floor must then stay below them, so the versions of this shard and the records of all shards would grow without bound under writes.
 
 **Tests,** with their failures before the fix:
 

@@ -222,6 +222,7 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 func (b *pebbleBatch) Commit() {
 	engine := b.space.engine
 	engine.waitForCompactions()
+	engine.widenTables(b.batch)
 	// Pebble retains a large batch on the Go heap until it has flushed it. One that needs all reservations keeps them until then.
 	mustFlush := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
 	b.apply()

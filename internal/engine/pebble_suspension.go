@@ -57,3 +57,28 @@ func (p *Pebble) isDamagedInLevelZero(info pebble.DataCorruptionInfo) bool {
 		return getTableName(table.BackingSSTNum) == filepath.Base(info.Path)
 	})
 }
+
+// widenTables makes the next tables of each first byte in batch overlap each other while a compaction is suspended. Within level 0,
+// Pebble merges only tables that share a key with three others, which those of ascending keys do not. The deletion of
+// range keys widens a table and changes no entry: the engine uses only point keys.
+func (p *Pebble) widenTables(batch *pebble.Batch) {
+	if p.scheduler.suspendedCount.Load() == 0 {
+		return
+	}
+	widened := map[string]bool{}
+	for reader := batch.Reader(); ; {
+		_, storedKey, _, ok, err := reader.Next()
+		if p.check(err); !ok {
+			return
+		}
+		start := storedKey[:min(len(storedKey), prefixSize+1)]
+		if widened[string(start)] {
+			continue
+		}
+		widened[string(start)] = true
+		if _, isRedundant := findRedundantRegion(start); !isRedundant {
+			_, end, _ := findSpanEnd(start)
+			p.check(p.db.RangeKeyDelete(start, end, pebble.NoSync))
+		}
+	}
+}

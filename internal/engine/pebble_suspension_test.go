@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -72,5 +73,35 @@ func TestSuspendedCompactionEndsWhenFailedReadSucceeds(t *testing.T) {
 	disk.isFailing.Store(false)
 	waitUntilTableIsDeleted(t, config, table.BackingSSTNum)
 	requireIntactSpaces(t, engine, 0, 1, 2)
+	require.NoError(t, engine.Close())
+}
+
+// Like the deferred blocks of checkpoints, each table of "block" overlaps only its predecessor.
+func TestTablesOfAscendingKeysDoNotAccumulateBesideDamagedTable(t *testing.T) {
+	formatKey := func(round int) string { return fmt.Sprintf("block%03d", round) }
+	fixture := newDamageFixture(t)
+	engine := openEngine(t, fixture.damageCopy(t, flipBitAt(10), fixture.findTable(t, encodeKey(1, []byte("key")))))
+	overwriteKeys(t, engine) // The suspended compaction covers the spaces 1 and 2.
+	for round := range overwriteRoundCount {
+		batch := engine.Space(2).NewBatch()
+		batch.DeleteRange([]byte(formatKey(round)), []byte(formatKey(round+1)))
+		batch.Set([]byte(formatKey(round+1)), nil)
+		batch.Commit()
+		engine.Flush()
+	}
+	start, end := encodeKey(2, []byte("b")), encodeKey(2, []byte("c"))
+	require.Eventually(t, func() bool {
+		return len(engine.listLevels(pebble.WithKeyRangeFilter(start, end))[0]) <= maxTablesPerKey
+	},
+		30*time.Second, time.Millisecond, "level 0 has more than %d tables of the blocks", maxTablesPerKey)
+
+	var keys []string
+	ScanIntact(engine.Space(2), []byte("b"), []byte("z"), func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	require.Equal(t, []string{formatKey(overwriteRoundCount), "key"}, keys)
+	engine.DropSpace(2)
+	require.Equal(t, []SpaceID{0, 1}, engine.ListSpaces())
 	require.NoError(t, engine.Close())
 }
