@@ -24,6 +24,18 @@ in that stall while the flush syncs a table. The load does not complete in this 
 stopped at 170 s, and another failed after about 3 minutes with `no leader of shard 106`. The cause of that failure is not known.
 `TestBulkLoadOfManyShardsAtTheMinimumMemoryLimitBlocksNoNode` runs the first 40 s of that load as an expected failure.
 
+**Second attempt.** In 16 of 20 goroutine dumps, the flush was in the sync of one table. The tables of a flush are now synced up to 16 at a time, and each write to the manifest waits for them.
+In the first 40 s of the load, on 4 CPUs that other programs used too, the three nodes logged:
+
+| syncs | runs | write stalls | blocks | won elections | data |
+| --- | --- | --- | --- | --- | --- |
+| one at a time | 1 | 25 | 5 | 547 | 522 MiB |
+| concurrent | 3 | 16, 15, 10 | 1, 1, 0 | 215, 216, 129 | 693, 710, 673 MiB |
+
+That costs up to 16 threads and descriptors. The bug stays open: the flush is now mostly busy with the fixed work for each of its tables, several for each shard and memtable of 4.6 MiB.
+Fewer tables would change how damage is confined, which was not attempted. The load was not run to its end.
+Before this change, `TestFlushSyncsItsTablesConcurrentlyAndBeforeTheManifest` failed with `the syncs must overlap`.
+
 **Tests.** `TestQueueOfCheckpointsThatEndBlocksNoNode` failed with `its replica of group 11 has applied no committed entry for 3s`,
 `TestReplicaThatIsStillFullAfterACheckpointGetsAnother` with `group 0 has had no checkpoint`, and `TestSmallTablesShareTheirWriteBuffer` with
 `"52589896" is not less than "26214400"`. `TestQueueBehindHungCheckpointsBlocksTheNode` passes before and after.

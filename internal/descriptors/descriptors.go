@@ -4,7 +4,8 @@ package descriptors
 import "syscall"
 
 const (
-	maxTableCount = 4096
+	maxTableCount     = 4096
+	maxFlushSyncCount = 16
 	// minOtherCount is for the log, compactions, timers and outgoing connections.
 	minOtherCount = 96
 	// maxLimit stands for no limit.
@@ -23,6 +24,9 @@ func GetLimit() int {
 
 // GetTableLimit returns the number of tables that the storage engine may keep open.
 func GetTableLimit() int { return min(GetLimit()/4, maxTableCount) }
+
+// GetFlushSyncLimit returns the number of written tables that may stay open for their syncs, among the other descriptors.
+func GetFlushSyncLimit() int { return min(max(GetLimit()/128, 1), maxFlushSyncCount) }
 
 // GetConnectionLimit returns the number of accepted connections that may be open.
 func GetConnectionLimit() int { return GetLimit() - GetTableLimit() - max(GetLimit()/8, minOtherCount) }

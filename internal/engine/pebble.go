@@ -64,6 +64,7 @@ type Pebble struct {
 	// missingTables holds the names of the tables that only the manifest had at opening. See pebble_missing.go.
 	missingTables []string
 	manifestEnd   manifestEnd
+	flushSyncs    *flushSyncs
 	// pooledBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	pooledBatches chan *pebble.Batch
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
@@ -96,6 +97,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	configureAllocatorOnce()
 	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openReaders: map[io.Closer]struct{}{}}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
+	p.flushSyncs = newFlushSyncs()
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.tableSignal = make(chan struct{}, 1)

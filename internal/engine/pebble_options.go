@@ -124,7 +124,10 @@ func (f checkedFS) OpenDir(path string) (vfs.File, error) {
 	return checkedDirectory{File: directory, engine: f.engine}, nil
 }
 
+// Sync usually follows the tables of a flush. Waiting for them here keeps that wait out of the manifest's lock, which
+// pebble.DB.Metrics needs.
 func (d checkedDirectory) Sync() error {
+	d.engine.check(d.engine.flushSyncs.wait())
 	d.engine.check(d.File.Sync())
 	return nil
 }

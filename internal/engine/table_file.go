@@ -24,10 +24,13 @@ var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, t
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	if err == nil && isManifest(path) {
-		return f.engine.manifestEnd.trackFile(file, path), nil
+		return f.engine.manifestEnd.trackFile(orderedManifest{File: file, engine: f.engine}, path), nil
 	}
 	if err != nil || filepath.Ext(path) != tableExtension {
 		return file, err
+	}
+	if category == flushCategory {
+		file = flushedFile{File: file, syncs: f.engine.flushSyncs}
 	}
 	writer := tableWriters.Get().(*bufio.Writer)
 	writer.Reset(file)
