@@ -34,6 +34,6 @@ Under such a load, watches are refused earlier and the cache is smaller. This is
 
 **Tests.** `TestLargestTransactionsStayNearTheMemoryLimit` failed with `the process has used 258 MiB, expected at most 256 MiB`, and `TestMixedLoadsStayWithinTheMemoryLimit` with 287 MiB.
 
-**Still open.** At a load average above 500 on 32 CPUs, `TestMixedLoadsWithReadsStayWithinTheMemoryLimit` measured 274 MiB under a limit of 256 MiB. The scale follows
+**On a busy machine.** At a load average above 500 on 32 CPUs, `TestMixedLoadsWithReadsStayWithinTheMemoryLimit` measured 274 MiB under a limit of 256 MiB. The scale follows
 the live heap, which is known only after a collection, so it is no bound; late collections are the likely cause. At a load average near 140, the mixed load without reads measured just over 256 MiB, and the follower
-that catches up 268 MiB. All five tests of this workload are therefore expected failures that may not show. They still fail above 5/4 of the limit.
+that catches up 268 MiB. Most of that had [another cause](bug-slow-follower-exceeds-memory-limit.md).

@@ -1,4 +1,4 @@
-# The entries for a slow follower had no memory budget
+# The entries for a slow follower had no memory budget (partly fixed)
 
 **Found** by measuring the known issue that [transactions of 9 MiB exceed a limit of 256 MiB](bug-budgets-exceed-memory-limit.md) on a busy machine.
 
@@ -15,6 +15,21 @@
 **Fix.** A node drops the appends that it has no memory to receive or to queue for a peer, which Raft takes for a loss. The group's later appends are dropped too until there
 is room, since a rejection would make the leader resend at each heartbeat. The log's queue and the frames refer to a large entry instead of copying it.
 Above the soft limit, a client's large frame and the checkpoint of a large entry wait for a collection. From 5/4 of it, so do other frames and table blocks of 128 KiB or more.
+
+**Measured.** The highest peak of any node, in MiB, with all five tests at once on 4 CPUs:
+
+| load | before, `GOMAXPROCS=32`, 1 run with a heap profiler | after, `GOMAXPROCS=32`, 8 runs | after, `GOMAXPROCS=4`, 4 runs |
+| --- | --- | --- | --- |
+| largest transactions | 260 | 198 | 173 |
+| the same, of small values | 231 | 196 | 177 |
+| a follower that catches up | 389 | 211 | 186 |
+| beside gateway commits and watches | 256 | 222 | 188 |
+| beside those and 200 readers | 328 | 256 | 204 |
+
+The first four are plain tests now.
+
+**Still open.** With the readers, the heap still grew by 91 MB in one mark phase of 466 ms; what allocated it was not identified. `TestMixedLoadsWithReadsStayWithinTheMemoryLimit` has no margin, and stays an expected failure.
+The budget for unsent appends is for each peer, and only clusters of three nodes were measured.
 
 **Cost.** A dropped append is sent again after the next heartbeat. Each append takes two atomic counters and one more mutex; that was not measured. A wait for a collection delays the heartbeats on its connection.
 

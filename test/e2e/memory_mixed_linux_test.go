@@ -22,12 +22,12 @@ import (
 
 // Each kind of load has its own budget, and their sum exceeds the limit.
 func TestMixedLoadsStayWithinTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000}))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000}))
 }
 
 // Each transaction is one entry, which exceeds the share of each replica in the budgets.
 func TestLargestSingleShardTransactionsStayWithinTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize}))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize}))
 }
 
 func TestMixedLoadsWithReadsStayWithinTheMemoryLimit(t *testing.T) {
@@ -35,11 +35,11 @@ func TestMixedLoadsWithReadsStayWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestLargestTransactionsOfSmallValuesStayWithinTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: 1 << 10}))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: 1 << 10}))
 }
 
 func TestFollowerThatCatchesUpWithLargestTransactionsStaysWithinTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, outageDuration: 7 * time.Second}))
+	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, outageDuration: 7 * time.Second}))
 }
 
 // mixedLoads describes transactions that each overwrite 9 MiB on one shard, and the loads beside them.
