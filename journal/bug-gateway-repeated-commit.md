@@ -11,7 +11,8 @@ the stored outcome keeps them. A commit with that digest reports the reason. A g
 as its repetition will. Evaluating the condition again was not built: it cannot repeat the answer once the key has changed.
 
 The simulator's checker then failed on several seeds: it required a failed condition to be true during each repetition, which is the old behaviour. It now requires that between the first
-commit of those mutations and the repetition's answer.
+commit of those mutations and the repetition's answer. The black-box checker had the same rule, and its histories failed in most runs, with up to 15 violations.
+It has the new interval too, and now also requires all repetitions of one commit to report the same code and key.
 
 **Cost.** The outcome of a failed condition is longer by its key and about 12 bytes.
 

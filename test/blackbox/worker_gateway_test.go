@@ -139,6 +139,8 @@ func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit objec
 	}
 	var group sync.WaitGroup
 	var replies [5]gatewayReply
+	// A repeated Commit reports the failed condition that decided the transaction, so the first one starts its interval.
+	getFirstCommitTime := sync.OnceValue(getElapsedTime)
 	for index, method := range []string{"Commit", "Commit", "Commit", "GetOutcome", "Abort"}[:1+w.random.IntN(5)] {
 		request := object{"txn": commit["txn"]}
 		if method == "Commit" {
@@ -147,19 +149,36 @@ func (w *worker) commitOnGateway(ctx context.Context, r *txnRecord, commit objec
 		nodeIndex, delay, firstTimeout := w.random.IntN(60), w.chooseShortDelay(), 4*w.chooseShortDelay()
 		group.Go(func() {
 			time.Sleep(delay)
+			var firstCommitInvoked time.Duration
+			if method == "Commit" {
+				firstCommitInvoked = getFirstCommitTime()
+			}
 			invoked := getElapsedTime()
 			replies[index] = w.cluster.callAnyNode(ctx, nodeIndex, firstTimeout, method, request)
-			r.recordGatewayOutcome(method, invoked, replies[index])
+			r.recordGatewayOutcome(method, invoked, firstCommitInvoked, replies[index])
 		})
 	}
 	group.Wait()
+	r.checkRepeatedCommits(replies[:3])
 	for _, reply := range replies {
 		w.nextTxn, retryToken = cmp.Or(reply.NextTxn, w.nextTxn), cmp.Or(retryToken, reply.RetryToken)
 	}
 	return retryToken
 }
 
-func (r *txnRecord) recordGatewayOutcome(method string, invoked time.Duration, reply gatewayReply) {
+// checkRepeatedCommits requires all replies that report a failure of one commit to give the same code and key.
+func (r *txnRecord) checkRepeatedCommits(replies []gatewayReply) {
+	failures := slices.DeleteFunc(slices.Clone(replies), func(reply gatewayReply) bool {
+		return reply.Code != "aborted" && reply.Code != "failed_precondition"
+	})
+	for _, reply := range failures {
+		if reply.Code != failures[0].Code || reply.ConditionKey != failures[0].ConditionKey {
+			r.addError("repeated gateway Commit", fmt.Errorf("reply %+v differs from reply %+v", reply, failures[0]))
+		}
+	}
+}
+
+func (r *txnRecord) recordGatewayOutcome(method string, invoked, firstCommitInvoked time.Duration, reply gatewayReply) {
 	states := map[string]primakv.State{"PENDING": primakv.Pending, "COMMITTED": primakv.Committed, "ABORTED": primakv.Aborted}
 	switch state, isValid := states[reply.State]; {
 	case isValid && (method == "GetOutcome" || reply.State == map[string]string{"Commit": "COMMITTED", "Abort": "ABORTED"}[method]):
@@ -168,7 +187,7 @@ func (r *txnRecord) recordGatewayOutcome(method string, invoked time.Duration, r
 		r.setCannotCommit("gateway Commit: " + reply.Message)
 	case method == "Commit" && reply.Code == "failed_precondition":
 		key, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(reply.ConditionKey, "=")) // The checker rejects a wrong key.
-		r.addMismatch(key, invoked)
+		r.addMismatch(key, firstCommitInvoked)
 	case method == "Abort" && reply.Code == "failed_precondition":
 		r.addReport("gateway Abort", invoked, primakv.Outcome{State: primakv.Committed})
 	default:
