@@ -46,10 +46,11 @@ func (s *segment) iterateItems() iter.Seq[*item] {
 
 // segmentQueue holds segments in allocation order.
 type segmentQueue struct {
-	segments  []*segment
-	open      *segment // If not nil, the member that receives new items.
-	bytes     int
-	usedBytes int // Of the items that are not released.
+	segments   []*segment
+	open       *segment // If not nil, the member that receives new items.
+	bytes      int
+	usedBytes  int // Of the items that are not released.
+	dirtyBytes int
 }
 
 func (q *segmentQueue) push(added *segment) {
@@ -188,6 +189,7 @@ func (a *arena) markDirty(current *item) {
 
 func (a *arena) addDirtyBytes(target *segment, delta int) {
 	target.dirtyBytes += delta
+	target.queue.dirtyBytes += delta
 	a.dirtyBytes += delta
 }
 

@@ -42,17 +42,19 @@ func checkEqual[T comparable](name string, recorded, expected T) {
 func (a *arena) checkArena() {
 	dirtyBytes, itemCount, segmentCount := 0, 0, 1 // ID 0 is unused.
 	for _, queue := range a.getQueues() {
-		totalBytes, usedBytes := 0, 0
+		totalBytes, usedBytes, queueDirtyBytes := 0, 0, 0
 		for _, member := range queue.segments {
 			checkEqual("segment.queue", member.queue, queue)
 			checkEqual("the segment of an ID", a.segments[member.id], member)
-			totalBytes, usedBytes, dirtyBytes = totalBytes+cap(member.data), usedBytes+member.usedBytes, dirtyBytes+member.dirtyBytes
+			totalBytes, usedBytes, queueDirtyBytes = totalBytes+cap(member.data), usedBytes+member.usedBytes, queueDirtyBytes+member.dirtyBytes
 			if segmentCount++; !member.isFrozen { // A checkpoint may be changing the statuses.
 				itemCount += a.checkSegment(member)
 			}
 		}
 		checkEqual("segmentQueue.bytes", queue.bytes, totalBytes)
 		checkEqual("segmentQueue.usedBytes", queue.usedBytes, usedBytes)
+		checkEqual("segmentQueue.dirtyBytes", queue.dirtyBytes, queueDirtyBytes)
+		dirtyBytes += queueDirtyBytes
 	}
 	checkEqual("arena.dirtyBytes", a.dirtyBytes, dirtyBytes)
 	checkEqual("the segment count", a.getSegmentCount(), segmentCount)

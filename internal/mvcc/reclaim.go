@@ -19,6 +19,8 @@ const (
 	// down to these fractions of the store's share.
 	undoShareDivisor    = 8
 	outcomeShareDivisor = 16
+	// A queue of tombstones may keep this fraction of the share in garbage and clean items.
+	tombstoneShareDivisor = 16
 )
 
 func (s *Store) addReclaimCredit(payloadBytes int) {
@@ -81,16 +83,31 @@ func (s *Store) reclaimSegment() (examinedBytes int) {
 		return s.sweepSegment(deletions.pop(), isUnderPressure)
 	case isUnderPressure && oldestTombstones != nil && oldestTombstones.dirtyBytes == 0:
 		return s.sweepSegment(tombstones.pop(), true)
+	case isUnderPressure && s.hasExcessReclaimableBytes(tombstones):
+		return s.sweepOrRequeueOldest(tombstones, true)
+	case isUnderPressure && s.hasExcessReclaimableBytes(deletions):
+		return s.sweepOrRequeueOldest(deletions, true)
 	case isUnderPressure || s.hasExcessGarbage():
-		oldest := values.pop()
-		if oldest.isFrozen || 4*oldest.dirtyBytes > 3*cap(oldest.data) {
-			values.push(oldest)
-			return cap(oldest.data) / 8 // Requeueing is much cheaper than sweeping.
-		}
-		// At reclaimRate, the garbage of a segment with a third of it offsets the new allocations.
-		return s.sweepSegment(oldest, isUnderPressure && 3*oldest.usedBytes > 2*cap(oldest.data))
+		return s.sweepOrRequeueOldest(values, isUnderPressure)
 	}
 	return 0
+}
+
+// sweepOrRequeueOldest sweeps the oldest segment of queue, or moves it to the end if it is frozen or mostly dirty.
+func (s *Store) sweepOrRequeueOldest(queue *segmentQueue, mayEvict bool) (examinedBytes int) {
+	oldest := queue.pop()
+	if oldest.isFrozen || 4*oldest.dirtyBytes > 3*cap(oldest.data) {
+		queue.push(oldest)
+		return cap(oldest.data) / 8 // Requeueing is much cheaper than sweeping.
+	}
+	// At reclaimRate, the garbage of a segment with a third of it offsets the new allocations.
+	return s.sweepSegment(oldest, mayEvict && 3*oldest.usedBytes > 2*cap(oldest.data))
+}
+
+// hasExcessReclaimableBytes reports that a queue of tombstones has too much garbage and too many clean items to wait until
+// its oldest segment expires or is clean. While a snapshot pins the safe point, every checkpoint may defer that segment's items.
+func (s *Store) hasExcessReclaimableBytes(queue *segmentQueue) bool {
+	return queue.bytes-queue.dirtyBytes > max(s.budget.getShare()/tombstoneShareDivisor, s.budget.segmentSize, queue.dirtyBytes/2)
 }
 
 // hasExcessGarbage reports that more than a third of the segments of values is unused.

@@ -13,6 +13,8 @@ type undoAddress uint64
 const (
 	undoOffsetBits     = 15 // log2(maxBlockSize)
 	reloadedChunkCount = 32
+	// maxUndoRunCount bounds the manifest, to which each checkpoint adds a run while a snapshot pins the safe point.
+	maxUndoRunCount = 256
 )
 
 func makeUndoAddress(chunkNumber uint64, offset int) undoAddress {
@@ -52,7 +54,7 @@ type undoChunk struct {
 	expiresAt Timestamp // No read at or above it needs a record of the chunk.
 }
 
-// undoRun is the sequence of chunks that one checkpoint stored. It ends where the next run starts.
+// undoRun is the sequence of chunks that one checkpoint, or several consecutive ones, stored. It ends where the next run starts.
 type undoRun struct {
 	firstNumber uint64
 	expiresAt   Timestamp
@@ -190,7 +192,24 @@ func (u *undoLog) beginCheckpoint(safePoint Timestamp) undoCheckpoint {
 	for len(u.runs) > 0 && u.runs[0].expiresAt <= safePoint {
 		u.runs = u.runs[1:]
 	}
+	if len(u.runs) > maxUndoRunCount {
+		u.mergeShortRuns()
+	}
 	return undoCheckpoint{chunks: chunks, deleteFrom: deleteFrom, keepFrom: u.getFirstStoredNumber()}
+}
+
+// mergeShortRuns leaves at most about half of maxUndoRunCount. The first run keeps its expiry, on which cleanupSchedule may rely.
+func (u *undoLog) mergeShortRuns() {
+	minChunkCount := (u.nextNumber-u.runs[0].firstNumber)/(maxUndoRunCount/2) + 1
+	merged := slices.Clone(u.runs[:2])
+	for _, run := range u.runs[2:] {
+		if last := &merged[len(merged)-1]; run.firstNumber-last.firstNumber < minChunkCount {
+			last.expiresAt = max(last.expiresAt, run.expiresAt)
+		} else {
+			merged = append(merged, run)
+		}
+	}
+	u.runs = merged
 }
 
 func (u *undoLog) getFirstStoredNumber() uint64 {
