@@ -20,8 +20,7 @@ their longest pause is 60 ms instead of 10. Each leader keeps up to 32 KiB of ti
 - Other shards used the first leader's duration unchanged, and refused the attempt when their clocks ran 20% slower.
 - A duplicated request looked like a second caller.
 
-**Open.** A loop whose attempts take over 10 s, or that waits over 2 s between them beside faster loops, still starves (`TestRetryLoopOutsideTheInferredBoundsCommits`). By design, so can one with
-attempts above 1.5 s and irregular delays above 250 ms, or one that scans from another start key each time. The first three cannot be told from stalled workers, which must not stop a key for that long.
+Attempts above 10 s and delays above 2 s needed [a further fix](bug-long-begin-starves.md), which also lists what is open.
 
 **Tests.** `TestVerySlowBeginCommitsBesideUpdates`, `TestSlowBeginCommitsBesideFastBegins`, `TestSlowCallersAndTheirContendersKeepCommitting`, `TestAbandonedRetryLoopDelaysOthersByOneAttempt`,
 `TestStalledAttemptsStopNobody`, `TestScanWithoutRetryTokenCommitsBesideInserts`.

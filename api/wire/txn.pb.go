@@ -1720,7 +1720,10 @@ type AcquireTurnRequest struct {
 	Inferred *InferredRetry `protobuf:"bytes,10,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// With a turn on ranges: the lowest shard of the ranges has granted it. That shard refuses with CONFLICT during
 	// the pause after an overlapping turn, and the others follow its decision.
-	IsGranted     bool `protobuf:"varint,11,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	IsGranted bool `protobuf:"varint,11,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	// The transaction without a turn whose start timestamp is ticket is still open. That renews the lease of each inferred
+	// turn that it may hold. All other fields are unused.
+	IsRenewal     bool `protobuf:"varint,12,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1831,13 @@ func (x *AcquireTurnRequest) GetInferred() *InferredRetry {
 func (x *AcquireTurnRequest) GetIsGranted() bool {
 	if x != nil {
 		return x.IsGranted
+	}
+	return false
+}
+
+func (x *AcquireTurnRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
 	}
 	return false
 }
@@ -2352,7 +2362,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\x12(\n" +
 	"\x10is_commit_search\x18\x04 \x01(\bR\x0eisCommitSearch\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\xf8\x02\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\x97\x03\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
@@ -2368,7 +2378,9 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\binferred\x18\n" +
 	" \x01(\v2\x1b.primakv.wire.InferredRetryR\binferred\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\v \x01(\bR\tisGranted\"N\n" +
+	"is_granted\x18\v \x01(\bR\tisGranted\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\f \x01(\bR\tisRenewal\"N\n" +
 	"\rInferredRetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\rR\n" +
 	"durationUs\x12\x1c\n" +

@@ -592,6 +592,7 @@ func (m *AcquireTurnRequest) CloneVT() *AcquireTurnRequest {
 	r.CommitDurationUs = m.CommitDurationUs
 	r.Inferred = m.Inferred.CloneVT()
 	r.IsGranted = m.IsGranted
+	r.IsRenewal = m.IsRenewal
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2274,6 +2275,16 @@ func (m *AcquireTurnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsGranted {
 		i--
 		if m.IsGranted {
@@ -3309,6 +3320,9 @@ func (m *AcquireTurnRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsGranted {
+		n += 2
+	}
+	if m.IsRenewal {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7341,6 +7355,26 @@ func (m *AcquireTurnRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGranted = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11986,6 +12020,26 @@ func (m *AcquireTurnRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGranted = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -52,6 +53,8 @@ type Config struct {
 	ClusterTag ClusterTag // Of the cluster that Router reaches.
 	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
+	// TurnLeases is shared by the coordinators of one client. It may be nil.
+	TurnLeases *TurnLeases
 }
 
 // Task is an operation in progress.
@@ -91,10 +94,11 @@ type Coordinator struct {
 
 	watchSessions btree.Map[keyspace.GroupID, *watchSession]
 
-	finalize  finalizeMessage // Reused for each Finalize that expects no response.
-	pin       pin
-	onDrained func() // Set by Drain until it is called.
-	isClosed  bool
+	finalize   finalizeMessage // Reused for each Finalize that expects no response.
+	pin        pin
+	turnLeases *TurnLeases
+	onDrained  func() // Set by Drain until it is called.
+	isClosed   bool
 }
 
 // New returns a coordinator. It sends nothing until it is used.
@@ -105,6 +109,7 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
+		turnLeases: cmp.Or(config.TurnLeases, new(TurnLeases)),
 	}
 	c.clientWindow.SetReadCounter(c.countWaitingReads)
 	return c

@@ -60,6 +60,7 @@ func (c *Coordinator) renewPin() {
 	} else {
 		c.releasePin()
 	}
+	c.renewTurnLeases()
 	c.pin.isScheduled = false
 	c.schedulePinRenewal()
 }

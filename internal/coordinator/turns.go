@@ -180,10 +180,13 @@ func (c *Coordinator) sendTurnReleases(retry RetryState, keys [][]byte) {
 	}
 }
 
+// hasLinkedAttempts reports whether a rerun of t has a RetryState.
+func (t *Txn) hasLinkedAttempts() bool { return t.options.UsesRetry || t.options.Retry.Attempt > 0 }
+
 // requestOpenTurns follows an attempt that failed with err, commitDuration after its first prewrite. After a conflict, it lets a caller that may
 // rerun it without a RetryState pass the retry queues. It reads the caller's fields of t.
 func (t *Txn) requestOpenTurns(err error, commitDuration time.Duration) {
-	if t.options.UsesRetry || t.options.Retry.Attempt > 0 {
+	if t.hasLinkedAttempts() {
 		return
 	}
 	conflictKey := getConflictKey(err)
@@ -206,6 +209,7 @@ func (t *Txn) requestOpenTurns(err error, commitDuration time.Duration) {
 	})
 	c := t.coordinator
 	c.loop.Post(func() {
+		t.recordLongFailure(body)
 		c.router.Send(&wire.Request{Group: c.locateKey(body.Key), Body: &wire.Request_AcquireTurn{AcquireTurn: body}})
 	})
 }

@@ -59,6 +59,8 @@ func (s *Shard) checkAcquireTurn(acquire *wire.AcquireTurnRequest) *wire.Error {
 		}
 	}
 	switch {
+	case acquire.IsRenewal:
+		return nil
 	case acquire.Inferred != nil:
 		return s.checkKeys(acquire.OtherKeys...)
 	case len(acquire.Ranges) > 0 && !acquire.Open:

@@ -24,12 +24,40 @@ const (
 	sharedSeriesOdds = 3
 	// oracleSamplesPerMinAge keeps the estimates of ages precise while a turn leaves the shard idle.
 	oracleSamplesPerMinAge = 16
+	// turnLeaseDuration covers maxRetryDelay and the time until the next attempt's first renewal.
+	turnLeaseDuration = 2 * maxRetryDelay
+	// maxInferredPause keeps the turn of a long attempt from delaying those of other loops for many minutes.
+	maxInferredPause = 2 * time.Minute
 )
 
 type inferredTurn struct {
 	minAge    time.Duration
 	startedAt time.Duration
 	timeoutMs uint32
+	// The turn of an attempt above rpc.MaxUnleasedDuration ends at leaseExpiresAt, which is otherwise 0. Only a
+	// transaction that began before latestBeginAt renews that lease.
+	leaseExpiresAt, latestBeginAt time.Duration
+}
+
+// hasLeaseExpired accepts a nil receiver.
+func (t *inferredTurn) hasLeaseExpired(now time.Duration) bool {
+	return t != nil && t.leaseExpiresAt != 0 && t.leaseExpiresAt <= now
+}
+
+// isStartedWithin reports whether a transaction whose age is at least age may have begun within t.
+func (t *inferredTurn) isStartedWithin(age, now time.Duration) bool {
+	return age <= now-t.startedAt+t.minAge/8
+}
+
+// renewInferredTurns renews the leases of the turns that may be meant for the open transaction with startTS.
+func (l *leader) renewInferredTurns(startTS keyspace.Timestamp) {
+	now := l.config.Loop.Now()
+	lower, upper := l.timestamps.estimateAge(startTS, now)
+	for _, turn := range l.rangeTurns {
+		if t := turn.inferred; t != nil && t.leaseExpiresAt != 0 && t.isStartedWithin(lower, now) && upper >= now-t.latestBeginAt {
+			t.leaseExpiresAt = max(t.leaseExpiresAt, now+turnLeaseDuration)
+		}
+	}
 }
 
 // isHeldBy reports whether prewrite uses the inferred turn t.
@@ -40,7 +68,7 @@ func (l *leader) isHeldBy(t *rangeTurn, prewrite *wire.PrewriteRequest) bool {
 	}
 	now, minAge := l.config.Loop.Now(), t.inferred.minAge
 	lower, upper := l.timestamps.estimateAge(prewrite.StartTs, now)
-	return upper >= minAge && lower <= now-t.inferred.startedAt+minAge/8 && t.findWrittenKey(prewrite) != nil
+	return upper >= minAge && t.inferred.isStartedWithin(lower, now) && t.findWrittenKey(prewrite) != nil
 }
 
 // getTurnTicket returns the ticket of prewrite, or that of the oldest inferred turn that it holds, or 0.
@@ -81,10 +109,28 @@ func (l *leader) recordFailedAttempt(failure *wire.AcquireTurnRequest) {
 	// The fastest caller of a shared series would otherwise get each turn.
 	if series := change.series; state.isNext(series, now) && (!series.isShared || l.config.Loop.Rand().IntN(sharedSeriesOdds) == 0) {
 		timeout := max(series.getTurnTimeout(), rpc.MinTurnTimeout+duration*5/4)
-		l.distributeInferred(failure, &wire.AcquireTurnRequest{Ticket: series.ticket, TimeoutMs: uint32(timeout.Milliseconds()), Inferred: inferred})
+		l.scheduleInferredTurn(series.getTurnDelay(), failure, &wire.AcquireTurnRequest{Ticket: series.ticket, TimeoutMs: uint32(timeout.Milliseconds()), Inferred: inferred})
 	} else if change.hasAddedAttempt() && duration >= minForwardedDuration && series.attemptCount > 1 { // The rerun of a single failure may have a ticket.
 		l.distributeInferred(failure, &wire.AcquireTurnRequest{Ticket: failure.Ticket, Inferred: inferred})
 	}
+}
+
+// scheduleInferredTurn calls distributeInferred after delay, unless the leadership has ended by then.
+func (l *leader) scheduleInferredTurn(delay time.Duration, failure, template *wire.AcquireTurnRequest) {
+	if delay == 0 {
+		l.distributeInferred(failure, template)
+		return
+	}
+	if l.retrySeries.scheduledTurnCount == maxRangeTurnCount {
+		return
+	}
+	l.retrySeries.scheduledTurnCount++
+	failure = failure.CloneVT() // The original is part of a larger buffer.
+	l.config.Loop.After(delay, func() {
+		if l.retrySeries.scheduledTurnCount--; l.isCurrent() {
+			l.distributeInferred(failure, template)
+		}
+	})
 }
 
 // extendInferredTurn restarts the timeout of a turn once, and returns true, if the attempt for which it was meant has
@@ -141,7 +187,7 @@ func (l *leader) applyInferred(acquire *wire.AcquireTurnRequest) {
 	if observed, _ := l.timestamps.estimateAge(acquire.Ticket, now); acquire.TimeoutMs == 0 && areSimilar(observed, duration) {
 		duration = observed // It is consistent with this leader's clock, and includes the delay of the request.
 	}
-	ranges, pause := slices.Clone(acquire.Ranges), inferredPauseFactor*getTurnTimeout(acquire)
+	ranges, pause := slices.Clone(acquire.Ranges), min(inferredPauseFactor*getTurnTimeout(acquire), maxInferredPause)
 	for _, key := range acquire.OtherKeys {
 		ranges = append(ranges, &wire.KeyRange{Start: key, End: keyspace.Successor(key)})
 	}
@@ -163,7 +209,15 @@ func (l *leader) applyInferred(acquire *wire.AcquireTurnRequest) {
 	if len(ranges) == 0 {
 		return
 	}
-	if turn := l.startRangeTurn(acquire, ranges); turn != nil && turn.inferred == nil {
+	turn := l.startRangeTurn(acquire, ranges)
+	if turn == nil {
+		return
+	}
+	if turn.inferred == nil {
 		turn.inferred = &inferredTurn{minAge: time.Duration(acquire.Inferred.MinAgeUs) * time.Microsecond, startedAt: now, timeoutMs: acquire.TimeoutMs}
+	}
+	if duration > rpc.MaxUnleasedDuration+rpc.MaxUnleasedDuration/8 {
+		dueAt := now + 6*duration/ageResolution // A periodic turn starts early by up to three times the error of duration.
+		turn.inferred.leaseExpiresAt, turn.inferred.latestBeginAt = dueAt+turnLeaseDuration, dueAt+maxRetryDelay
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // A transaction that scans a range conflicts on another key each time while others insert there, so no key's
@@ -179,7 +180,8 @@ func (l *leader) answerAcquires(turn *rangeTurn) {
 }
 
 func (l *leader) sweepRangeTurns() {
-	l.endRangeTurns(func(turn *rangeTurn) bool { return turn.expiresAt <= l.config.Loop.Now() })
+	now := l.config.Loop.Now()
+	l.endRangeTurns(func(turn *rangeTurn) bool { return turn.expiresAt <= now || turn.inferred.hasLeaseExpired(now) })
 	for _, turn := range l.rangeTurns {
 		if len(turn.acquires) > 0 && !l.hasWriteInProgress(turn) {
 			l.answerAcquires(turn)
@@ -189,7 +191,7 @@ func (l *leader) sweepRangeTurns() {
 		l.expireWaiters(&turn.acquires)
 		l.expireWaiters(&turn.waiters)
 		if turn.inferred != nil {
-			l.sampleOracle(turn.inferred.minAge / oracleSamplesPerMinAge)
+			l.sampleOracle(min(turn.inferred.minAge, rpc.MaxUnleasedDuration) / oracleSamplesPerMinAge)
 		}
 	}
 }

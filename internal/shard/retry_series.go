@@ -11,10 +11,14 @@ import (
 // one key that have similar durations, and of which each began soon after the previous one.
 
 const (
-	// maxInferredDuration is the longest attempt that can get a turn. It bounds the delay that an abandoned loop causes.
-	maxInferredDuration = 10 * time.Second
-	// maxRetryDelay is the longest time between two attempts of a series.
-	maxRetryDelay = 2 * time.Second
+	// maxInferredDuration is the longest attempt that can get a turn. That turn's timeout is below keyspace.MaxLockTTL.
+	maxInferredDuration = 5 * time.Minute
+	// maxRetryDelay is the longest time between two attempts that a turn covers. A series with longer delays is periodic:
+	// they must be equal and at most maxPeriodicDelay, and its turn starts just before the next attempt is due.
+	maxRetryDelay    = 2 * time.Second
+	maxPeriodicDelay = 5 * time.Minute
+	// A periodic series gets a turn after minPeriodicAttemptCount attempts, however short they are.
+	minPeriodicAttemptCount = 6
 	// A series gets a turn once it has lasted minSeriesDuration, and its attempts have taken failedTimeFactor times
 	// the turn's timeout. Single stalls, and the outliers among fast attempts, therefore stop nobody.
 	minSeriesDuration = time.Second
@@ -25,7 +29,7 @@ const (
 	minLongDuration     = maxOpenTurnTimeout * 3 / 4
 	retryDelayTolerance = 250 * time.Millisecond
 	sharedLongFactor    = 4
-	seriesRetention     = 2*maxInferredDuration + maxRetryDelay
+	seriesRetention     = 2*maxInferredDuration + maxPeriodicDelay
 )
 
 // retrySeries is a sequence of failed attempts.
@@ -54,6 +58,8 @@ type seriesTable struct {
 	keys recentKeyTable[keySeries]
 	// changes is indexed by the start timestamp of a recent failed attempt.
 	changes map[uint64]seriesChange
+	// scheduledTurnCount is the number of turns of periodic series that have yet to start.
+	scheduledTurnCount int
 }
 
 // seriesChange allows removing the latest attempt from series.
@@ -65,30 +71,60 @@ type seriesChange struct {
 func (c seriesChange) hasAddedAttempt() bool { return c.after.failedAt != c.before.failedAt }
 
 func (s *retrySeries) isLive(now time.Duration) bool {
-	return s.attemptCount > 0 && now-s.failedAt <= maxRetryDelay+s.firstDuration*3/2
+	maxDelay := max(maxRetryDelay, s.delay+s.getDelayTolerance())
+	if s.attemptCount == 1 {
+		maxDelay = maxPeriodicDelay
+	}
+	return s.attemptCount > 0 && now-s.failedAt <= maxDelay+s.firstDuration*3/2
+}
+
+func (s *retrySeries) isPeriodic() bool { return s.delay > maxRetryDelay }
+
+// getDelayTolerance returns the difference up to which two delays are equal. It includes the error of a long duration.
+func (s *retrySeries) getDelayTolerance() time.Duration {
+	return max(retryDelayTolerance/2, 2*s.firstDuration/ageResolution)
+}
+
+// getTurnDelay returns the time from the latest failure to the start of the turn.
+func (s *retrySeries) getTurnDelay() time.Duration {
+	if !s.isPeriodic() {
+		return 0
+	}
+	return max(s.delay-2*s.getDelayTolerance(), 0)
 }
 
 func areSimilar(duration, other time.Duration) bool {
 	return duration <= other*3/2 && other <= duration*3/2
 }
 
-// getTurnTimeout allows for the mean delay and duration of an attempt.
+// getTurnTimeout allows for the mean duration of an attempt, and the part of its delay that the turn covers.
 func (s *retrySeries) getTurnTimeout() time.Duration {
+	if s.isPeriodic() {
+		return rpc.MinTurnTimeout + (s.failedTime/time.Duration(s.attemptCount)+s.delay-s.getTurnDelay())*5/4
+	}
 	return rpc.MinTurnTimeout + (s.failedAt-s.startedAt)/time.Duration(s.attemptCount)*5/4
 }
 
 func (s *retrySeries) needsTurn() bool {
-	factor := time.Duration(failedTimeFactor)
+	factor := 1
 	if s.isShared && s.firstDuration > minLongDuration {
-		factor *= sharedLongFactor
+		factor = sharedLongFactor
 	}
-	return s.attemptCount > 0 && s.failedAt-s.startedAt >= minSeriesDuration && s.failedTime >= factor*s.getTurnTimeout()
+	if s.isPeriodic() {
+		return s.attemptCount >= factor*minPeriodicAttemptCount
+	}
+	return s.attemptCount > 0 && s.failedAt-s.startedAt >= minSeriesDuration && s.failedTime >= time.Duration(factor*failedTimeFactor)*s.getTurnTimeout()
 }
 
 // allowsDelay reports whether an attempt that began delay after the latest failure continues s.
 func (s *retrySeries) allowsDelay(delay time.Duration) bool {
-	isRegular := s.attemptCount == 1 || delay <= retryDelayTolerance || (delay-s.delay).Abs() <= retryDelayTolerance/2
-	return s.attemptCount > 0 && delay <= maxRetryDelay && (isRegular || s.firstDuration <= minLongDuration)
+	if s.attemptCount == 0 || delay > maxPeriodicDelay {
+		return false
+	}
+	if s.attemptCount == 1 || (delay-s.delay).Abs() <= s.getDelayTolerance() {
+		return true
+	}
+	return !s.isPeriodic() && (delay <= retryDelayTolerance || delay <= maxRetryDelay && s.firstDuration <= minLongDuration)
 }
 
 func (t *seriesTable) getKey(key []byte, now time.Duration) *keySeries {
@@ -109,11 +145,11 @@ func (k *keySeries) recordFailure(ticket uint64, duration, now time.Duration) se
 	switch delay := startedAt - s.failedAt; {
 	case ticket == s.latestTicket: // The request is a duplicate.
 		return seriesChange{s, before, before}
-	case !s.allowsDelay(delay):
-		*s = retrySeries{ticket: ticket, firstDuration: duration, startedAt: startedAt}
-	case delay < -min(duration/8, sweepInterval+2*duration/ageResolution): // The tolerance is for the error of duration.
+	case s.attemptCount > 0 && delay < -min(duration/8, sweepInterval+2*duration/ageResolution): // The tolerance is for the error of duration.
 		s.isShared = true
 		return seriesChange{s, before, *s}
+	case !s.allowsDelay(delay):
+		*s = retrySeries{ticket: ticket, firstDuration: duration, startedAt: startedAt}
 	default:
 		s.delay = delay
 	}

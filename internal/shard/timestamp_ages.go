@@ -15,7 +15,7 @@ const (
 	// At maxSampleCount, the samples are thinned to intervals of 1/ageResolution of their age.
 	maxSampleCount = 2048
 	ageResolution  = 128
-	maxSampleAge   = 20 * time.Second // Older samples become one.
+	maxSampleAge   = 2 * maxInferredDuration // Older samples become one.
 )
 
 // timestampHistory estimates the age of a start timestamp from when the leader first saw one as high. The
@@ -46,8 +46,14 @@ func (h *timestampHistory) recordTimestamp(ts keyspace.Timestamp, now time.Durat
 
 func (h *timestampHistory) thinSamples(now time.Duration) {
 	kept := h.samples[:1]
-	for _, sample := range h.samples[1:] {
-		if last := &kept[len(kept)-1]; sample.seenAt-last.seenAt < (now-sample.seenAt)/ageResolution || now-sample.seenAt > maxSampleAge {
+	for index, sample := range h.samples[1:] {
+		last, endedAt := &kept[len(kept)-1], now
+		if index+2 < len(h.samples) {
+			endedAt = h.samples[index+2].seenAt
+		}
+		// The second bound keeps the errors of repeated merges from accumulating.
+		isNear := sample.seenAt-last.seenAt < (now-sample.seenAt)/ageResolution && endedAt-last.seenAt <= 2*(now-endedAt)/ageResolution
+		if isNear || now-sample.seenAt > maxSampleAge {
 			last.ts = sample.ts
 		} else {
 			kept = append(kept, sample)

@@ -47,6 +47,9 @@ func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
 
 func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
 	switch {
+	case acquire.IsRenewal:
+		l.renewInferredTurns(acquire.Ticket)
+		r.Reply(new(wire.Response))
 	case acquire.Inferred != nil:
 		l.applyInferred(acquire)
 		r.Reply(new(wire.Response))

@@ -43,6 +43,7 @@ type contender struct {
 	timeout      time.Duration // 0 means none.
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
 	ownRetryDelay time.Duration
+	onAttempt     func(*coordinator.Txn) // Precedes each run of the function, unless it is nil.
 
 	isStopped                               bool
 	attemptCount, commitCount, failureCount int
@@ -116,6 +117,9 @@ func (c *contenderCall) continueWith(txn **coordinator.Txn, nextStep func()) fun
 }
 
 func (c *contenderCall) startBody(txn *coordinator.Txn) {
+	if c.onAttempt != nil {
+		c.onAttempt(txn)
+	}
 	if c.scanPrefix == nil {
 		c.runBody(txn, c.keys)
 		return

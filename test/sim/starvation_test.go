@@ -69,6 +69,9 @@ func TestSlowCallersAndTheirContendersKeepCommitting(t *testing.T) {
 		"Begin with a long delay":             {contender{keys: key, functionTime: 600 * ms, ownRetryDelay: time.Second}, []*contender{{keys: key, functionTime: 50 * ms, ownRetryDelay: 10 * ms}}},
 		"Begin beside a slightly faster one":  {contender{keys: key, functionTime: 300 * ms, ownRetryDelay: 10 * ms}, []*contender{{keys: key, functionTime: 260 * ms, ownRetryDelay: 10 * ms}}},
 		"Begin of 9 s":                        {contender{keys: key, functionTime: 9000 * ms, ownRetryDelay: 10 * ms}, []*contender{{keys: key, functionTime: 200 * ms}}},
+		"Begin of 30 s and 6 keys":            {contender{keys: keys, functionTime: 30000 * ms, ownRetryDelay: 10 * ms}, perKey(1000*ms, 0)},
+		"periodic Begin of 20 s":              {contender{keys: key, functionTime: 20000 * ms, ownRetryDelay: 15000 * ms}, []*contender{{keys: key, functionTime: 500 * ms}}},
+		"periodic Begin of 6 keys":            {contender{keys: keys, functionTime: 600 * ms, ownRetryDelay: 5000 * ms}, perKey(200*ms, 10*ms)},
 		"Begin of 6 keys":                     {contender{keys: keys, functionTime: 300 * ms, ownRetryDelay: 10 * ms}, perKey(50*ms, 10*ms)},
 		"very slow Begin of 6 keys":           {contender{keys: keys, functionTime: 2500 * ms, ownRetryDelay: 10 * ms}, perKey(200*ms, 0)},
 		"very slow Update beside slow Begins": {contender{keys: key, functionTime: 12000 * ms}, []*contender{{keys: key, functionTime: 300 * ms, ownRetryDelay: 10 * ms}}},
@@ -162,11 +165,56 @@ func TestRetryLoopOutsideTheInferredBoundsCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
 	t.Run("long attempts", func(t *testing.T) {
 		slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
-		knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+		require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 	})
 	t.Run("long delays", func(t *testing.T) {
 		slow := &contender{keys: keys, ownRetryDelay: 4 * time.Second, functionTime: time.Second}
 		fast := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 100 * time.Millisecond}
-		knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, fast, 2*time.Minute))
+		require.NoError(t, startContentionCluster(t).checkProgress(slow, fast, 2*time.Minute))
 	})
+}
+
+func TestTurnOfALongAttemptEndsWithItsLease(t *testing.T) {
+	for name, isOpenAtFirst := range map[string]bool{"loop ends before the attempt": false, "attempt is rolled back": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, keys := startContentionCluster(t), makeCounterKeys(1)
+			workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 500 * time.Millisecond}).startWorkers(2)
+			var latest *coordinator.Txn
+			slow := &contender{client: s.startClientWithShare(alwaysDelegate), keys: keys, functionTime: 30 * time.Second, ownRetryDelay: 10 * time.Millisecond}
+			slow.onAttempt = func(txn *coordinator.Txn) { latest = txn }
+			s.scheduler.Advance(time.Second)
+			// The failure of the sixth attempt starts the turn.
+			for slow.startCall(); slow.attemptCount < 6; {
+				s.scheduler.Advance(time.Millisecond)
+			}
+			if isOpenAtFirst {
+				require.Greater(t, workers.measureLongestPause(12*time.Second), 11*time.Second)
+				latest.Discard(errCancelled)
+			}
+			slow.isStopped = true
+			pause := workers.measureLongestPause(15 * time.Second)
+			t.Logf("the workers paused for %v after the end of the loop", pause)
+			require.Greater(t, pause, 3*time.Second)
+			require.Less(t, pause, 8*time.Second)
+		})
+	}
+}
+
+func TestTurnOfAPeriodicLoopDoesNotCoverItsDelay(t *testing.T) {
+	s, keys := startContentionCluster(t), makeCounterKeys(1)
+	workers := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 100 * time.Millisecond, ownRetryDelay: 10 * time.Millisecond}
+	slow := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: time.Second, ownRetryDelay: 20 * time.Second}
+	workers.startWorkers(2)
+	slow.startCall()
+	require.Less(t, workers.measureLongestPause(4*time.Minute), 2*time.Second)
+	require.NotZero(t, slow.commitCount)
+}
+
+// A leader receives the same requests from this loop as from the callers of TestStalledAttemptsStopNobody.
+func TestSlowRetryLoopWithIrregularDelaysCommits(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: time.Second, functionTime: 5 * time.Second}
+	slow.onAttempt = func(*coordinator.Txn) { slow.ownRetryDelay = time.Second + drawDuration(slow.Rand(), 5*time.Second) }
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 }
