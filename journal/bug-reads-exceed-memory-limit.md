@@ -12,6 +12,7 @@ The tester's load then peaked at 157 to 172 MiB.
 On three nodes of a busy machine, 1,800 readers still reached 255 to 301 MiB. Profiles showed only the copies of values, 5 GB in 15 s, which outran the collector.
 A large read above the soft limit now starts a collection, during which large reads stay queued and a delegate makes its clients read directly. The peaks were then 152 to 200 MiB.
 Without that, `TestOnlyLargeReadsWaitForACollectionAboveTheHeapLimit` failed with `"1000" is not less than "1000"`. A queued read also delays the later requests of its connection to that shard.
+On several threads that test could fail in the same way when each collection ended before its check, so it runs on one.
 
 **Cost.** A discarded result is read and perhaps transferred again. Each written frame takes its queue's mutex once more. No load of large values completed fewer reads; small values were not measured.
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
@@ -21,13 +22,15 @@ func TestOnlyLargeReadsWaitForACollectionAboveTheHeapLimit(t *testing.T) {
 	}
 	small, large := newRead(1), newRead(heaplimit.MinLargeSize)
 	require.True(t, h.leader.CanServe(large))
+	// With another thread, the collection can end each time before exchangeRequest has formatted the large response.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	previousLimit := debug.SetMemoryLimit(1)
 	defer debug.SetMemoryLimit(previousLimit)
 	for attempt := 0; h.leader.CanServe(large); attempt++ { // A collection may end before the check.
 		require.Less(t, attempt, 1000)
 		h.exchangeRequest("large", large)
+		require.True(t, h.leader.CanServe(small)) // The last iteration checks this during the collection.
 	}
-	require.True(t, h.leader.CanServe(small))
 	debug.SetMemoryLimit(previousLimit)
 	require.Eventually(t, func() bool { return h.leader.CanServe(large) }, time.Minute, time.Millisecond)
 }
