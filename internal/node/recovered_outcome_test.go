@@ -84,17 +84,22 @@ func (c *outcomeCluster) inspectLock(shard keyspace.GroupID, id coordinator.TxnI
 
 // The transactions have reached no shard, and the forced elections have discarded nothing.
 func TestAbortByIDHasAnOutcomeAfterALosslessRecovery(t *testing.T) {
-	c := startOutcomeCluster(t)
-	abortedID, repeatedID, committedID := c.createTxnID(), c.createTxnID(), c.createTxnID()
-	c.commitOnShard2(committedID, 1, 2)
-	c.forceElections()
-	c.scheduler.Advance(time.Minute)
+	for _, delaysFence := range []bool{false, true} {
+		c := startOutcomeCluster(t)
+		abortedID, repeatedID, committedID := c.createTxnID(), c.createTxnID(), c.createTxnID()
+		c.commitOnShard2(committedID, 1, 2)
+		c.dropsRequest = func(request *wire.Request) bool { return delaysFence && request.GetFence() != nil }
+		c.forceElections()
+		c.scheduler.Advance(30 * time.Second)
+		c.dropsRequest = nil
+		c.scheduler.Advance(30 * time.Second)
 
-	require.NoError(t, c.abortByID(abortedID))
-	err := c.commitResumed(repeatedID, 1, 2)
-	require.ErrorIs(t, err, coordinator.ErrTxnTooOld)
-	require.NotErrorIs(t, err, coordinator.ErrOutcomeUnknown)
-	require.ErrorIs(t, c.abortByID(committedID), coordinator.ErrNotPrepared)
+		require.NoError(t, c.abortByID(abortedID), "delaysFence=%v", delaysFence)
+		err := c.commitResumed(repeatedID, 1, 2)
+		require.ErrorIs(t, err, coordinator.ErrTxnTooOld)
+		require.NotErrorIs(t, err, coordinator.ErrOutcomeUnknown)
+		require.ErrorIs(t, c.abortByID(committedID), coordinator.ErrNotPrepared)
+	}
 }
 
 // The horizon has passed the transaction before the outage, so no shard has kept a record of a commit.
