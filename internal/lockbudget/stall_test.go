@@ -73,3 +73,20 @@ func TestSecondOverdraftEndsWithTheStall(t *testing.T) {
 	_, isGranted := budget.Reserve(getStallShare(1), 10, keyspace.MaxTxnSize, nil)
 	require.False(t, isGranted)
 }
+
+// The older waiter needs the memory of the transaction with the overdraft, so a grant in order would deadlock.
+func TestOnlyTheWaiterWithAnOverdraftPassesAnOlderOne(t *testing.T) {
+	budget, _ := newStalledBudget(t)
+	replicated := budget.Charge(getStallShare(0), 3, 2*keyspace.MaxTxnSize)
+	budget.RecordStall()
+	_, isGranted := budget.Reserve(getStallShare(1), 30, keyspace.MaxTxnSize, nil)
+	require.True(t, isGranted)
+	var granted []keyspace.Timestamp
+	for index, size := range []int{keyspace.MaxTxnSize, keyspace.MaxTxnSize, 3 * keyspace.MaxTxnSize} {
+		startTS := keyspace.Timestamp(30 - 10*index)
+		_, isGranted = budget.Reserve(getStallShare(1+index), startTS, size, func() { granted = append(granted, startTS) })
+		require.False(t, isGranted, "startTS %d", startTS)
+	}
+	replicated.Release()
+	require.Equal(t, []keyspace.Timestamp{30}, granted)
+}

@@ -59,3 +59,20 @@ func TestTransactionWithTheOverdraftPassesOlderWaitersAfterAWaitForReplication(t
 	first.Release()
 	require.Equal(t, 1, transitCount)
 }
+
+func TestTransitLimitIsAQuarterOfTheLimitOrTheMinimum(t *testing.T) {
+	for limit, transitLimit := range map[int64]int{8 << 20: minTransitLimit, 64 << 20: 16 << 20} {
+		budget, share := New(limit), Share{ShardCount: 16}
+		for _, size := range []int{transitLimit, MinLargeSize} {
+			require.False(t, budget.IsWaitingForReplication(), "limit %d", limit)
+			reservation, isGranted := budget.Reserve(share, 10, size, nil)
+			require.True(t, isGranted && reservation.BeginTransit(nil), "limit %d, size %d", limit, size)
+		}
+		require.True(t, budget.IsWaitingForReplication(), "limit %d", limit)
+		excess, isGranted := budget.Reserve(share, 20, MinLargeSize, nil)
+		require.True(t, isGranted)
+		require.False(t, excess.BeginTransit(nil), "limit %d", limit)
+		withinShare, isGranted := budget.Reserve(Share{PrimaryGroup: 1, ShardCount: 16}, 30, MinLargeSize, nil)
+		require.True(t, isGranted && withinShare.BeginTransit(nil), "limit %d: a prewrite within its share does not wait", limit)
+	}
+}
