@@ -14,6 +14,7 @@ The list of undo runs, which every manifest repeats, also grew by one entry per 
 
 Three nodes with 256 MiB and a budget of 27 MiB ran puts and deletions of 500 keys of 1,000 bytes beside an open transaction. After a minute, versions took 97 to 99 MiB before the fix, and the
 write rate had fallen from 6,400 to 1,700 per second. With the fix they took 27 MiB at 6,400 per second, and the snapshot had its original contents.
+On one node with 100 such keys, versions took 202 MiB and the process 249 MiB after four minutes, and versions were still growing. With the fix, they took 27 and 143 MiB.
 
 **Wrong guess.** The first attempts used overwrites, a queue, and deletions among 500,000 keys. None grew within a minute: overwrites leave no tombstone, and many distinct deletions usually exhaust a checkpoint's
 allowance for deferral, so that the oldest are written back.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ const (
 type Options struct {
 	// Concurrency is the number of shards that are read, or transactions that are written, at once.
 	Concurrency int
-	// Timeout is how long one block or transaction may take, including its retries.
+	// Timeout is how long one page of a shard or one transaction may take, including its retries.
 	Timeout time.Duration
 	// OnProgress gets the number of keys of each completed step, from any goroutine.
 	OnProgress func(keyCount int)
@@ -72,7 +73,7 @@ func writeSnapshot(ctx context.Context, cluster *client.Client, output io.Writer
 	group.SetLimit(options.Concurrency)
 	window := newTransferWindow()
 	for index := range cluster.ShardCount() {
-		source := &shardSource{cluster: cluster, window: window, id: id, shard: keyspace.GroupID(index + 1)}
+		source := &shardSource{cluster: cluster, window: window, id: id, shard: keyspace.GroupID(index + 1), resumeKey: keyspace.Successor(nil)}
 		group.Go(func() error { return source.copyTo(ctx, file, options) })
 	}
 	if err := group.Wait(); err != nil {
@@ -133,16 +134,16 @@ type shardSource struct {
 	id      coordinator.TxnID
 	shard   keyspace.GroupID
 
-	scan    *client.ShardScan // Nil before the first read and after an error.
-	lastKey []byte            // The last key that was read.
-	pending block
-	isDone  bool
+	scan      *client.ShardScan // Nil before the first read and after an error.
+	resumeKey []byte            // All keys below it have been read.
+	pending   block
+	isDone    bool
 }
 
 func (s *shardSource) copyTo(ctx context.Context, file *writer, options Options) error {
 	for !s.isDone {
 		if err := s.window.runTransfer(fullBlockSize, func() (int, error) {
-			err := retryTransient(ctx, options.Timeout, s.fillBlock)
+			err := s.fillBlock(ctx, options.Timeout)
 			return len(s.pending.data), err
 		}); err != nil {
 			return fmt.Errorf("read shard %d: %w", s.shard, err)
@@ -157,28 +158,45 @@ func (s *shardSource) copyTo(ctx context.Context, file *writer, options Options)
 	return nil
 }
 
-// fillBlock reads until the pending block is full or the shard ends. It continues after an error.
-func (s *shardSource) fillBlock(ctx context.Context) error {
+// fillBlock reads until the pending block is full or the shard ends. timeout applies to each page, because any number
+// of keys that are newer than the snapshot may lie between two entries.
+func (s *shardSource) fillBlock(ctx context.Context, timeout time.Duration) (err error) {
+	for err == nil && !s.isDone && len(s.pending.data) < fullBlockSize {
+		err = retryTransient(ctx, timeout, s.readPage)
+	}
+	return err
+}
+
+// readPage reads to the end of a page that advances resumeKey, or until the pending block is full. It continues after an error.
+func (s *shardSource) readPage(ctx context.Context) error {
 	if s.scan == nil {
 		txn, err := s.cluster.Resume(ctx, s.id, coordinator.ReadSet{}, coordinator.Options{ReadOnly: true})
 		if err != nil {
 			return err
 		}
-		if s.scan, err = txn.NewShardScan(s.shard, keyspace.Successor(s.lastKey)); err != nil {
+		if s.scan, err = txn.NewShardScan(s.shard, s.resumeKey); err != nil {
 			return err
 		}
 	}
-	for len(s.pending.data) < fullBlockSize {
-		entry, err := s.scan.Next(ctx)
+	for startKey := s.resumeKey; !s.isDone && len(s.pending.data) < fullBlockSize; {
+		entry, progress, err := s.scan.Next()
+		switch {
+		case err != nil:
+		case progress == coordinator.Exhausted:
+			s.isDone = true
+		case progress == coordinator.HasItem:
+			s.pending.appendEntry(entry.Key, entry.Value)
+			s.resumeKey = keyspace.Successor(entry.Key)
+		default:
+			if s.resumeKey = s.scan.GetPageStart(); !bytes.Equal(s.resumeKey, startKey) {
+				return nil
+			}
+			err = s.scan.FetchPage(ctx)
+		}
 		if err != nil {
 			s.scan = nil
 			return err
 		}
-		if s.isDone = entry.Key == nil; s.isDone {
-			break
-		}
-		s.pending.appendEntry(entry.Key, entry.Value)
-		s.lastKey = entry.Key
 	}
 	return nil
 }

@@ -181,10 +181,22 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*ShardScan, er
 	return &ShardScan{txn: t, scan: scan}, nil
 }
 
-// Next returns an entry with a nil Key at the end. The scan is unusable after an error.
-func (s *ShardScan) Next(ctx context.Context) (coordinator.KeyValue, error) {
-	return s.txn.readNext(ctx, s.scan)
+// Next is coordinator.Scan.Next. The scan is unusable after an error.
+func (s *ShardScan) Next() (coordinator.KeyValue, coordinator.Progress, error) {
+	s.txn.mutex.Lock()
+	defer s.txn.mutex.Unlock()
+	return s.scan.Next()
 }
+
+// FetchPage reads one page, which may be empty. The scan is unusable after an error.
+func (s *ShardScan) FetchPage(ctx context.Context) error {
+	s.txn.mutex.Lock()
+	defer s.txn.mutex.Unlock()
+	return s.txn.fetch(ctx, s.scan)
+}
+
+// GetPageStart is coordinator.Scan.GetPageStart.
+func (s *ShardScan) GetPageStart() []byte { return s.scan.GetPageStart() }
 
 // readNext returns an entry with a nil Key at the end of scan.
 func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator.KeyValue, error) {

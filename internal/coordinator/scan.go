@@ -95,6 +95,12 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) 
 	return scan, err
 }
 
+// GetPageStart returns the key at which the next page of a shard scan starts, after Next has returned NeedsFetch.
+// The scan has returned all entries below it. A page can advance it without having an entry.
+func (s *Scan) GetPageStart() []byte {
+	return bytes.Clone(slices.Concat(s.stored.drained, s.stored.ready)[0].remainder.GetStart())
+}
+
 // Fetch reads the next page of each shard whose entries are used up, or nearly. Pages grow with the
 // hidden entries, so that crossing n of them takes O(log n) round trips.
 func (s *Scan) Fetch(done func(error)) {
