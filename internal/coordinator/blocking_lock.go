@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -9,7 +10,8 @@ import (
 
 // KeyAccess is what a transaction writes and reads.
 type KeyAccess struct {
-	WrittenKeys [][]byte
+	WrittenKeys [][]byte // Those of puts and deletes.
+	AddedKeys   [][]byte
 	Reads       ReadSet
 	// IsSnapshotRead means that Reads are about to be read at the start timestamp, and not validated by a commit.
 	IsSnapshotRead bool
@@ -18,7 +20,11 @@ type KeyAccess struct {
 // FindBlockingLock passes to done the oldest lock for which access by the transaction startTS may wait, or nil. The lock
 // has no Key. access is not empty, its keys belong to shard, and it must not change. A caller may stop waiting for done.
 func (c *Coordinator) FindBlockingLock(shard keyspace.GroupID, startTS keyspace.Timestamp, access KeyAccess, done func(*Lock, error)) {
-	list := &wire.ListLocksRequest{Keys: access.WrittenKeys, WriterStartTs: startTS, ReadKeys: access.Reads.Keys, IsSnapshotRead: access.IsSnapshotRead}
+	// Only an add passes the lock of another add. A put or delete waits for it, as a read does.
+	list := &wire.ListLocksRequest{
+		Keys: access.AddedKeys, ReadKeys: slices.Concat(access.WrittenKeys, access.Reads.Keys),
+		WriterStartTs: startTS, IsSnapshotRead: access.IsSnapshotRead,
+	}
 	for _, keyRange := range access.Reads.Ranges {
 		list.ReadRanges = append(list.ReadRanges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
 	}

@@ -14,6 +14,15 @@ import (
 )
 
 func TestCommitsBehindALockDelayNoOtherCommit(t *testing.T) {
+	requireCommitBesideBlockedPuts(t, func(holder *primakv.Txn, key []byte) error { return holder.Put(key, nil) })
+}
+
+func TestPutsBehindTheLockOfAnAddDelayNoOtherCommit(t *testing.T) {
+	requireCommitBesideBlockedPuts(t, func(holder *primakv.Txn, key []byte) error { return holder.Add(key, 1) })
+}
+
+// requireCommitBesideBlockedPuts commits while large puts wait for a key that a prepared writeKey has locked.
+func requireCommitBesideBlockedPuts(t *testing.T, writeKey func(holder *primakv.Txn, key []byte) error) {
 	const blockedCount = 30
 	h := startHarness(t)
 	client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: h.endpoints})
@@ -21,7 +30,7 @@ func TestCommitsBehindALockDelayNoOtherCommit(t *testing.T) {
 	defer client.Close()
 	holder, err := client.Begin(t.Context(), primakv.WithLockTTL(time.Minute))
 	require.NoError(t, err)
-	require.NoError(t, holder.Put([]byte("locked"), nil))
+	require.NoError(t, writeKey(holder, []byte("locked")))
 	_, err = holder.Prepare(t.Context())
 	require.NoError(t, err)
 

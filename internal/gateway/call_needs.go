@@ -41,6 +41,12 @@ func (n *callNeeds) addWrite(key []byte) {
 	access.WrittenKeys = append(access.WrittenKeys, key)
 }
 
+// addIncrement is addWrite for an add.
+func (n *callNeeds) addIncrement(key []byte) {
+	access := n.getOrAddAccess(n.addShardOf(key))
+	access.AddedKeys = append(access.AddedKeys, key)
+}
+
 func (n *callNeeds) addReads(reads coordinator.ReadSet) {
 	for _, key := range reads.Keys {
 		if shard := n.addShardOf(key); n.tryCountRead(len(key)) {

@@ -40,7 +40,11 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 		needs.addShardOf(handle.id.Primary)
 		for _, mutation := range request.Mutations {
 			key, _ := selectBytes("key", mutation.Key, mutation.KeyBytes) // resumeForCommit has checked it.
-			needs.addWrite(key)
+			if _, isAdd := mutation.Operation.(*api.Mutation_Add); isAdd {
+				needs.addIncrement(key)
+			} else {
+				needs.addWrite(key)
+			}
 		}
 		needs.addReads(reads)
 	})
