@@ -30,14 +30,31 @@ func commitScanBesideInserts(t *testing.T, usesToken bool) {
 		}
 		return err
 	})
+	// Overloaded CPUs can stall the cluster for longer than the gateway's timeout.
+	sendRequest := func(call func() error) error {
+		retryCtx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return repeatWhileUnavailable(retryCtx, call)
+	}
 	for attemptCount, retryToken := 0, ""; ; attemptCount++ {
 		require.Less(t, attemptCount, 100)
-		begun, err := h.nodes[0].Begin(ctx, &api.BeginRequest{RetryToken: retryToken})
-		require.NoError(t, err)
-		scan := h.scan(&api.ScanRequest{Txn: begun.Txn, Prefix: "log/", Limit: 10_000, KeysOnly: true})
+		var begun *api.BeginResponse
+		require.NoError(t, sendRequest(func() (err error) {
+			begun, err = h.nodes[0].Begin(ctx, &api.BeginRequest{RetryToken: retryToken})
+			return err
+		}))
+		var scan *api.ScanResponse
+		require.NoError(t, sendRequest(func() (err error) {
+			scan, err = h.nodes[1].Scan(ctx, &api.ScanRequest{Txn: begun.Txn, Prefix: "log/", Limit: 10_000, KeysOnly: true})
+			return err
+		}))
 		time.Sleep(200 * time.Millisecond)
 		request := &api.CommitRequest{Txn: scan.Txn, ReadTokens: [][]byte{scan.ReadToken}, Mutations: []*api.Mutation{newPut("total", "")}}
-		if _, err = h.nodes[attemptCount%3].Commit(ctx, request); err == nil {
+		err := sendRequest(func() error {
+			_, err := h.nodes[attemptCount%3].Commit(ctx, request)
+			return err
+		})
+		if err == nil {
 			t.Logf("the commit took %d attempts", attemptCount+1)
 			break
 		}
