@@ -44,13 +44,18 @@ func commitScanBesideInserts(t *testing.T, usesToken bool) {
 			return err
 		}))
 		var scan *api.ScanResponse
-		require.NoError(t, sendRequest(func() (err error) {
+		err := sendRequest(func() (err error) {
 			scan, err = h.nodes[1].Scan(ctx, &api.ScanRequest{Txn: begun.Txn, Prefix: "log/", Limit: 10_000, KeysOnly: true})
 			return err
-		}))
+		})
+		if connect.CodeOf(err) == connect.CodeAborted { // Such a stall has outlasted the snapshot.
+			require.ErrorContains(t, err, primakv.ErrTxnTooOld.Error())
+			continue
+		}
+		require.NoError(t, err)
 		time.Sleep(200 * time.Millisecond)
 		request := &api.CommitRequest{Txn: scan.Txn, ReadTokens: [][]byte{scan.ReadToken}, Mutations: []*api.Mutation{newPut("total", "")}}
-		err := sendRequest(func() error {
+		err = sendRequest(func() error {
 			_, err := h.nodes[attemptCount%3].Commit(ctx, request)
 			return err
 		})
