@@ -110,6 +110,9 @@ func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operati
 		case operationDeleteIf:
 			err = txn.DeleteIf(operation.key, operation.expected)
 		}
+		if errors.Is(err, primakv.ErrInvalidArgument) {
+			return nil, usageError{err}
+		}
 		if err != nil && !errors.Is(err, primakv.ErrNotFound) {
 			return nil, err
 		}

@@ -104,6 +104,7 @@ func testRefusedTxn(t *testing.T, cli cli) {
 		{manyBytes.String(), exitUsage, "too large"},
 		{manyKeys.String(), exitUsage, "too large"},
 		{"add text 1\n", exitFailure, "text"},
+		{"add refused/count 1\nput-if refused/count a b\n", exitUsage, "after an Add"},
 	} {
 		result := cli.withInput("put refused/first v\nget text\n"+test.lines).requireFailure(test.exitCode, test.message, "txn")
 		require.Empty(t, result.stdout)
