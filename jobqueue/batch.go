@@ -47,8 +47,12 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 		entries = entries[count:]
 		q.recordPayloadSizes(tenant, jobs)
 		for _, indexed := range jobs {
-			batch = append(batch, indexed)
 			payloadSize, overheadSize = payloadSize+len(indexed.job.Payload), overheadSize+q.getClaimOverhead(indexed.job)
+			// CompleteIf and RetryIf count each record twice: as the new and as the expected value. One job always fits.
+			if 2*(payloadSize+overheadSize) > primakv.MaxTxnSize {
+				return batch, nil
+			}
+			batch = append(batch, indexed)
 			if payloadSize > maxBatchPayloadSize || overheadSize > maxBatchOverheadSize {
 				return batch, nil
 			}

@@ -15,6 +15,7 @@ func TestBatchSize(t *testing.T) {
 		"long tenant":      testBatchWithLongTenant,
 		"large payloads":   testBatchReadsWhatItReturns,
 		"growing payloads": testBatchAfterPayloadsHaveGrown,
+		"conditional ends": testLargestBatchEndsInOneTxn,
 		"small payloads":   testBatchOfSmallJobsReadsOnce,
 	})
 }
@@ -83,4 +84,22 @@ func testBatchOfSmallJobsReadsOnce(f fixture) {
 	claimed, counting := f.claimCounted(200)
 	require.Len(f, claimed, 200)
 	require.Equal(f, 1, counting.readCount)
+}
+
+func testLargestBatchEndsInOneTxn(f fixture) {
+	const jobCount = 5
+	for range jobCount {
+		f.enqueue(jobqueue.Job{Payload: make([]byte, primakv.MaxValueSize-50)})
+	}
+	for completedCount := 0; completedCount < jobCount; {
+		claimed, _ := f.claimCounted(jobqueue.MaxBatchSize)
+		require.NoError(f, f.update(func(txn *primakv.Txn) (err error) {
+			for index := 0; index < len(claimed) && err == nil; index++ {
+				_, err = f.queue.CompleteIf(f.Context(), txn, claimed[index], epoch)
+			}
+			return err
+		}))
+		completedCount += len(claimed)
+	}
+	require.Equal(f, jobqueue.Counts{jobqueue.Finished: jobCount}, f.readCounts())
 }

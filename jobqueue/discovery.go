@@ -21,8 +21,8 @@ const (
 // discoverPartitions starts the scan unless it runs or has succeeded. The scan has transactions of its
 // own, since a read of counters would make txn conflict. Only the Go client can run them.
 func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
-	if target := getClientTxn(txn); target != nil {
-		q.startDiscovery((*primakv.Client)(target.GetClient())).wait(ctx, discoveryWaitTimeout)
+	if cluster := getClient(txn); cluster != nil {
+		q.startDiscovery(cluster).wait(ctx, discoveryWaitTimeout)
 	}
 }
 

@@ -76,7 +76,11 @@ func (q *Queue) appendIndexPrefix(buffer []byte, state State, tenant string, par
 
 // appendEntryKey appends a new key for each call with a Ready entry, so only a scan finds that key again.
 func (q *Queue) appendEntryKey(buffer []byte, entry Entry) []byte {
-	key := q.appendIndexPrefix(buffer, entry.State, entry.Tenant, q.LocateEntry(entry))
+	return q.appendEntryKeyInPartition(buffer, entry, q.LocateEntry(entry))
+}
+
+func (q *Queue) appendEntryKeyInPartition(buffer []byte, entry Entry, partition int) []byte {
+	key := q.appendIndexPrefix(buffer, entry.State, entry.Tenant, partition)
 	key = binary.BigEndian.AppendUint64(key, encodeTime(entry.Time))
 	if entry.State == Ready {
 		key = binary.BigEndian.AppendUint64(key, encodeTime(readIncreasingClock()))

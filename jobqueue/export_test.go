@@ -14,4 +14,4 @@ func (q *Queue) CountWaitingWorkers() int {
 }
 
 // SetRefreshTime makes the cached partition counts valid until refreshAt.
-func (q *Queue) SetRefreshTime(refreshAt time.Time) { q.partitions.setRefreshTime(refreshAt) }
+func (q *Queue) SetRefreshTime(refreshAt time.Time) { q.partitions.finishRefresh(refreshAt) }

@@ -44,7 +44,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 			break
 		}
 		if target := getClientTxn(txn); target != nil {
-			target.CheckShardsOnFailure(q.iterateNeededKeys(entries...))
+			target.CheckShardsOnFailure(q.iterateNeededKeys(txn, entries...))
 		}
 		jobs, err := q.readBatch(ctx, txn, tenant, entries, latest)
 		if err != nil {
@@ -155,7 +155,7 @@ func (q *Queue) locateLease(lease Lease) storedEntry {
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
 // new job, and to is zero for a deleted one. payloadSize matters only if to is Ready.
 func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry, payloadSize int) error {
-	err := q.recordPartitionCount(ctx, txn, max(from.Tenant, to.Tenant)) // They are equal, or one is empty.
+	partition, err := q.preparePartition(ctx, txn, cmp.Or(to, from.Entry), from.State == 0)
 	buffers := acquireBuffers()
 	defer buffers.release()
 	changes := make([]counterChange, 0, 2)
@@ -163,12 +163,20 @@ func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Ent
 		err, changes = txn.Delete(from.key), append(changes, counterChange{from.Entry, -1})
 	}
 	if to.State != 0 && err == nil {
-		err, changes = txn.Put(q.appendEntryKey(buffers.key, to), appendEntryValue(buffers.value, to, payloadSize)), append(changes, counterChange{to, 1})
+		err, changes = txn.Put(q.appendEntryKeyInPartition(buffers.key, to, q.selectIndexPartition(to, partition)), appendEntryValue(buffers.value, to, payloadSize)), append(changes, counterChange{to, 1})
 	}
 	if err == nil {
-		err = q.addToCounters(ctx, txn, changes, buffers.key)
+		err = q.addToCounters(ctx, txn, partition, changes, buffers.key)
 	}
 	return checkWrites(ctx, txn, err)
+}
+
+// selectIndexPartition is LocateEntry for a job whose partition of the Ready index is readyPartition.
+func (q *Queue) selectIndexPartition(entry Entry, readyPartition int) int {
+	if entry.State == Ready {
+		return readyPartition
+	}
+	return q.LocateEntry(entry)
 }
 
 // counterChange adds delta to the counter that includes entry.
@@ -177,16 +185,12 @@ type counterChange struct {
 	delta int64
 }
 
-func (q *Queue) appendEntryCounterKey(buffer []byte, entry Entry) []byte {
-	return q.appendCounterKey(buffer, entry.State, entry.Tenant, entry.JobID.selectPartition(q.PartitionCount(entry.Tenant)))
-}
-
-func (q *Queue) addToCounters(ctx context.Context, txn Txn, changes []counterChange, keyBuffer []byte) error {
+func (q *Queue) addToCounters(ctx context.Context, txn Txn, partition int, changes []counterChange, keyBuffer []byte) error {
 	var keys [][]byte
 	for _, change := range changes {
 		if q.config.Plain {
-			keys = append(keys, q.appendEntryCounterKey(nil, change.entry))
-		} else if err := txn.Add(q.appendEntryCounterKey(keyBuffer, change.entry), change.delta); err != nil {
+			keys = append(keys, q.appendCounterKey(nil, change.entry.State, change.entry.Tenant, partition))
+		} else if err := txn.Add(q.appendCounterKey(keyBuffer, change.entry.State, change.entry.Tenant, partition), change.delta); err != nil {
 			return err
 		}
 	}

@@ -51,8 +51,8 @@ func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int
 }
 
 // ClaimBatch is like Claim for 1 to limit jobs. A batch also ends once its payloads, or its keys and other
-// fields, exceed 4 MiB. It takes the round trips of Claim, and more for the Queue's first batch of a
-// tenant.
+// fields, exceed 4 MiB, and before a job with which CompleteIf of all its jobs might not fit one transaction.
+// It takes the round trips of Claim, and more for the Queue's first batch of a tenant.
 func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
 	txn, unlock := beginOperation(ctx, txn)
 	defer unlock()
@@ -63,6 +63,18 @@ func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partitio
 	if err != nil {
 		return nil, err
 	}
+	claimed, err := q.claimServedPartitions(ctx, txn, tenant, partition, storedCount, now, limit)
+	if !errors.Is(err, ErrEmpty) {
+		return claimed, err
+	}
+	confirmedCount, err := q.confirmPartitionCount(ctx, txn, tenant)
+	if err != nil || confirmedCount == storedCount {
+		return nil, cmp.Or(err, ErrEmpty)
+	}
+	return q.claimServedPartitions(ctx, txn, tenant, partition, confirmedCount, now, limit)
+}
+
+func (q *Queue) claimServedPartitions(ctx context.Context, txn Txn, tenant string, partition, storedCount int, now time.Time, limit int) ([]ClaimedJob, error) {
 	for served := range iterateServedPartitions(partition, q.PartitionCount(tenant), storedCount) {
 		if claimed, err := q.claimPartition(ctx, txn, tenant, served, func() time.Time { return now }, limit); !errors.Is(err, ErrEmpty) {
 			return claimed, err
@@ -214,13 +226,15 @@ func checkEnded(state State) error {
 	return nil
 }
 
+// deleteJob deletes the entry first, which makes it the primary key. The shard of the unread record may be
+// unavailable, and nobody could abort a delegated commit whose primary is there.
 func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry storedEntry) error {
 	buffers := acquireBuffers()
 	defer buffers.release()
-	if err := checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindJob, entry.JobID[:]))); err != nil {
+	if err := q.moveEntry(ctx, txn, entry, Entry{}, 0); err != nil {
 		return err
 	}
-	return q.moveEntry(ctx, txn, entry, Entry{}, 0)
+	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindJob, entry.JobID[:])))
 }
 
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -90,7 +91,7 @@ func (f *outageFilter) acceptsEntry(entry storedEntry) bool {
 	if f.target == nil {
 		return true
 	}
-	for key := range f.queue.iterateNeededKeys(entry) {
+	for key := range f.queue.iterateNeededKeys((*primakv.Txn)(f.target), entry) {
 		if f.target.GetClient().IsUnavailable(key) {
 			f.passEntry(entry)
 			return false
@@ -135,20 +136,21 @@ func (f *outageFilter) recordHead() {
 	if f.head.rescanAt.IsZero() || f.passedCount >= maxPassedCount {
 		f.head.rescanAt = time.Now().Add(minHeadRescanDelay + time.Duration(f.head.passedCount)*headRescanDelayPerEntry)
 	}
-	if f.head.blockedUntil = (time.Time{}); !f.hasAccepted {
+	if f.head.blockedUntil = (time.Time{}); !f.hasAccepted && f.passedCount < maxPassedCount {
 		f.head.blockedUntil = time.Now().Add(blockedPartitionPause)
 	}
 	f.queue.passedHeads.setHead(f.prefix, f.head)
 }
 
 // iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.
-func (q *Queue) iterateNeededKeys(entries ...storedEntry) iter.Seq[[]byte] {
+func (q *Queue) iterateNeededKeys(txn Txn, entries ...storedEntry) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, entry := range entries {
-			keys := [][]byte{q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendEntryCounterKey(nil, entry.Entry)}
+			partition := q.predictPartition(txn, entry.Entry)
+			keys := [][]byte{q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendCounterKey(nil, entry.State, entry.Tenant, partition)}
 			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
 				next := Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
-				keys = append(keys, q.appendRecordKey(nil, kindLease, entry.JobID[:]), q.appendIndexPrefix(nil, nextState, next.Tenant, q.LocateEntry(next)))
+				keys = append(keys, q.appendRecordKey(nil, kindLease, entry.JobID[:]), q.appendIndexPrefix(nil, nextState, next.Tenant, q.selectIndexPartition(next, partition)))
 			}
 			for _, key := range keys {
 				if !yield(key) {

@@ -15,9 +15,12 @@ import (
 // stores a count above 1 before it first uses it, unless a higher one is stored, so that the others
 // find every partition that can hold a job or a counter.
 
-// partitionRefreshInterval leaves a second for the refresh within the documented 10 s, after which claims
-// serve a partition that another user added.
-const partitionRefreshInterval = 9 * time.Second
+const (
+	// partitionCountLifetime is the documented time after which claims serve a partition that another user added.
+	partitionCountLifetime = 10 * time.Second
+	// partitionRefreshInterval leaves a second for the refresh.
+	partitionRefreshInterval = partitionCountLifetime - time.Second
+)
 
 // partitionCache keeps the stored partition counts off the path of most transactions.
 type partitionCache struct {
@@ -27,6 +30,7 @@ type partitionCache struct {
 	// committedCounts lets a writer skip its read.
 	committedCounts map[clusterTenant]committedCount
 	refreshAt       time.Time
+	expiresAt       time.Time // Zero until finishRefresh.
 	// generation ends, and is replaced, when a count increases.
 	generation    context.Context
 	endGeneration context.CancelFunc
@@ -143,6 +147,19 @@ func (c *partitionCache) setRefreshTime(refreshAt time.Time) {
 	c.refreshAt = refreshAt
 }
 
+// finishRefresh follows a successful load in the background.
+func (c *partitionCache) finishRefresh(refreshAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshAt, c.expiresAt = refreshAt, refreshAt.Add(partitionCountLifetime-partitionRefreshInterval)
+}
+
+func (c *partitionCache) isCurrent() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return time.Now().Before(c.expiresAt)
+}
+
 // decodePartitionCount returns 0 for an absent or malformed value, which the next writer replaces.
 func decodePartitionCount(value []byte) int {
 	if len(value) != integerSize {
@@ -162,12 +179,10 @@ func (q *Queue) readPartitionCount(ctx context.Context, txn Txn, tenant string) 
 	return count, nil
 }
 
-// recordPartitionCount raises the stored count of tenant to the configured one.
-func (q *Queue) recordPartitionCount(ctx context.Context, txn Txn, tenant string) error {
-	if count := q.PartitionCount(tenant); count > 1 && q.partitions.getCommittedCount(locateCount(txn, tenant)) < count {
-		return q.raiseStoredCount(ctx, txn, tenant, count)
-	}
-	return nil
+// isCountRecorded reports whether the stored count of tenant is known to cover the configured one.
+func (q *Queue) isCountRecorded(txn Txn, tenant string) bool {
+	count := q.PartitionCount(tenant)
+	return count == 1 || q.partitions.getCommittedCount(locateCount(txn, tenant)) >= count
 }
 
 func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, count int) error {
@@ -188,19 +203,22 @@ func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, co
 
 // getCachedPartitionCount is like readPartitionCount, but reads once per partitionRefreshInterval,
 // for all tenants together.
-func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
-	err := q.refreshPartitionCounts(ctx, txn)
+func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (count int, err error) {
+	if cluster := getClient(txn); cluster != nil {
+		q.refreshInBackground(ctx, cluster)
+	} else {
+		err = q.refreshPartitionCounts(ctx, txn)
+	}
 	return q.partitions.getCount(tenant), err
 }
 
-// refreshPartitionCounts loads the counts if that is due. After a failure, it leaves claims twice the whole
+// refreshPartitionCounts loads the counts in txn if that is due. After a failure, it leaves claims twice the whole
 // seconds that the failure took, so that they continue while the shard of the counts is unreachable.
 func (q *Queue) refreshPartitionCounts(ctx context.Context, txn Txn) error {
 	startedAt := time.Now()
 	if !q.partitions.startRefresh(startedAt) {
 		return nil
 	}
-	q.discoverPartitions(ctx, txn)
 	err := q.scanPartitionCounts(ctx, txn, q.partitions.raiseCount)
 	if err != nil {
 		q.partitions.setRefreshTime(time.Now().Add(min(2*time.Since(startedAt).Truncate(time.Second), partitionRefreshInterval)))

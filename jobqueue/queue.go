@@ -70,6 +70,10 @@ type Queue struct {
 	passedHeads passedHeadTable
 	lateClaims  *lateClaimTable
 
+	countLoad      sharedRead
+	countLookups   sync.Map // From a clusterTenant to a *countLookup.
+	probeSemaphore chan struct{}
+
 	recountWaits      waitLimiter
 	recounts          sync.Map // From a clusterTenant to a *readyRecount.
 	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.
@@ -93,7 +97,8 @@ func New(config Config) (*Queue, error) {
 	config.Partitions = maps.Clone(config.Partitions)
 	return &Queue{
 		config: config, partitions: newPartitionCache(), lateClaims: newLateClaimTable(),
-		refresher: partitionRefresher{waiterCounts: map[*primakv.Client]int{}},
+		refresher:      partitionRefresher{waiterCounts: map[waiterGroup]int{}},
+		probeSemaphore: make(chan struct{}, maxProbedTenantCount),
 	}, nil
 }
 

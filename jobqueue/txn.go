@@ -44,6 +44,14 @@ func getClientTxn(txn Txn) *client.Txn {
 	return nil
 }
 
+// getClient returns the client of a result of beginOperation, or nil for another implementation.
+func getClient(txn Txn) *primakv.Client {
+	if target := getClientTxn(txn); target != nil {
+		return (*primakv.Client)(target.GetClient())
+	}
+	return nil
+}
+
 // beginOperation waits until no other operation of any Queue uses txn. Two would take the same index entry,
 // since the scans of one transaction do not skip each other's entries.
 func beginOperation(ctx context.Context, txn Txn) (resolved Txn, unlock func()) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -126,8 +127,8 @@ func (q *Queue) commitClaim(callerCtx context.Context, client claimClient, tenan
 
 // waitForJob returns a partition of tenant that has a due entry, or anyPartition once there is a late claim.
 func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant string) (int, error) {
-	q.refresher.addWaiter(q, client)
-	defer q.refresher.removeWaiter(client)
+	q.refresher.addWaiter(q, waiterGroup{client, tenant})
+	defer q.refresher.removeWaiter(waiterGroup{client, tenant})
 	for {
 		if partition, err := q.watchPartitions(ctx, client, tenant); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
 			return partition, err
@@ -167,31 +168,37 @@ func (q *Queue) watchPartitions(ctx context.Context, client *primakv.Client, ten
 	return partitions[index], nil
 }
 
-// minRefreshDelay limits the rate of refreshes that fail at once.
-const minRefreshDelay = 100 * time.Millisecond
+// minRefreshDelay separates the calls of refreshCounts while the counts are unreadable.
+const minRefreshDelay = 250 * time.Millisecond
+
+type waiterGroup struct {
+	client *primakv.Client
+	tenant string
+}
 
 // partitionRefresher keeps a partitionCache current while workers wait, and so run no claim that would.
 type partitionRefresher struct {
 	mutex        sync.Mutex
-	waiterCounts map[*primakv.Client]int // A client without waiters may be closed.
+	waiterCounts map[waiterGroup]int // A client without waiters may be closed.
 	isScheduled  bool
+	nextLookupAt time.Time // Used only by refreshCounts, whose calls do not overlap.
 }
 
-func (r *partitionRefresher) addWaiter(q *Queue, client *primakv.Client) {
+func (r *partitionRefresher) addWaiter(q *Queue, group waiterGroup) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.waiterCounts[client]++
+	r.waiterCounts[group]++
 	if !r.isScheduled {
 		r.isScheduled = true
 		r.scheduleRefresh(q)
 	}
 }
 
-func (r *partitionRefresher) removeWaiter(client *primakv.Client) {
+func (r *partitionRefresher) removeWaiter(group waiterGroup) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.waiterCounts[client]--; r.waiterCounts[client] == 0 {
-		delete(r.waiterCounts, client)
+	if r.waiterCounts[group]--; r.waiterCounts[group] == 0 {
+		delete(r.waiterCounts, group)
 	}
 }
 
@@ -199,25 +206,25 @@ func (r *partitionRefresher) scheduleRefresh(q *Queue) {
 	time.AfterFunc(max(time.Until(q.partitions.getRefreshTime()), minRefreshDelay), func() { r.refreshCounts(q) })
 }
 
-// chooseClient returns the client of a waiter, or nil, which ends the refreshes until the next waiter.
-func (r *partitionRefresher) chooseClient() *primakv.Client {
+// listGroups ends the refreshes until the next waiter if it returns none.
+func (r *partitionRefresher) listGroups() []waiterGroup {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for client := range r.waiterCounts {
-		return client
-	}
-	r.isScheduled = false
-	return nil
+	r.isScheduled = len(r.waiterCounts) > 0
+	return slices.Collect(maps.Keys(r.waiterCounts))
 }
 
 func (r *partitionRefresher) refreshCounts(q *Queue) {
-	client := r.chooseClient()
-	if client == nil {
+	groups := r.listGroups()
+	if len(groups) == 0 {
 		return
 	}
 	defer r.scheduleRefresh(q)
-	ctx, cancel := context.WithTimeout(context.Background(), partitionRefreshInterval)
-	defer cancel()
-	// The next refresh follows a failed one too.
-	_ = client.View(ctx, func(txn *primakv.Txn) error { return q.refreshPartitionCounts(ctx, txn) })
+	q.refreshInBackground(context.Background(), groups[0].client)
+	if time.Now().After(r.nextLookupAt) && !q.partitions.isCurrent() {
+		r.nextLookupAt = time.Now().Add(partitionRefreshInterval)
+		for _, group := range groups {
+			q.startCountLookup(group.client, group.tenant)
+		}
+	}
 }

@@ -31,6 +31,13 @@ func killNodes(t *testing.T, cluster *localcluster.Cluster, nodeIndexes []int) {
 
 // chooseMajorityOfAShard is killMajorityOfAShard for a caller that kills the nodes later.
 func chooseMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedKeys ...string) (nodeIndexes []int, isAvailable func(key string) bool) {
+	return chooseShardMajority(t, cluster, func(isAvailable func(string) bool) bool {
+		return !slices.ContainsFunc(sparedKeys, func(key string) bool { return !isAvailable(key) })
+	})
+}
+
+// chooseShardMajority returns two nodes of a shard whose outage satisfies isAccepted.
+func chooseShardMajority(t *testing.T, cluster *localcluster.Cluster, isAccepted func(isAvailable func(string) bool) bool) (nodeIndexes []int, isAvailable func(key string) bool) {
 	client := cluster.DialAdmin()
 	defer client.Close()
 	status, err := client.GetStatus(newContext(t))
@@ -41,7 +48,7 @@ func chooseMajorityOfAShard(t *testing.T, cluster *localcluster.Cluster, sparedK
 		return !slices.Contains(nodeIDs, victims[0]) || !slices.Contains(nodeIDs, victims[1])
 	}
 	for _, shard := range status.Shards {
-		if victims = shard.NodeIds[:2]; !slices.ContainsFunc(sparedKeys, func(key string) bool { return !isAvailable(key) }) {
+		if victims = shard.NodeIds[:2]; isAccepted(isAvailable) {
 			break
 		}
 	}

@@ -123,6 +123,49 @@ func TestClaimsPassAnExpiredJobWhoseDeadIndexIsUnavailable(t *testing.T) {
 	require.Equal(t, outage.claimable[0], claimed[0].Job.ID)
 }
 
+// A client with a small share of the load delegates its commit, and only the shard of the primary key can then abort it.
+func TestDeleteOldestPassesAJobOnAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+	outage := queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, openClient(t, cluster.Endpoints())}}
+	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{f0}", "{c0:"+queueTenant+"}")
+	var id jobqueue.ID
+	for _, isJobAvailable := range []bool{false, true} {
+		for id[0]++; isAvailable(queuePrefix+"j"+string(id[:])) != isJobAvailable; {
+			id[0]++
+		}
+		outage.enqueueJobWithID(jobqueue.Job{ID: id})
+		_, err := outage.runJob(newContext(t))
+		require.NoError(t, err)
+	}
+	outage.getCounts()
+	outage.requireCommit(func(txn *primakv.Txn) error { // These reads wait until the locks are resolved.
+		require.Len(t, collectValues(t, outage.ListIndex(t.Context(), txn, jobqueue.Finished, "", 0)), 2)
+		return nil
+	})
+	idleClient, ctx := openClient(t, cluster.Endpoints()), newContext(t)
+	for index := range 1000 {
+		client := outage.client
+		if index%100 == 0 {
+			client = idleClient
+		}
+		txn, err := client.Begin(ctx)
+		require.NoError(t, err)
+		require.NoError(t, txn.Rollback(ctx))
+	}
+	var deleted jobqueue.Entry
+	require.NoError(t, idleClient.Update(ctx, func(txn *primakv.Txn) (err error) {
+		deleted, err = outage.DeleteOldest(ctx, txn, jobqueue.Finished, 0, time.Now())
+		for _, index := range nodeIndexes {
+			require.NoError(t, cluster.Pause(index)) // The client would notice closed connections, and not delegate.
+		}
+		nodeIndexes = nil
+		return err
+	}))
+	require.Equal(t, id, deleted.JobID)
+}
+
 func TestExampleWorkersPassJobsOnAnUnavailableShard(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()

@@ -1,0 +1,119 @@
+package jobqueue_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/primakvtest"
+)
+
+func TestLockedPartitionCount(t *testing.T) {
+	client := primakvtest.StartCluster(t)
+	for name, run := range map[string]func(context.Context, fixture){
+		"equal count":  func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 4) },
+		"lower count":  func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 1) },
+		"higher count": func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 8) },
+		"other tenant": testLockedCountOfAnotherTenant,
+		"empty claim":  testEmptyClaimWithLockedCount,
+		"enqueue":      testEnqueueWithLockedCount,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), wakeupTimeout)
+			defer cancel()
+			run(ctx, fixture{T: t, client: client}.openQueue(jobqueue.Config{Prefix: name + "/"}))
+		})
+	}
+}
+
+func (f fixture) openPartitionedQueue(partitionCount int) fixture {
+	return f.openQueue(jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{tenant: partitionCount}})
+}
+
+// lockPartitionCount returns a prepared transaction that writes the count of lockedTenant.
+func (f fixture) lockPartitionCount(lockedTenant string) *primakv.Txn {
+	holder, err := f.client.Begin(f.Context(), primakv.WithLockTTL(5*time.Minute))
+	require.NoError(f, err)
+	require.NoError(f, holder.Put([]byte(f.prefix+"{p}"+lockedTenant), []byte{0: 8, 7: 0}))
+	_, err = holder.Prepare(f.Context())
+	require.NoError(f, err)
+	return holder
+}
+
+func testJobLifeCycleWithLockedCount(ctx context.Context, f fixture, workerPartitionCount int) {
+	job := f.openPartitionedQueue(4).enqueue(jobqueue.Job{ID: jobqueue.ID{15: 7}})
+	holder := f.lockPartitionCount(tenant)
+	claimJob := func(worker fixture) jobqueue.Lease {
+		claimed, err := worker.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+		require.NoError(f, err)
+		require.Equal(f, job.ID, claimed[0].Job.ID)
+		return claimed[0].Lease
+	}
+	worker := f.openPartitionedQueue(workerPartitionCount)
+	lease := claimJob(worker)
+	require.NoError(f, f.client.Update(ctx, func(txn *primakv.Txn) error {
+		_, err := worker.queue.Retry(ctx, txn, lease, time.Now(), 0)
+		return err
+	}))
+	require.NoError(f, holder.Rollback(ctx))
+
+	require.Equal(f, uint8(4), f.readKey("{p}" + tenant)[0])
+	require.NoError(f, f.client.View(ctx, func(txn *primakv.Txn) error {
+		_, err := txn.Get(ctx, []byte(f.prefix+"{c7:"+tenant+"}r"))
+		require.ErrorIs(f, err, primakv.ErrNotFound, "no counter is in a partition above the stored count")
+		return nil
+	}))
+	claimJob(f) // This Queue knows only the stored count.
+	require.Equal(f, jobqueue.Counts{jobqueue.Running: 1}, f.readCounts())
+}
+
+// sparseID is in the last of 1,000 partitions, which only the stored count reveals.
+var sparseID = jobqueue.ID{14: 999 >> 8, 15: 999 & 0xff}
+
+func testLockedCountOfAnotherTenant(ctx context.Context, f fixture) {
+	f.openPartitionedQueue(1000).enqueue(jobqueue.Job{ID: sparseID})
+	f.lockPartitionCount("a")
+	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+	require.NoError(f, err)
+	require.Equal(f, sparseID, claimed[0].Job.ID)
+	require.ErrorIs(f, f.client.Update(ctx, func(txn *primakv.Txn) error {
+		_, _, err := f.queue.Claim(ctx, txn, "idle", 0, epoch)
+		return err
+	}), jobqueue.ErrEmpty)
+}
+
+func testEmptyClaimWithLockedCount(ctx context.Context, f fixture) {
+	f.openPartitionedQueue(1000).enqueue(jobqueue.Job{ID: sparseID})
+	holder := f.lockPartitionCount(tenant)
+	txn, err := f.client.Begin(ctx)
+	require.NoError(f, err)
+	_, _, err = f.queue.Claim(ctx, txn, tenant, 0, epoch)
+	require.ErrorIs(f, err, primakv.ErrUnavailable, "a job is due and free, so ErrEmpty would be wrong")
+	require.NoError(f, txn.Rollback(ctx))
+
+	require.NoError(f, holder.Rollback(ctx))
+	job, _, err := f.claim(0, epoch)
+	require.NoError(f, err)
+	require.Equal(f, sparseID, job.ID)
+}
+
+func testEnqueueWithLockedCount(ctx context.Context, f fixture) {
+	f.openPartitionedQueue(4).enqueue(jobqueue.Job{ID: jobqueue.ID{15: 3}})
+	f.lockPartitionCount(tenant)
+	producer := f.openPartitionedQueue(8)
+	enqueueJob := func(ctx context.Context, partition byte) error {
+		return f.client.Update(ctx, func(txn *primakv.Txn) error {
+			_, err := producer.queue.Enqueue(ctx, txn, jobqueue.Job{ID: jobqueue.ID{1, 15: partition}, Tenant: tenant})
+			return err
+		})
+	}
+	require.NoError(f, enqueueJob(ctx, 0))
+	shortCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	require.ErrorIs(f, enqueueJob(shortCtx, 7), context.DeadlineExceeded, "partition 7 requires a higher stored count")
+}
