@@ -44,6 +44,7 @@ export class Gateway {
   #readLatencyMs = 0;
 
   constructor(endpoints) {
+    this.endpoints = endpoints;
     this.#urls = endpoints.map((endpoint) => new URL(`http://${endpoint}/primakv.gateway.v1.Gateway/`));
     this.#urlIndex = randomInt(endpoints.length);
   }
@@ -58,10 +59,14 @@ export class Gateway {
     return this.repeatCall(method, () => request, { isOptional: true });
   }
 
+  getProbeTimeoutMs() {
+    return Math.ceil(baseProbeTimeoutMs + probeLatencyFactor * this.#readLatencyMs);
+  }
+
   /** Returns whether the shards of keys answer, without waiting seconds for the code "unavailable". */
   async probeKeys(keys) {
     const request = { keysBytes: keys.map((key) => key.toString("base64")), format: "BYTES" };
-    const probeTimeoutMs = Math.ceil(baseProbeTimeoutMs + probeLatencyFactor * this.#readLatencyMs);
+    const probeTimeoutMs = this.getProbeTimeoutMs();
     return Boolean(await this.runTransaction(() => this.repeatCall("Read", () => request, { isOptional: true, probeTimeoutMs })));
   }
 

@@ -1,7 +1,8 @@
 // One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
-import { OutcomeUnknownError } from "./gateway.mjs";
+import { Gateway, OutcomeUnknownError } from "./gateway.mjs";
+import { PeriodicRead } from "./periodic.mjs";
 
 export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
 const stateLetters = { [State.ready]: "r", [State.running]: "x", [State.finished]: "f", [State.dead]: "d" };
@@ -16,6 +17,7 @@ const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
 const sharedPartitionCount = 1024;
 const partitionRefreshMs = 10_000;
 const maxPartitionCount = 10_000;
+const extraWatchCount = 32; // The partitions above the known ones that a worker watches while the stored count is unreadable.
 const maxUnsizedPayloadSize = 4096;
 
 /** The lease was revoked or has ended, or has expired during an outage. Only in an outage may the call have taken effect. */
@@ -73,12 +75,13 @@ function encodeLease({ job, expiry, token }) {
 /** Uses the tenant's stored partition count, and never raises it. */
 export class Queue {
   #gateway;
+  #backgroundGateway; // Its reads may wait for locks, which must not raise the probe timeout of #gateway.
   #prefix;
   #tenant;
   #leaseDuration;
   #partitionCount = 1;
-  #partitionRefreshTime = 0;
-  #discoveryTime = 0; // Infinite once the counters have been scanned.
+  #countRead = new PeriodicRead(() => this.#readPartitionCount(), partitionRefreshMs);
+  #discovery = new PeriodicRead(() => this.#backgroundGateway.runTransaction((txn) => this.#scanCounters(txn)), guessPauseMs);
   #guessTime = 0;
   #sequence = 0n;
   #unavailableKeys; // Those of the latest passed job, until their shards answer.
@@ -91,6 +94,7 @@ export class Queue {
       throw new RangeError(`prefix is "${prefix}" and tenant is "${tenant}", expected no braces and a non-empty tenant`);
     }
     this.#gateway = gateway;
+    this.#backgroundGateway = new Gateway(gateway.endpoints);
     this.#prefix = prefix;
     this.#tenant = tenant;
     this.#leaseDuration = convertToNanoseconds(leaseMs);
@@ -146,12 +150,16 @@ export class Queue {
   }
 
   async #refreshPartitionCount() {
-    if (performance.now() < this.#partitionRefreshTime) return;
+    if (await this.#countRead.startIfDue()) await this.#checkOutage();
+  }
+
+  /** Raises the partition count, and returns false if the stored one is locked or unavailable. */
+  async #readPartitionCount() {
     const keys = [`${this.#prefix}{p}${this.#tenant}`];
-    const read = await this.#gateway.runTransaction((txn) => this.#gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
+    const gateway = this.#backgroundGateway;
+    const read = await gateway.runTransaction((txn) => gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
     this.#partitionCount = Math.max(this.#partitionCount, Number(read?.entries[0].integer ?? 1));
-    this.#partitionRefreshTime = performance.now() + partitionRefreshMs;
-    await this.#checkOutage();
+    return Boolean(read);
   }
 
   /** Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones. */
@@ -176,9 +184,7 @@ export class Queue {
 
   /** Finds the partitions of the first version, which stored no count but left a counter in each. */
   async #discoverPartitions() {
-    if (performance.now() < this.#discoveryTime) return;
-    const isComplete = await this.#gateway.runTransaction((txn) => this.#scanCounters(txn));
-    this.#discoveryTime = isComplete ? Infinity : performance.now() + guessPauseMs;
+    if (!this.#discovery.hasSucceeded) await this.#discovery.startIfDue();
   }
 
   /** Raises the partition count, and returns false if a shard is unavailable. */
@@ -186,7 +192,7 @@ export class Queue {
     const tag = `${this.#prefix}{c`;
     const request = { txn, startBytes: encodeBase64(Buffer.from(`${tag}1`)), end: `${tag}:`, limit: 1000, keysOnly: true, format: "BYTES" };
     for (;;) {
-      const scan = await this.#gateway.tryCall("Scan", request);
+      const scan = await this.#backgroundGateway.tryCall("Scan", request);
       if (!scan) return false;
       const keys = scan.entries.map((entry) => Buffer.from(entry.keyBytes, "base64"));
       for (const key of keys) {
@@ -204,16 +210,22 @@ export class Queue {
     for (;;) {
       await this.#discoverPartitions();
       await this.#refreshPartitionCount();
-      const { fired, index } = await this.#gateway.repeatCall("Wait", () => this.#buildWait());
-      if (fired) return index;
+      // A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
+      const probeTimeoutMs = this.#resumeKeys.size ? passedHeadPollMs + this.#gateway.getProbeTimeoutMs() : undefined;
+      const reply = await this.#gateway.repeatCall("Wait", () => this.#buildWait(), { isOptional: true, probeTimeoutMs });
+      if (reply?.fired) {
+        this.#partitionCount = Math.max(this.#partitionCount, reply.index + 1);
+        return reply.index;
+      }
     }
   }
 
   /** Returns a Wait request with the current time, which ends when the partition count expires. */
   #buildWait() {
     const now = readClock();
-    const watches = Array.from({ length: this.#partitionCount }, (_, partition) => this.#buildWatch(partition, now));
-    const timeoutMs = 1 + Math.max(0, Math.floor(this.#partitionRefreshTime - performance.now()));
+    const watchCount = Math.min(this.#partitionCount + (this.#countRead.hasSucceeded ? 0 : extraWatchCount), maxPartitionCount);
+    const watches = Array.from({ length: watchCount }, (_, partition) => this.#buildWatch(partition, now));
+    const timeoutMs = 1 + Math.max(0, Math.floor(this.#countRead.dueTime - performance.now()));
     return { watches, timeoutMs: this.#resumeKeys.size ? Math.min(timeoutMs, passedHeadPollMs) : timeoutMs };
   }
 
@@ -239,7 +251,7 @@ export class Queue {
     const { txn } = entry;
     const id = entry.key.subarray(-idSize);
     // A rerun has an initialTxn. Its Commit may have been aborted for an unavailable shard.
-    const suspectsOutage = initialTxn || this.#unavailableKeys || this.#discoveryTime !== Infinity;
+    const suspectsOutage = initialTxn || this.#unavailableKeys || !this.#discovery.hasSucceeded;
     const keys = this.#listShardKeys(id, State.running, State.finished);
     if (suspectsOutage && !(await this.#gateway.probeKeys(keys))) return this.#passEntry(partition, entry.key, keys);
     const read = await this.#gateway.tryCall("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });

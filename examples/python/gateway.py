@@ -36,6 +36,7 @@ class Gateway:
     """A connection to one node at a time. Each thread needs its own."""
 
     def __init__(self, endpoints):
+        self.endpoints = endpoints
         self._connections = [http.client.HTTPConnection(endpoint) for endpoint in endpoints]
         random.shuffle(self._connections)
         self._next_txn = ""
@@ -50,10 +51,13 @@ class Gateway:
         """Like call_method, but returns None if a node answers "unavailable"."""
         return self.repeat_call(method, lambda: request, is_optional=True)
 
+    def get_probe_timeout(self):
+        return PROBE_TIMEOUT_SECONDS + PROBE_LATENCY_FACTOR * self._read_latency
+
     def probe_keys(self, keys):
         """Returns whether the shards of keys answer, without waiting seconds for the code "unavailable"."""
         request = {"keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"}
-        timeout = PROBE_TIMEOUT_SECONDS + PROBE_LATENCY_FACTOR * self._read_latency
+        timeout = self.get_probe_timeout()
         return bool(self.run_transaction(lambda _: self.repeat_call("Read", lambda: request, is_optional=True, probe_timeout=timeout)))
 
     def repeat_call(self, method, build_request, is_optional=False, probe_timeout=None):

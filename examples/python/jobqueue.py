@@ -4,15 +4,16 @@ Times are Unix nanoseconds, and 0 means none.
 """
 
 import base64
-import math
 import os
 import random
 import re
 import struct
+import threading
 import time
 from dataclasses import dataclass, replace
 
-from gateway import GatewayError, OutcomeUnknownError, encode_base64
+from gateway import Gateway, GatewayError, OutcomeUnknownError, encode_base64
+from periodic import PeriodicRead
 
 READY, RUNNING, FINISHED, DEAD = 1, 2, 3, 4
 STATE_LETTERS = {READY: b"r", RUNNING: b"x", FINISHED: b"f", DEAD: b"d"}
@@ -26,6 +27,7 @@ READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
 SHARED_PARTITION_COUNT = 1024
 PARTITION_REFRESH_SECONDS = 10
 MAX_PARTITION_COUNT = 10_000
+EXTRA_WATCH_COUNT = 32  # The partitions above the known ones that a worker watches while the stored count is unreadable.
 MAX_UNSIZED_PAYLOAD_SIZE = 4096
 
 
@@ -105,8 +107,12 @@ class Queue:
         self._tenant = tenant.encode()
         self._lease_duration = int(lease_seconds * 1e9)
         self._partition_count = 1
-        self._partition_refresh_time = time.monotonic()
-        self._discovery_time = time.monotonic()  # Infinite once the counters have been scanned.
+        self._partition_count_lock = threading.Lock()
+        count_gateway, discovery_gateway = Gateway(gateway.endpoints), Gateway(gateway.endpoints)
+        self._count_read = PeriodicRead(lambda: self._read_partition_count(count_gateway), PARTITION_REFRESH_SECONDS)
+        self._discovery = PeriodicRead(
+            lambda: discovery_gateway.run_transaction(lambda txn: self._scan_counters(discovery_gateway, txn)), GUESS_PAUSE_SECONDS
+        )
         self._guess_time = time.monotonic()
         self._sequence = 0
         self._unavailable_keys = []  # Those of the latest passed job, until their shards answer.
@@ -157,14 +163,20 @@ class Queue:
             self._end_attempt(lease, replace(lease.job, state=DEAD, ended_at=now))
 
     def _refresh_partition_count(self):
-        if time.monotonic() < self._partition_refresh_time:
-            return
+        if self._count_read.start_if_due():
+            self._check_outage()
+
+    def _read_partition_count(self, gateway):
+        """Raises the partition count, and returns False if the stored one is locked or unavailable."""
         key = encode_base64(self._prefix + b"{p}" + self._tenant)
-        read = self._gateway.run_transaction(lambda txn: self._gateway.try_call("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"}))
+        read = gateway.run_transaction(lambda txn: gateway.try_call("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"}))
         if read:
-            self._partition_count = max(self._partition_count, int(read["entries"][0].get("integer", 1)))
-        self._partition_refresh_time = time.monotonic() + PARTITION_REFRESH_SECONDS
-        self._check_outage()
+            self._raise_partition_count(int(read["entries"][0].get("integer", 1)))
+        return bool(read)
+
+    def _raise_partition_count(self, count):
+        with self._partition_count_lock:
+            self._partition_count = max(self._partition_count, count)
 
     def _check_outage(self):
         """Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones."""
@@ -186,21 +198,19 @@ class Queue:
 
     def _discover_partitions(self):
         """Finds the partitions of the first version, which stored no count but left a counter in each."""
-        if time.monotonic() < self._discovery_time:
-            return
-        is_complete = self._gateway.run_transaction(self._scan_counters)
-        self._discovery_time = math.inf if is_complete else time.monotonic() + GUESS_PAUSE_SECONDS
+        if not self._discovery.has_succeeded:
+            self._discovery.start_if_due()
 
-    def _scan_counters(self, txn):
+    def _scan_counters(self, gateway, txn):
         """Raises the partition count, and returns False if a shard is unavailable."""
         tag = self._prefix + b"{c"
         pattern = re.compile(rb"%b(\d+):%b}[rxfd]" % (re.escape(tag), re.escape(self._tenant)))
         request = {"startBytes": encode_base64(tag + b"1"), "endBytes": encode_base64(tag + b":")}
         request.update(txn=txn, limit=1000, keysOnly=True, format="BYTES")
-        while scan := self._gateway.try_call("Scan", request):
+        while scan := gateway.try_call("Scan", request):
             for entry in scan["entries"]:
                 if (match := pattern.fullmatch(base64.b64decode(entry["keyBytes"]))) and int(match[1]) < MAX_PARTITION_COUNT:
-                    self._partition_count = max(self._partition_count, int(match[1]) + 1)
+                    self._raise_partition_count(int(match[1]) + 1)
             if not scan.get("cursor"):
                 return True
             # Each page has its own snapshot, since a long scan could outlast one.
@@ -212,14 +222,18 @@ class Queue:
         while True:
             self._discover_partitions()
             self._refresh_partition_count()
-            reply = self._gateway.repeat_call("Wait", self._build_wait)
-            if reply["fired"]:
+            # A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
+            poll_timeout = PASSED_HEAD_POLL_MS / 1000 + self._gateway.get_probe_timeout() if self._resume_keys else None
+            reply = self._gateway.repeat_call("Wait", self._build_wait, is_optional=True, probe_timeout=poll_timeout)
+            if reply and reply["fired"]:
+                self._raise_partition_count(reply["index"] + 1)
                 return reply["index"]
 
     def _build_wait(self):
         """Returns a Wait request with the current time, which ends when the partition count expires."""
-        watches = [self._build_watch(partition, time.time_ns()) for partition in range(self._partition_count)]
-        timeout_ms = 1 + max(0, int((self._partition_refresh_time - time.monotonic()) * 1000))
+        watch_count = min(self._partition_count + (0 if self._count_read.has_succeeded else EXTRA_WATCH_COUNT), MAX_PARTITION_COUNT)
+        watches = [self._build_watch(partition, time.time_ns()) for partition in range(watch_count)]
+        timeout_ms = 1 + max(0, int((self._count_read.due_time - time.monotonic()) * 1000))
         return {"watches": watches, "timeoutMs": min(timeout_ms, PASSED_HEAD_POLL_MS) if self._resume_keys else timeout_ms}
 
     def _build_watch(self, partition, now):
@@ -240,7 +254,7 @@ class Queue:
             return None
         job_id = entry_key[-ID_SIZE:]
         # A rerun has a txn. Its Commit may have been aborted for an unavailable shard.
-        suspects_outage = txn or self._unavailable_keys or self._discovery_time != math.inf
+        suspects_outage = txn or self._unavailable_keys or not self._discovery.has_succeeded
         keys = self._list_shard_keys(job_id, RUNNING, FINISHED)
         request = {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
         if (suspects_outage and not self._gateway.probe_keys(keys)) or not (read := self._gateway.try_call("Read", request)):

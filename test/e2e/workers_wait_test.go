@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 	"github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/slowtest"
 )
 
 func TestExampleWorkersServeTheHighestPartitionCount(t *testing.T) {
@@ -77,6 +79,39 @@ func TestExampleWorkersWaitWhileAShardIsUnavailable(t *testing.T) {
 			skipUnlessInstalled(t, interpreter)
 			worker := startExampleWorker(newCLI(t), interpreter, "run", []string{node.Listener.Addr().String()})
 			waitUntil(t, "the worker watches the other shards", worker.proxy.isClientWaiting)
+		})
+	}
+}
+
+// A Wait that includes a partition on an unavailable shard ends with the code "unavailable", not with "fired": false.
+func TestExampleWorkersRefreshThePartitionCountBetweenUnavailableWaits(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	const raisedCount = 100
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			t.Parallel()
+			skipUnlessInstalled(t, interpreter)
+			var watchCount atomic.Int64
+			node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set("Content-Type", "application/json")
+				body, _ := io.ReadAll(request.Body)
+				switch wait := new(gateway.WaitRequest); {
+				case path.Base(request.URL.Path) == "Wait" && protojson.Unmarshal(body, wait) == nil:
+					watchCount.Store(int64(len(wait.Watches)))
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					_, _ = io.WriteString(writer, `{"code": "unavailable"}`)
+				case path.Base(request.URL.Path) == "Scan":
+					_, _ = io.WriteString(writer, `{"entries": []}`)
+				case watchCount.Load() == 0:
+					_, _ = io.WriteString(writer, `{"entries": [{}]}`)
+				default:
+					_, _ = fmt.Fprintf(writer, `{"entries": [{"integer": "%d"}]}`, raisedCount)
+				}
+			}))
+			t.Cleanup(node.Close)
+			startExampleWorker(newCLI(t), interpreter, "run", []string{node.Listener.Addr().String()})
+			waitUntil(t, "the worker watches the new partitions", func() bool { return watchCount.Load() == raisedCount })
 		})
 	}
 }
