@@ -23,14 +23,16 @@ The unchanged client also had one run without any failure, while the machine was
 
 | client | failed `Open` calls | failed polls |
 | --- | --- | --- |
-| unchanged | 15, 146, 223, 178, 130 | 3,791, 8,814, 3,000, 5,384, 5,933 |
+| unchanged | 15, 146, 223, 178, 130, 38 | 3,791, 8,814, 3,000, 5,384, 5,933, 3,702 |
 | fewer requests | 0, 5, 9, 203 | 2,830, 6,305, 8,018, 4,398 |
 | fewer requests, and no restarts | 0, 0 | 3,846, 1,506 |
+| the same, but `Open` keeps its 5 s | 0, 0, 51 | 2,147, 1,651, 5,513 |
 
 - **Fewer requests.** A client asked for no terms, used a delegate after its first timestamp, sent its check for new nodes along with a request, and probed no connection for 1.8 s.
   That removed about 9,500 term requests and 2,400 direct reads of 2,500 clients, and did not help. Probes were at most 62 of their 7,700 dials.
 - **No restarts.** Dials, handshakes, map requests and `Open` had timeouts of 30 s, and a second endpoint was asked only after 5 s. With the dial timeout of 2 s, 83 of 203 failed `Open` calls had reported
   a dial that timed out on loopback. Every `Open` then succeeded, but that breaks its documented 5 s, because a paused node also accepts connections. The polls still exceeded their own deadline of 2 s.
+  Within 5 s, `Open` failed less often, but would always fail if its first endpoint did not respond.
 
 **One-CPU nodes with 500 clients.** Three such nodes recovered within seconds from a pause of 3 s, at 4,000 and 8,000 txn/s. At 9,000, a pause of 6 s of one node left them overloaded for about 30 s.
 That node [led nothing](../docs/replication.md#slow-nodes-and-links) for 25 s, and two nodes do not sustain that rate. Latency fell once it led again, until the next node that was judged slow. No feedback loop was found.
