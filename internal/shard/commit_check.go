@@ -14,13 +14,15 @@ import (
 // bound at or below the commit timestamp. The proofs in the request show that, unless a forced election may have discarded
 // locks since. Otherwise the leader asks the participants.
 
-// createProofSecret returns the value of prewrite.ProofSecret, which is not 0.
+// createProofSecret returns the value of prewrite.ProofSecret, which is not 0. It is random, so that only this shard can verify
+// the proof, if the node has no key yet, or if prewrite may replace a lost lock, whose proof has a lower bound.
 func (l *leader) createProofSecret(prewrite *wire.PrewriteRequest) uint64 {
 	primaryHash := txnstate.ID{Primary: prewrite.Primary}.HashPrimary()
-	if secret := l.config.Signer.DerivePrewriteSecret(prewrite.StartTs, primaryHash, l.config.Group); secret != 0 {
-		return secret
+	secret := l.config.Signer.DerivePrewriteSecret(prewrite.StartTs, primaryHash, l.config.Group)
+	if secret == 0 || l.mayHaveLostCommit(prewrite.StartTs) {
+		return l.config.Loop.Rand().Uint64() | 1
 	}
-	return l.config.Loop.Rand().Uint64() | 1 // The node has no key yet, so only this shard can verify the proof.
+	return secret
 }
 
 // getCommitBound returns the lowest timestamp at which txn is known not to change a read that this shard
