@@ -31,6 +31,8 @@ const (
 	fullPageSize = 2 << 20
 	// maxScanResultSize is a page with one more entry, and what the coordinator buffers beyond it.
 	maxScanResultSize = fullPageSize + keyspace.MaxValueSize + coordinator.ScanBufferSize
+	// shardPageOverhead covers a shard's cursor, request and response, without their keys and entries.
+	shardPageOverhead = 1 << 10
 )
 
 func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
@@ -41,7 +43,7 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
 	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, limit, addNeeds, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
@@ -102,11 +104,19 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	response := &api.ScanResponse{}
 	// The end of the page is unknown in advance, so the gate checks only a lock that has blocked an attempt.
 	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, false) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, resultLimit{size: maxScanResultSize}, addNeeds, func(txn *client.Txn) (err error) {
+	getLimit := func(shardCount int) resultLimit { return getScanResultLimit(keyRange, shardCount) }
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, getLimit, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err
 	})
 	return response, err
+}
+
+// getScanResultLimit adds to maxScanResultSize the single copy that the coordinator keeps of each shard's next key
+// and remaining range, whose bounds are that key and a bound of keyRange.
+func getScanResultLimit(keyRange coordinator.KeyRange, shardCount int) resultLimit {
+	sizePerShard := shardPageOverhead + 2*keyspace.MaxKeySize + max(len(keyRange.Start), len(keyRange.End))
+	return resultLimit{size: maxScanResultSize + int64(countShards(keyRange, shardCount)*sizePerShard/resultCopyCount)}
 }
 
 // rangeFields is implemented by api.ScanRequest and api.Watch.
@@ -178,7 +188,9 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 
 // readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
 // again if its result had no memory. It returns the transaction's ID and the token for what was read.
-func (s service) readSnapshot(ctx context.Context, txnText string, limit resultLimit, addNeeds func(*callNeeds), read func(*client.Txn) error) (string, []byte, error) {
+func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func(shardCount int) resultLimit,
+	addNeeds func(*callNeeds), read func(*client.Txn) error,
+) (string, []byte, error) {
 	if txnText == "" {
 		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
@@ -193,7 +205,7 @@ func (s service) readSnapshot(ctx context.Context, txnText string, limit resultL
 	var txn *client.Txn
 	permit := s.gate.newPermit(cluster, handle.id.StartTS, addNeeds)
 	defer permit.release()
-	err = getAdmission(ctx).runRead(ctx, permit, limit, func(memory coordinator.ReadMemory) (err error) {
+	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{}); err != nil {
 			return err
 		}

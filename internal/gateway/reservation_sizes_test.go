@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
@@ -25,7 +26,7 @@ func tryReserveCall(b *budgets, size callSize) (a *admission, isReserved bool) {
 }
 
 // TestEveryReservationFitsBesideBlockedCalls admits as many calls of one size as the gate leaves unchecked, and never releases them.
-// The budgets are linear in the memory limit up to maxRequestMemoryBase. No size depends on the shard count, except that of a Wait.
+// The budgets are linear in the memory limit up to maxRequestMemoryBase. No size depends on the shard count, except those of a Wait and a Scan.
 func TestEveryReservationFitsBesideBlockedCalls(t *testing.T) {
 	sizes := map[string]callSize{
 		"largest small reservation":  {0, maxSmallSize},
@@ -35,6 +36,7 @@ func TestEveryReservationFitsBesideBlockedCalls(t *testing.T) {
 		"largest Read":               {0, resultCopyCount * maxReadSize},
 		"largest page of one shard":  {0, resultCopyCount * coordinator.ScanBufferSize},
 		"largest Scan":               {0, resultCopyCount * maxScanResultSize},
+		"Scan of the most shards":    {0, resultCopyCount * getScanResultLimit(coordinator.KeyRange{}, placement.MaxShardCount).size},
 		"largest small body":         getUploadSize(maxSmallSize),
 		"smallest large body":        getUploadSize(maxSmallSize + 1),
 		"body of one value":          getUploadSize(keyspace.MaxValueSize),
@@ -79,4 +81,22 @@ func TestFinishedReadKeepsOnlyTheMemoryOfItsResult(t *testing.T) {
 	}))
 	_, isReserved := tryReserveCall(b, callSize{workSize: resultCopyCount * maxScanResultSize})
 	require.True(t, isReserved, "a Scan waits until the caller of another has received its page")
+}
+
+// Each shard's first key exceeds its part of coordinator.ScanBufferSize, so its page has that key twice and no entry.
+func TestScanOfTheMostShardsReservesTheKeysOfAllPages(t *testing.T) {
+	key, b := make([]byte, keyspace.MaxKeySize), newBudgets(maxRequestMemoryBase)
+	pageSize := (&wire.ScanResponse{NextKey: key, Remainder: &wire.KeyRange{Start: key, End: key}}).SizeVT()
+	a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
+	permit := newCallGate(b.workSize).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
+	limit := getScanResultLimit(coordinator.KeyRange{End: key}, placement.MaxShardCount)
+	require.NoError(t, a.runRead(t.Context(), permit, limit, func(memory coordinator.ReadMemory) error {
+		for range placement.MaxShardCount {
+			if err := memory.Reserve(pageSize); err != nil {
+				return err
+			}
+		}
+		require.GreaterOrEqual(t, resultCopyCount*memory.(*readMemory).reservedSize, int64(pageSize*placement.MaxShardCount))
+		return nil
+	}))
 }
