@@ -14,4 +14,4 @@
   time each node's next report has succeeded or failed.
 - Cost: while a node cannot reach the metadata leader, commits with several shards take one more round trip and need all of them. Beside an unreachable shard, a recovered one
   accepts no prewrite for up to 6 s instead of 4 s.
-- Limit: this relies on time. A report whose timeout the latency has extended by more than a second can fail too late.
+- Limit: this relies on time. A report whose timeout the latency has extended by more than a second can fail too late. A [deadline](bug-paused-primary-misses-recovery-fence.md) has replaced this fix.

@@ -9,13 +9,21 @@ import (
 	"github.com/primakv/primakv/internal/rpc"
 )
 
-// fenceReportDelay exceeds the time in which the report of a node succeeds or fails.
-const fenceReportDelay = 2 * time.Second
+const (
+	// fenceReportDelay exceeds the usual duration of a report.
+	fenceReportDelay = 1500 * time.Millisecond
+	// fenceClockMargin allows for different clock rates of the nodes.
+	fenceClockMargin = 500 * time.Millisecond
+)
 
-// getFenceTimeout returns how long a broadcast waits for a shard that does not apply the fence. By then, the node of its
-// leader has either received the fence with the watermarks, or has missed them, which makes the leader assume a fence.
+// GetWatermarksTTL returns the time after the start of a report within which no broadcast can end
+// whose fence is neither in the response nor applied by all shards.
+func (s Settings) GetWatermarksTTL() time.Duration { return s.ReportInterval + fenceReportDelay }
+
+// getFenceTimeout returns how long a broadcast waits for a shard that does not apply the fence. By then, the watermarks
+// of its leader either contain the fence or have expired, which makes the leader assume a fence.
 func (l *leader) getFenceTimeout() time.Duration {
-	return l.config.Settings.ReportInterval + fenceReportDelay
+	return l.config.Settings.GetWatermarksTTL() + fenceClockMargin
 }
 
 // fenceBroadcast combines the recovery fences of any number of shards. One broadcast runs at a time: it replicates

@@ -42,11 +42,15 @@ type process struct {
 	isStopped bool
 	isCutOff  bool
 	failure   error
+	// resumeAt ends a pause, as by SIGSTOP, during which callbacks accumulate.
+	resumeAt time.Duration
 }
 
 func (p *process) After(delay time.Duration, callback func()) {
 	p.Scheduler.After(delay, func() {
-		if !p.isStopped {
+		if remaining := p.resumeAt - p.Now(); remaining > 0 {
+			p.After(remaining, callback)
+		} else if !p.isStopped {
 			callback()
 		}
 	})

@@ -93,6 +93,16 @@ func TestOracleRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
 	}
 }
 
+// newProvenCommit returns the Commit of a transaction of prewriteValue, with the proofs of the shards 1 and 2.
+func (c *cluster) newProvenCommit(signer *proof.Signer, startTS, commitTS keyspace.Timestamp) *wire.Request {
+	commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
+	for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
+		secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
+		commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
+	}
+	return &wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}}
+}
+
 // Shard 2 has lost its lock and announces a recovery fence, while shard 1 gets neither the broadcast nor the watermarks.
 func TestCommitDoesNotOvertakeARecoveryFenceThatMissesItsShard(t *testing.T) {
 	var signer proof.Signer
@@ -106,12 +116,7 @@ func TestCommitDoesNotOvertakeARecoveryFenceThatMissesItsShard(t *testing.T) {
 			return request.GetAdmin().GetReport() != nil || request.GetFence() != nil && request.Group == 1
 		}
 		require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
-		commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
-		for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
-			secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
-			commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
-		}
-		response := c.callLeader(&wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}})
+		response := c.callLeader(c.newProvenCommit(&signer, startTS, commitTS))
 		require.Equal(t, wire.TxnState_ABORTED, response.GetStatus().GetState(), "phase %d", phase)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,10 +78,12 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) openShard(space engine.Space) *Shard {
-	return Open(Config{
+	s := Open(Config{
 		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
 		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
 	})
+	s.SetWatermarksDeadline(math.MaxInt64) // As if every report of the node succeeded.
+	return s
 }
 
 func (h *harness) RequestProposal()           { h.isProposalRequested = true }

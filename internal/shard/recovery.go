@@ -26,7 +26,7 @@ type announcement struct {
 	epoch uint64
 	fence keyspace.Timestamp // The leader's own: 0 if it has none, and math.MaxUint64 until the oracle has answered.
 	// reportedFence is the metadata group's. A shard without a leader misses its broadcast, so a new leader
-	// assumes one at its own first timestamp, as provisionalFence, until it gets the watermarks. See also ExpireWatermarks.
+	// assumes one at its own first timestamp, as provisionalFence, until it gets the watermarks. See also SetWatermarksDeadline.
 	reportedFence, provisionalFence keyspace.Timestamp
 }
 
@@ -77,18 +77,17 @@ func (l *leader) setReportedFence(fence keyspace.Timestamp) {
 	a.reportedFence, a.provisionalFence = max(a.reportedFence, fence), 0
 }
 
-// ExpireWatermarks reports that the node has failed to get the watermarks. The leader may then miss a broadcast too,
-// so it checks the locks of every transaction until the next SetWatermarks.
-func (s *Shard) ExpireWatermarks() {
-	if s.leader != nil {
-		s.leader.announcement.provisionalFence = math.MaxUint64
-	}
-}
+// SetWatermarksDeadline sets the time of the loop from which a broadcast of a fence that the latest watermarks lack may have ended.
+// After deadline, and before the first call, a leader checks the locks of every transaction.
+func (s *Shard) SetWatermarksDeadline(deadline time.Duration) { s.watermarksDeadline = deadline }
 
 func (l *leader) getRecoveryFence() keyspace.Timestamp {
 	return max(l.watermarks.RecoveryFence, l.announcement.fence, l.announcement.reportedFence)
 }
 
 func (l *leader) getLockCheckFence() keyspace.Timestamp {
+	if l.config.Loop.Now() >= l.watermarksDeadline {
+		return math.MaxUint64
+	}
 	return max(l.getRecoveryFence(), l.announcement.provisionalFence)
 }

@@ -66,6 +66,8 @@ type Shard struct {
 	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
 	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
 
+	watermarksDeadline time.Duration // See SetWatermarksDeadline.
+
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
 	prefetcher    prefetcher
