@@ -108,5 +108,7 @@ func readIncreasingClock() time.Time {
 
 // canRunAt reports whether a claim at claimTime is within the deadline and the attempt limit.
 func (j Job) canRunAt(claimTime time.Time) bool {
-	return (j.Deadline.IsZero() || !claimTime.After(j.Deadline)) && (j.MaxAttempts == 0 || j.Attempt < j.MaxAttempts)
+	return !j.isOverdueAt(claimTime) && (j.MaxAttempts == 0 || j.Attempt < j.MaxAttempts)
 }
+
+func (j Job) isOverdueAt(now time.Time) bool { return !j.Deadline.IsZero() && now.After(j.Deadline) }

@@ -115,3 +115,36 @@ func TestWaitingWorkersGetTheJobsOfAClaimThatCommittedLate(t *testing.T) {
 	queue.lateClaims.addJobs(workerGroup{client, testTenant}, lateJobs)
 	require.ElementsMatch(t, [][]ClaimedJob{lateJobs[:1], lateJobs[1:]}, [][]ClaimedJob{<-results, <-results})
 }
+
+func TestWaitAndClaimExpiresTheOverdueJobOfALateClaim(t *testing.T) {
+	for name, leaseDuration := range map[string]time.Duration{"expired lease": time.Minute, "valid lease": 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			queue, client := startQueueWithJobs(t, leaseDuration, 1)
+			ctx, claimTime := t.Context(), time.Now().Add(-time.Hour)
+			overdue := Job{ID: NewID(), Tenant: testTenant, ReadyAt: claimTime, Deadline: claimTime.Add(time.Minute)}
+			runnable := Job{ID: NewID(), Tenant: testTenant, ReadyAt: claimTime, MaxAttempts: 1}
+			require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) error {
+				_, overdueErr := queue.Enqueue(ctx, txn, overdue)
+				_, runnableErr := queue.Enqueue(ctx, txn, runnable)
+				return errors.Join(overdueErr, runnableErr)
+			}))
+			var lateJobs []ClaimedJob
+			require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
+				lateJobs, err = queue.ClaimBatch(ctx, txn, testTenant, 0, claimTime, 2)
+				return err
+			}))
+			require.Len(t, lateJobs, 2)
+			queue.lateClaims.addJobs(workerGroup{client, testTenant}, lateJobs)
+
+			claimed, err := queue.WaitAndClaim(ctx, client, testTenant, 2)
+			require.NoError(t, err)
+			require.Len(t, claimed, 1)
+			require.Equal(t, runnable.ID, claimed[0].Job.ID)
+			require.NoError(t, client.View(ctx, func(txn *primakv.Txn) (err error) {
+				overdue, err = queue.GetJob(ctx, txn, overdue.ID)
+				return err
+			}))
+			require.Equal(t, Dead, overdue.State)
+		})
+	}
+}
