@@ -228,3 +228,26 @@ func TestRerunAfterLossOfTheFinalStateKeepsApplicationWrites(t *testing.T) {
 	require.True(t, reportsEarlierRun)
 	require.True(t, tryPut(t, application, "changed", "again"))
 }
+
+func TestRerunKeepsTheDeletionOfEveryKey(t *testing.T) {
+	endpoints := startNodes(t)
+	restorer, application := openClient(t, endpoints), openClient(t, endpoints)
+	entries := map[string]string{"key": "restored"}
+	file, options := openEntries(t, entries), newOptions(func() {})
+	var reports []bool
+	reportErr := errors.New("the process ends before it reports")
+	options.OnRestored = func(isAlreadyRestored bool) error {
+		reports = append(reports, isAlreadyRestored)
+		return reportErr
+	}
+	require.ErrorIs(t, file.Restore(t.Context(), restorer, options), reportErr)
+	reportErr = nil
+	deleteKey(t, application, "key")
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Empty(t, backUpEntries(t, restorer, options))
+
+	// The rerun has reported the success, so the next run is a new restore.
+	require.NoError(t, file.Restore(t.Context(), restorer, options))
+	require.Equal(t, entries, backUpEntries(t, restorer, options))
+	require.Equal(t, []bool{false, true, false}, reports)
+}

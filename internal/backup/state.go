@@ -94,10 +94,10 @@ func (r *restoreRun) chooseFirstPhase(ctx context.Context) (phase wire.RestorePh
 		}
 		return state.Phase, err
 	}
-	err = r.checkEmpty(ctx)
-	if !errors.Is(err, ErrNotEmpty) || !isSameBackup || state.Phase != wire.RestorePhase_RESTORE_LOADED {
-		return wire.RestorePhase_RESTORE_CHECKING, err
+	if !isSameBackup || state.Phase != wire.RestorePhase_RESTORE_LOADED {
+		return wire.RestorePhase_RESTORE_CHECKING, r.checkEmpty(ctx)
 	}
+	// This is a rerun even if the cluster is empty, because applications may have deleted every key.
 	// A state without LoadStartTs precedes the shards' records.
 	isLoaded, err := r.queryIsLoaded(ctx)
 	if err == nil && (isLoaded || state.LoadStartTs == 0) {
