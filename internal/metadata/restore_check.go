@@ -57,17 +57,22 @@ func (l *leader) startRestoreCheck() {
 }
 
 // completeRestoreCheck proposes RESTORE_LOADING if latest shows an unfinished load of which the state does not know.
+// A finished one replaces an earlier load in the state, for which its end records must not count, and keeps the phase.
 func (l *leader) completeRestoreCheck(latest *wire.FenceResponse) {
 	l.editProposal().RestoreCheckedEpoch = l.latestMap.Epoch
 	state := cmp.Or(l.state.Restore, new(wire.RestoreState))
 	// Every later phase keeps LoadStartTs, and follows the end of that load. A state of data directory format 2 has no checksum.
 	isLoadKnown := state.Checksum != 0 && state.LoadStartTs+1 >= latest.RestoreLoad
-	if latest.RestoreLoad <= latest.RestoreEnd || isLoadKnown {
+	phase := state.Phase
+	if latest.RestoreLoad > latest.RestoreEnd {
+		phase = wire.RestorePhase_RESTORE_LOADING
+	}
+	if isLoadKnown || latest.RestoreLoad == 0 || phase != wire.RestorePhase_RESTORE_LOADING && phase != wire.RestorePhase_RESTORE_LOADED {
 		return
 	}
-	l.config.Logger.Warn("the shards hold an unfinished restore whose state a forced election has lost", "load_start_ts", latest.RestoreLoad-1)
+	l.config.Logger.Warn("the shards hold a restore whose state a forced election has lost", "load_start_ts", latest.RestoreLoad-1, "phase", phase)
 	l.editProposal().Restore = &wire.RestoreState{
-		Version: state.Version + 1, IsIncomplete: true, Phase: wire.RestorePhase_RESTORE_LOADING,
+		Version: state.Version + 1, IsIncomplete: phase == wire.RestorePhase_RESTORE_LOADING, Phase: phase,
 		Checksum: latest.RestoreChecksum, FirstTs: state.FirstTs, LoadStartTs: latest.RestoreLoad - 1,
 	}
 }

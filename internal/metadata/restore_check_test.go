@@ -108,3 +108,19 @@ func TestRestoreCheckIgnoresAShardLeaderFromBeforeItsAnnouncedEpoch(t *testing.T
 	g.responses[2] = &wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7}
 	require.Equal(t, wire.ErrorCode_RESTORE_INCOMPLETE, g.requestTimestamp())
 }
+
+// The shards' end records of the later load would otherwise count for the earlier backup.
+func TestForcedElectionReplacesAnEarlierLoadWithTheLatestOfTheShards(t *testing.T) {
+	for _, phase := range []wire.RestorePhase{wire.RestorePhase_RESTORE_LOADING, wire.RestorePhase_RESTORE_LOADED} {
+		g := &recoveredGroup{harness: startHarness(t, 3, Settings{})}
+		earlier := &wire.RestoreState{Version: 1, Phase: phase, IsIncomplete: phase == wire.RestorePhase_RESTORE_LOADING, Checksum: 7, LoadStartTs: 256}
+		g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: earlier}})
+		g.scheduler.Advance(time.Second)
+		g.responses = map[keyspace.GroupID]*wire.FenceResponse{1: {RestoreLoad: 513, RestoreEnd: 513, RestoreChecksum: 8}}
+		g.forceElection()
+		require.Equal(t, earlier.IsIncomplete, g.requestTimestamp() == wire.ErrorCode_RESTORE_INCOMPLETE, phase)
+		state := g.readRestoreState().GetRestoreState()
+		require.Equal(t, phase, state.Phase)
+		require.Equal(t, [2]uint64{512, 8}, [2]uint64{state.LoadStartTs, state.Checksum}, phase)
+	}
+}
