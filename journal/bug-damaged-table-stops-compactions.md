@@ -8,7 +8,8 @@
 so it compacts the other ranges, and merges the tables above the held ones within level 0. To Pebble this is a slow compaction, so a crash leaves only unreferenced outputs.
 
 **An incomplete first version.** Within level 0, Pebble merges only four or more tables that share a key. Each table of deferred blocks overlaps only its neighbours, so 99 checkpoints still left 99 of them.
-While a compaction is suspended, each batch therefore also deletes the range keys of the prefixes that it writes, which widens their tables and changes no entry. The same load then left 3 to 5 tables per prefix.
+While a compaction is suspended, each batch therefore also deletes an absent key at the start of each prefix that it writes, which widens their tables and changes no entry.
+The second version deleted range keys instead, with which the same load left 3 to 5 tables per prefix, but which [lost commits](bug-read-errors-lose-commits.md).
 
 **Rejected.**
 

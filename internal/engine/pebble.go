@@ -79,6 +79,8 @@ type Pebble struct {
 	mirrorMutex     sync.RWMutex // Excludes the writers of mirrored keys and their readers while a copy is rewritten.
 	rewriteRequests chan region
 
+	wideningMutex sync.RWMutex // Excludes batches between the read and the write of deleteKeyIfAbsent.
+
 	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
 	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
 
@@ -258,15 +260,18 @@ func (p *Pebble) Flush() {
 }
 
 // waitForCompactions bounds the read amplification. Unlike Pebble's own write stall, it lets a repair
-// write while a damaged table keeps level 0 from being compacted.
-func (p *Pebble) waitForCompactions() {
-	isBehind := func() bool { return p.db.Metrics().Levels[0].Sublevels >= maxSublevelCount && !p.hasDamage() }
+// write while a damaged table or a failed compaction keeps level 0 from being compacted. metrics must be current.
+func (p *Pebble) waitForCompactions(metrics *pebble.Metrics) {
+	isBehind := func() bool {
+		return metrics.Levels[0].Sublevels >= maxSublevelCount && !hasProblemSpans(metrics) && !p.hasDamage()
+	}
 	if !isBehind() {
 		return
 	}
 	p.config.Logger.Warn("storage engine stalls writes", "reason", "level 0 awaits compactions")
 	for isBehind() {
 		time.Sleep(stallPollInterval)
+		metrics = p.db.Metrics()
 	}
 }
 

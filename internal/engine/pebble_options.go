@@ -92,6 +92,9 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 // makes a compaction rewrite other data. A damaged table also affects only one space.
 // A range deletion writes one table for each first byte that it covers.
 func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	// A compaction writes an empty value if it cannot read that of its last entry from a value block. Such blocks
+	// would hold only the overwritten values of open Views.
+	policy.DisableValueSeparationBySuffix = true
 	if len(storedKey) <= prefixSize {
 		return policy, slices.Concat(storedKey, []byte{0}), nil
 	}

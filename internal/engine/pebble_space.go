@@ -221,8 +221,11 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 
 func (b *pebbleBatch) Commit() {
 	engine := b.space.engine
-	engine.waitForCompactions()
-	engine.widenTables(b.batch)
+	metrics := engine.db.Metrics()
+	engine.waitForCompactions(metrics)
+	if engine.scheduler.suspendedCount.Load() > 0 || hasProblemSpans(metrics) { // Some tables cannot leave level 0.
+		engine.widenTables(b.batch)
+	}
 	// Pebble retains a large batch on the Go heap until it has flushed it. One that needs all reservations keeps them until then.
 	mustFlush := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
 	b.apply()
@@ -233,6 +236,8 @@ func (b *pebbleBatch) Commit() {
 }
 
 func (b *pebbleBatch) apply() {
+	b.space.engine.wideningMutex.RLock()
+	defer b.space.engine.wideningMutex.RUnlock()
 	if b.hasMirroredKey {
 		b.space.engine.mirrorMutex.RLock()
 		defer b.space.engine.mirrorMutex.RUnlock()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -58,27 +59,45 @@ func (p *Pebble) isDamagedInLevelZero(info pebble.DataCorruptionInfo) bool {
 	})
 }
 
-// widenTables makes the next tables of each first byte in batch overlap each other while a compaction is suspended. Within level 0,
-// Pebble merges only tables that share a key with three others, which those of ascending keys do not. The deletion of
-// range keys widens a table and changes no entry: the engine uses only point keys.
+// hasProblemSpans reports whether Pebble avoids tables below level 0. It does so for 5 minutes after their compaction
+// has failed, even if the damage ends earlier.
+func hasProblemSpans(metrics *pebble.Metrics) bool { return metrics.Compact.NumProblemSpans > 0 }
+
+// widenTables makes the next tables of each first byte in batch overlap each other, by a deletion of the key that
+// consists of that byte. Within level 0, Pebble merges only tables that share a key with three others, which those of
+// ascending keys do not.
+//
+// The engine must write no range keys: if the first read of a range key block fails, a compaction of Pebble v2.1.7
+// deletes its inputs without an output. See journal/bug-read-errors-lose-commits.md.
 func (p *Pebble) widenTables(batch *pebble.Batch) {
-	if p.scheduler.suspendedCount.Load() == 0 {
-		return
-	}
+	const shortKeySize = prefixSize + 1
 	widened := map[string]bool{}
 	for reader := batch.Reader(); ; {
 		_, storedKey, _, ok, err := reader.Next()
 		if p.check(err); !ok {
 			return
 		}
-		start := storedKey[:min(len(storedKey), prefixSize+1)]
-		if widened[string(start)] {
+		if len(storedKey) <= shortKeySize || widened[string(storedKey[:shortKeySize])] {
 			continue
 		}
-		widened[string(start)] = true
-		if _, isRedundant := findRedundantRegion(start); !isRedundant {
-			_, end, _ := findSpanEnd(start)
-			p.check(p.db.RangeKeyDelete(start, end, pebble.NoSync))
+		shortKey := storedKey[:shortKeySize]
+		widened[string(shortKey)] = true
+		if _, isRedundant := findRedundantRegion(shortKey); !isRedundant {
+			p.deleteKeyIfAbsent(shortKey)
 		}
+	}
+}
+
+// deleteKeyIfAbsent writes a tombstone that changes no entry, or nothing if storedKey exists or is unreadable.
+func (p *Pebble) deleteKeyIfAbsent(storedKey []byte) {
+	p.wideningMutex.Lock()
+	defer p.wideningMutex.Unlock()
+	switch _, closer, err := p.db.Get(storedKey); {
+	case err == nil:
+		p.check(closer.Close())
+	case errors.Is(err, pebble.ErrNotFound):
+		p.check(p.db.Delete(storedKey, pebble.NoSync))
+	case !pebble.IsCorruptionError(err):
+		p.check(err)
 	}
 }
