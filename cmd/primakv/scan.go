@@ -83,6 +83,7 @@ func (s *scanFlags) printRange(ctx context.Context, output io.Writer, start, end
 	}
 	defer client.Close()
 	s.extendRequestTimeout(client)
+	timeout.enableGracePeriod()
 	txn, err := client.Begin(ctx, primakv.WithIsolation(primakv.Snapshot))
 	if err != nil {
 		return timeout.describe(err)

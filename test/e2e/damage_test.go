@@ -87,6 +87,7 @@ func TestOnlyCopyWithFlippedBitIsReportedAndKept(t *testing.T) {
 	waitUntil(t, "the status reports the damage", func() bool {
 		return strings.Contains(cli.run("status").stdout, "shard 2: the replicas on "+cluster.Endpoints()[0]+" have damaged tables, and no replica is intact")
 	})
+	cli.requireFailure(exitUnavailable, "shard 2", "scan", "--keys-only")
 	client := openClient(t, cluster.Endpoints())
 	createAccounts(t, client)
 	require.EqualValues(t, bankAccountCount*initialBalance, sumCounters(t, client, "account/"))
