@@ -1432,6 +1432,9 @@ type GetStatusRequest struct {
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// The leader confirms its leadership even for a decided record, which a forced election may have discarded.
 	NeedsCurrentLeader bool `protobuf:"varint,3,opt,name=needs_current_leader,json=needsCurrentLeader,proto3" json:"needs_current_leader,omitempty"`
+	// Without a record, the answer is NOT_PREPARED instead of NONE if a forced election may have discarded a commit that
+	// other shards have applied. No request can decide such a transaction.
+	DetectsLostOutcome bool `protobuf:"varint,4,opt,name=detects_lost_outcome,json=detectsLostOutcome,proto3" json:"detects_lost_outcome,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1483,6 +1486,13 @@ func (x *GetStatusRequest) GetPrimary() []byte {
 func (x *GetStatusRequest) GetNeedsCurrentLeader() bool {
 	if x != nil {
 		return x.NeedsCurrentLeader
+	}
+	return false
+}
+
+func (x *GetStatusRequest) GetDetectsLostOutcome() bool {
+	if x != nil {
+		return x.DetectsLostOutcome
 	}
 	return false
 }
@@ -2344,11 +2354,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
 	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\x120\n" +
-	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"y\n" +
+	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"\xab\x01\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x120\n" +
-	"\x14needs_current_leader\x18\x03 \x01(\bR\x12needsCurrentLeader\"\xd0\x01\n" +
+	"\x14needs_current_leader\x18\x03 \x01(\bR\x12needsCurrentLeader\x120\n" +
+	"\x14detects_lost_outcome\x18\x04 \x01(\bR\x12detectsLostOutcome\"\xd0\x01\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12,\n" +

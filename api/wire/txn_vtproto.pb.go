@@ -488,6 +488,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	r := new(GetStatusRequest)
 	r.StartTs = m.StartTs
 	r.NeedsCurrentLeader = m.NeedsCurrentLeader
+	r.DetectsLostOutcome = m.DetectsLostOutcome
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2038,6 +2039,16 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DetectsLostOutcome {
+		i--
+		if m.DetectsLostOutcome {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.NeedsCurrentLeader {
 		i--
 		if m.NeedsCurrentLeader {
@@ -3199,6 +3210,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NeedsCurrentLeader {
+		n += 2
+	}
+	if m.DetectsLostOutcome {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6585,6 +6599,26 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsCurrentLeader = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetectsLostOutcome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DetectsLostOutcome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11263,6 +11297,26 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsCurrentLeader = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetectsLostOutcome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DetectsLostOutcome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,14 +71,14 @@ func (r *recovery) startRepeatedAbort() Task {
 // keys, but accepts either outcome. Otherwise it only finalizes an outcome that is already decided.
 func (c *Coordinator) Resolve(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
 	r := c.newRecovery(id, c.locateKeys(keys), done)
-	return r.start(checkKeys(keys), id.StartTS, func() { r.getStatus(r.resolve) })
+	return r.start(checkKeys(keys), id.StartTS, func() { r.getOutcome(r.resolve) })
 }
 
 // GetStatus reports the state of the primary record of id and changes nothing.
 func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
 	r := c.newRecovery(id, nil, done)
 	return r.start(nil, id.StartTS, func() {
-		r.getStatus(func(response *wire.Response) {
+		r.getOutcome(func(response *wire.Response) {
 			decided, _ := readDecision(r.id, response)
 			r.report(decided.outcome, nil)
 		})
@@ -176,7 +176,7 @@ func (r *recovery) checkID(nextStep func()) {
 
 // requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id with reason.
 func (r *recovery) requireRecord(reason string, nextStep func()) {
-	r.getStatus(func(response *wire.Response) {
+	r.getStatus(new(wire.GetStatusRequest), func(response *wire.Response) {
 		if response.GetStatus().GetState() == wire.TxnState_NONE {
 			r.fail(fmt.Errorf("%w: transaction ID %v %s", ErrInvalidArgument, r.id, reason))
 		} else if r.done != nil {
@@ -196,8 +196,15 @@ func (r *recovery) Cancel(cause error) {
 	})
 }
 
-func (r *recovery) getStatus(nextStep func(*wire.Response)) {
-	shard, body := r.locateKey(r.id.Primary), &wire.GetStatusRequest{StartTs: r.id.StartTS, Primary: r.id.Primary}
+// getOutcome is getStatus, but fails with ErrNotPrepared if a forced election may have lost the outcome.
+func (r *recovery) getOutcome(nextStep func(*wire.Response)) {
+	r.getStatus(&wire.GetStatusRequest{DetectsLostOutcome: true}, nextStep)
+}
+
+// getStatus sets the transaction of body to r.id, and sends it to the primary's shard.
+func (r *recovery) getStatus(body *wire.GetStatusRequest, nextStep func(*wire.Response)) {
+	shard := r.locateKey(r.id.Primary)
+	body.StartTs, body.Primary = r.id.StartTS, r.id.Primary
 	r.call(&wire.Request{Group: shard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
 		if response.Error != nil {
 			r.fail(convertError(shard, response.Error))

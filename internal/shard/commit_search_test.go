@@ -58,3 +58,35 @@ func TestCommitSearchIgnoresTheHorizonOfShardsThatARecordOmits(t *testing.T) {
 		require.Equal(t, []commitEvidence{{mayBeCommitted: expected}}, results, "listed shards %v", listedShards)
 	}
 }
+
+func TestStatusAfterForcedElectionIsPendingOnlyIfAnAbortCanDecide(t *testing.T) {
+	newStatus := func(status *wire.TxnStatus) *wire.Response {
+		return &wire.Response{Body: &wire.Response_Status{Status: status}}
+	}
+	for name, test := range map[string]struct {
+		secondaryResponse *wire.Response
+		expectedCode      wire.ErrorCode
+	}{
+		"no record":     {newStatus(new(wire.TxnStatus)), 0},
+		"prepared":      {newStatus(&wire.TxnStatus{State: wire.TxnState_PREPARED}), 0},
+		"committed":     {newStatus(&wire.TxnStatus{State: wire.TxnState_COMMITTED, CommitTs: 11}), wire.ErrorCode_NOT_PREPARED},
+		"below horizon": {newBelowHorizonResponse(), wire.ErrorCode_NOT_PREPARED},
+		"unavailable":   {&wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}, wire.ErrorCode_UNAVAILABLE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.runScriptLine("change-leader term=16777217")
+			recorder := new(responseRecorder)
+			query := &wire.GetStatusRequest{StartTs: 10, Primary: []byte(localTag + "primary"), DetectsLostOutcome: true}
+			h.leader.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: &wire.Request_GetStatus{GetStatus: query}}, Responder: recorder})
+			h.replicate()
+			for _, respond := range h.primaryCalls {
+				respond(test.secondaryResponse)
+			}
+			h.replicate()
+			require.NotNil(t, recorder.response)
+			require.Equal(t, test.expectedCode, recorder.response.Error.GetCode())
+			require.Equal(t, wire.TxnState_NONE, h.leader.getRecord(10).State)
+		})
+	}
+}

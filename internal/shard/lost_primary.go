@@ -71,6 +71,26 @@ func (l *leader) searchAndDecide(r request, command *wire.ShardCommand) {
 	})
 }
 
+// searchAndAnswer answers r, a GetStatus that found no record of id, with noRecordResponse only if an Abort could decide id.
+func (l *leader) searchAndAnswer(r request, id txnstate.ID, noRecordResponse *wire.Response) {
+	l.searchCommit(id, nil, false, func(evidence commitEvidence) {
+		switch {
+		case !l.isCurrent():
+			r.Fail(l.newStepDownError())
+		case l.getRecord(id.StartTS).State != wire.TxnState_NONE:
+			l.dispatch(r)
+		case evidence.wrongPrimary != nil:
+			r.Fail(evidence.wrongPrimary)
+		case evidence.mayBeCommitted:
+			r.Fail(newUnknownOutcomeError(id))
+		case evidence.failure != nil:
+			r.Fail(evidence.failure)
+		default:
+			r.Reply(noRecordResponse)
+		}
+	})
+}
+
 // resolvePrimaryLock is resolve for a primary record whose commit may be lost. It does not wait for the TTL, by
 // which the participants would have dropped their records.
 func (l *leader) resolvePrimaryLock(txn *preparedTxn) {

@@ -81,6 +81,10 @@ func (l *leader) answerQuery(r request) {
 		}
 	}
 	response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id)
+	if r.Request.GetGetStatus().GetDetectsLostOutcome() && record.State == wire.TxnState_NONE && l.mayHaveLostCommit(id.StartTS) {
+		l.searchAndAnswer(r, id, response.CloneVT())
+		return
+	}
 	r.Reply(response)
 }
 
