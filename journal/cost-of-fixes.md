@@ -8,8 +8,12 @@ No run had a failure or a violation. Nothing was tuned.
 | ba28c0d | 80,010, 86,257, 88,180 | 75,141, 86,471, 90,212 | 1.00 | up to 8 s |
 | 49bf421 | 28,878, 16,854, 79,696 | 27,473, 30,383, 63,469 | 0.95 | up to 200 s |
 | 4048975 | 74,303, 82,163, 83,910 | 72,056, 84,335, 88,689 | 0.97 | up to 21 s |
+| 28cefac | 74,692, 74,620, 72,472, 73,643, 75,979 | 74,831, 83,475, 85,886, 83,831, 89,061 | 0.89 | up to 5 s |
 
 The second series measured mostly its host, so it was repeated; the third has the same product code. The costs of single fixes, in delay or availability,
 are in their `bug-*.md` files. The largest known one is for callers that all rewrite several of a few hot keys, and is in the changelog.
+
+At 28cefac, the median p99 rose from 22.3 to 25.0 ms, and the client's CPU time from 79 to 87 µs per transaction. Which fixes cause that was not isolated.
+A series at bde8904 recorded only its counts, by mistake; its ratio of claims was 0.88.
 
 One run of the scenario `mass-deletion` on a shared machine had no violation, a p99 of 12 ms before and 63 ms beside the deletion, and returned the space after 15 s.
