@@ -1255,7 +1255,7 @@ type Error struct {
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// With NOT_LEADER, the address of the presumed leader. Empty if the node knows none.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
-	// With QUEUED: the request is a read or scan that waits for a lock, and so causes no load.
+	// With QUEUED: the request waits for a lock, and so causes no load. For a commit, the lock is a lasting one.
 	IsLockWait    bool `protobuf:"varint,5,opt,name=is_lock_wait,json=isLockWait,proto3" json:"is_lock_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -47,6 +47,7 @@ type commit struct {
 	prewrittenAt    time.Duration // When the first prewrite was sent, or 0.
 	nextHeartbeatAt time.Duration
 	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
+	onLockWait      func()        // Only in a Delegate. See callWithLockWaitReport.
 }
 
 func (m *commit) start() {
@@ -141,6 +142,13 @@ func (m *commit) callInStep(request *wire.Request, nextStep func()) {
 	})
 }
 
+// callWithLockWaitReport is call, and also calls onLockWait if the leader reports that request waits for a lock.
+func (m *commit) callWithLockWaitReport(request *wire.Request, done func(*wire.Response)) {
+	if m.call(request, done); m.onLockWait != nil {
+		m.router.NotifyOnLockWait(request, m.onLockWait)
+	}
+}
+
 // countResponse reports whether response completes the current step. An error fails the commit.
 func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) bool {
 	switch failure := response.Error; {
@@ -199,7 +207,7 @@ func (m *commit) sendPrewrite(p *participant) {
 	m.sentCount++
 	m.pendingCount++
 	shard := p.shard // p has left the cache when the response arrives.
-	m.call(&p.request, func(response *wire.Response) {
+	m.callWithLockWaitReport(&p.request, func(response *wire.Response) {
 		if m.isStopped {
 			return
 		}

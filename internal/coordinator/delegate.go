@@ -116,14 +116,20 @@ func (d *Delegate) HandleCall(call rpc.Call) {
 	case !d.hasMemoryFor(request, size):
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the node is forwarding %d MiB of requests", d.memorySize>>20))
 	case request.GetDelegateCommit() != nil:
-		d.startCommit(request, d.trackCall(call, request, size))
+		d.startCommit(call, request, d.trackCall(call, request, size))
 	case request.GetGetTimestamps() != nil:
 		d.forwardTimestamp(call.Responder, timeout, d.trackCall(call, request, size))
 	case request.GetRead() != nil || request.GetScan() != nil:
 		d.forwardRead(call, request, timeout, d.trackCall(call, request, size))
 	default:
 		router.Call(request, timeout, d.trackCall(call, request, size))
+		router.NotifyOnLockWait(request, func() { reportLockWait(call) })
 	}
+}
+
+// reportLockWait passes a leader's report of a lock wait on to the client of call, which has not ended.
+func reportLockWait(call rpc.Call) {
+	call.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true})
 }
 
 // forwardRead also passes on the leader's report that the read or scan waits for a lock.
@@ -132,7 +138,7 @@ func (d *Delegate) forwardRead(call rpc.Call, request *wire.Request, timeout tim
 		respond = d.holdForTimestamp(call.Responder, respond)
 	}
 	d.coordinator.router.Call(request, timeout, respond)
-	d.coordinator.router.NotifyOnLockWait(request, func() { call.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true}) })
+	d.coordinator.router.NotifyOnLockWait(request, func() { reportLockWait(call) })
 }
 
 func isEarlyRead(request *wire.Request) bool {
@@ -225,7 +231,7 @@ func (m *commit) failIfAborted() {
 	})
 }
 
-func (d *Delegate) startCommit(request *wire.Request, respond func(*wire.Response)) {
+func (d *Delegate) startCommit(call rpc.Call, request *wire.Request, respond func(*wire.Response)) {
 	if failure := d.checkRequest(request.Group, request.GetDelegateCommit()); failure != nil {
 		respond(&wire.Response{Error: failure})
 		return
@@ -234,6 +240,11 @@ func (d *Delegate) startCommit(request *wire.Request, respond func(*wire.Respons
 	running.planCommit(d.coordinator, request.GetDelegateCommit(), func(err error) {
 		respond(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: running.describeResult(err)}})
 	})
+	running.commit.onLockWait = func() {
+		if !running.commit.isStopped {
+			reportLockWait(call)
+		}
+	}
 	running.commit.start()
 }
 

@@ -40,7 +40,7 @@ func (s *checkStep) call(request *wire.Request, getFailure func(*wire.Response) 
 	s.pendingCount, s.pendingSize = s.pendingCount+1, s.pendingSize+size
 	node := new(listNode[wire.Request])
 	s.commit.pendingChecks.pushBack(node, request)
-	s.commit.call(request, func(response *wire.Response) {
+	s.commit.callWithLockWaitReport(request, func(response *wire.Response) {
 		s.commit.pendingChecks.remove(node)
 		s.pendingCount, s.pendingSize = s.pendingCount-1, s.pendingSize-size
 		switch failure := getFailure(response); {

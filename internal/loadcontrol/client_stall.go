@@ -39,6 +39,7 @@ func (w *ClientWindow) scheduleReadCheck() {
 }
 
 // checkReads raises a limit whose steps are all reads that have left their leaders' queues, and wait for locks.
+// Commits that wait for lasting locks count as such reads.
 func (w *ClientWindow) checkReads() {
 	if w.activeStepCount > 0 && w.countWaitingReads() >= w.activeStepCount {
 		w.doubleLimit()

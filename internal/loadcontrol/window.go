@@ -93,10 +93,11 @@ func (w *Window) Reset() {
 }
 
 // BeginReadWait counts a read or scan that has left the leader's queue without a result, as when it waits for a lock.
+// A request of a commit counts as one once it is reported to wait for a lasting lock.
 func (w *Window) BeginReadWait() { w.waitingReadCount++ }
 
 // EndReadWait undoes BeginReadWait.
 func (w *Window) EndReadWait() { w.waitingReadCount-- }
 
-// CountWaitingReads returns the reads and scans between BeginReadWait and EndReadWait.
+// CountWaitingReads returns the requests between BeginReadWait and EndReadWait.
 func (w *Window) CountWaitingReads() int { return w.waitingReadCount }

@@ -54,7 +54,7 @@ func (r *Router) NotifyOnLockWait(request *wire.Request, notify func()) {
 	}
 }
 
-// recordLockWait also counts a forwarded read, which is in no window.
+// recordLockWait also counts a forwarded request, which is in no window, and a commit's request behind a lasting lock.
 func (c *call) recordLockWait() {
 	c.beginReadWait()
 	if notify := c.onLockWait; notify != nil {

@@ -2,8 +2,12 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 func TestReadBehindALockIsReportedOnce(t *testing.T) {
@@ -15,4 +19,28 @@ func TestReadBehindALockIsReportedOnce(t *testing.T) {
 	h.loop.Advance(4 * lockWaitReportDelay)
 	require.Equal(t, []string{"waiter"}, h.lockWaitLabels)
 	require.Contains(t, h.sendAbort(holderStartTS), "waiter: absent")
+}
+
+func TestPrewriteIsReportedOnlyBehindALastingLock(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		lockAge, primaryLatency time.Duration
+		expectedLabels          []string
+	}{
+		"new lock":                    {0, 0, nil},
+		"lasting lock":                {time.Second, 0, []string{"waiter"}},
+		"slow commit in an overload":  {3 * time.Second, time.Second, nil},
+		"lasting lock in an overload": {4 * time.Second, time.Second, []string{"waiter"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newBudgetHarness(t)
+			require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+			h.loop.Advance(scenario.lockAge)
+			h.leader.leader.primaryLatency = scenario.primaryLatency
+			prewrite := newPutPrewrite(holderStartTS, 1)
+			prewrite.StartTs++
+			require.Empty(t, h.exchangeRequest("waiter", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}))
+			h.loop.Advance(rpc.MaxWait)
+			require.Equal(t, scenario.expectedLabels, h.lockWaitLabels)
+		})
+	}
 }

@@ -15,6 +15,9 @@ const maxWaiterCount = 16 << 10
 // lockWaitReportDelay exceeds most waits for a commit in progress, which therefore cost no second response.
 const lockWaitReportDelay = 25 * time.Millisecond
 
+// lastingLockIntervalCount is the age of a lasting lock, in status intervals, which grow in an overloaded cluster.
+const lastingLockIntervalCount = 2
+
 // park inserts r into waiters at index, possibly without its body, or refuses it if the leader is full.
 func (l *leader) park(waiters *[]request, index int, r request) {
 	if l.reserveWaiter(&r, otherLargeWaiters) {
@@ -41,17 +44,26 @@ func (l *leader) wake(waiters *[]request) {
 
 func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
 
-// reportLockWaits answers QUEUED once to each read and scan that has waited lockWaitReportDelay for a lock of holder.
+// reportLockWaits answers QUEUED once to each request that has waited lockWaitReportDelay for a lock of holder.
 // Its sender could not otherwise tell it from one in a backlog, and would start no other transaction. No other
 // report to a request with a body is due before its deadline.
+//
+// A prewrite or validation is reported only if holder is lasting, because the writers of a contended key are load.
 func (l *leader) reportLockWaits(holder *preparedTxn) {
-	now := l.config.Loop.Now()
+	now, isLasting := l.config.Loop.Now(), l.isLasting(holder)
 	for index := range holder.waiters {
-		if r := &holder.waiters[index]; r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline && !r.isDropped() {
+		r := &holder.waiters[index]
+		isReportable := isLasting || r.Request.GetRead() != nil || r.Request.GetScan() != nil
+		if isReportable && r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline && !r.isDropped() {
 			r.lockWaitReportAt = r.deadline
 			r.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true})
 		}
 	}
+}
+
+// isLasting reports whether holder has been undecided for longer than a commit in progress, at the current load.
+func (l *leader) isLasting(holder *preparedTxn) bool {
+	return holder.release == nil && l.config.Loop.Now()-holder.createdAt >= lastingLockIntervalCount*l.getStatusInterval()
 }
 
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
@@ -74,7 +86,7 @@ func (l *leader) expireWaiters(waiters *[]request) {
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
 	l.contention.record(held.mutation.Key, l.config.Loop.Now())
-	if r.lockWaitReportAt == 0 && (r.Request.GetRead() != nil || r.Request.GetScan() != nil) {
+	if r.lockWaitReportAt == 0 {
 		r.lockWaitReportAt = l.config.Loop.Now() + lockWaitReportDelay
 	}
 	if l.reserveWaiter(&r, largeLockWaiters) {
