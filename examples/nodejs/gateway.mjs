@@ -64,9 +64,8 @@ export class Gateway {
   }
 
   /** Returns whether the shards of keys answer, without waiting seconds for the code "unavailable". */
-  async probeKeys(keys) {
+  async probeKeys(keys, probeTimeoutMs = this.getProbeTimeoutMs()) {
     const request = { keysBytes: keys.map((key) => key.toString("base64")), format: "BYTES" };
-    const probeTimeoutMs = this.getProbeTimeoutMs();
     return Boolean(await this.runTransaction(() => this.repeatCall("Read", () => request, { isOptional: true, probeTimeoutMs })));
   }
 

@@ -2,6 +2,7 @@
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
 import { Gateway, OutcomeUnknownError } from "./gateway.mjs";
+import { PassedEntries } from "./passed.mjs";
 import { PeriodicRead } from "./periodic.mjs";
 
 export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
@@ -11,7 +12,6 @@ const leaseVersion = 2;
 const jobHeaderSize = 38;
 const idSize = 16;
 const guessPauseMs = 60_000; // After a shard was unavailable, claims follow only watches, which do not fire there.
-const reprobeMs = 60_000; // All passed jobs are probed again this long after the latest one.
 const passedHeadPollMs = 250;
 const readySuffixSizes = [24, 32]; // Without and with SEQUENCE.
 const sharedPartitionCount = 1024;
@@ -85,9 +85,8 @@ export class Queue {
   #guessTime = 0;
   #sequence = 0n;
   #unavailableKeys; // Those of the latest passed job, until their shards answer.
-  #passedEntryKeys = new Set(); // In base64.
+  #passedEntries;
   #resumeKeys = new Map(); // By partition: the successor of its last passed entry.
-  #reprobeTime = 0;
 
   constructor(gateway, prefix, tenant, leaseMs = 30_000) {
     if (!tenant || /[{}]/.test(prefix + tenant)) {
@@ -95,6 +94,7 @@ export class Queue {
     }
     this.#gateway = gateway;
     this.#backgroundGateway = new Gateway(gateway.endpoints);
+    this.#passedEntries = new PassedEntries(gateway);
     this.#prefix = prefix;
     this.#tenant = tenant;
     this.#leaseDuration = convertToNanoseconds(leaseMs);
@@ -151,6 +151,7 @@ export class Queue {
 
   async #refreshPartitionCount() {
     if (await this.#countRead.startIfDue()) await this.#checkOutage();
+    if (this.#passedEntries.pollRecovery()) this.#resumeKeys.clear();
   }
 
   /** Raises the partition count, and returns false if the stored one is locked or unavailable. */
@@ -162,18 +163,17 @@ export class Queue {
     return Boolean(read);
   }
 
-  /** Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones. */
+  /** Lets claims return to the entries that were reserved when a later one was passed, and after an outage to the passed ones. */
   async #checkOutage() {
     this.#resumeKeys.clear();
     if (this.#unavailableKeys && (await this.#gateway.probeKeys(this.#unavailableKeys))) this.#unavailableKeys = undefined;
-    if (!this.#unavailableKeys || performance.now() >= this.#reprobeTime) this.#passedEntryKeys.clear();
+    if (!this.#unavailableKeys) this.#passedEntries.clearEntries();
   }
 
   #passEntry(partition, entryKey, unavailableKeys) {
-    this.#passedEntryKeys.add(encodeBase64(entryKey));
+    this.#passedEntries.addEntry(entryKey, unavailableKeys);
     this.#resumeKeys.set(partition, concatenateBytes(entryKey, [0]));
     this.#unavailableKeys = unavailableKeys;
-    this.#reprobeTime = performance.now() + reprobeMs;
   }
 
   /** Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states. */
@@ -284,7 +284,7 @@ export class Queue {
       const key = Buffer.from(scan.entries[0].keyBytes, "base64");
       const suffix = key.subarray(prefixSize);
       const isEntry = readySuffixSizes.includes(suffix.length); // Any other key belongs to a queue with a shorter prefix.
-      if (this.#passedEntryKeys.has(encodeBase64(key))) this.#resumeKeys.set(partition, concatenateBytes(key, [0]));
+      if (this.#passedEntries.hasEntry(key)) this.#resumeKeys.set(partition, concatenateBytes(key, [0]));
       else if (isEntry) return { txn: scan.txn, readToken: scan.readToken, key, readyAt: suffix.readBigUInt64BE() };
       Object.assign(request, { txn: scan.txn, cursor: scan.cursor });
     }

@@ -54,10 +54,10 @@ class Gateway:
     def get_probe_timeout(self):
         return PROBE_TIMEOUT_SECONDS + PROBE_LATENCY_FACTOR * self._read_latency
 
-    def probe_keys(self, keys):
+    def probe_keys(self, keys, timeout=None):
         """Returns whether the shards of keys answer, without waiting seconds for the code "unavailable"."""
         request = {"keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"}
-        timeout = self.get_probe_timeout()
+        timeout = timeout or self.get_probe_timeout()
         return bool(self.run_transaction(lambda _: self.repeat_call("Read", lambda: request, is_optional=True, probe_timeout=timeout)))
 
     def repeat_call(self, method, build_request, is_optional=False, probe_timeout=None):

@@ -13,6 +13,7 @@ import time
 from dataclasses import dataclass, replace
 
 from gateway import Gateway, GatewayError, OutcomeUnknownError, encode_base64
+from passed import PassedEntries
 from periodic import PeriodicRead
 
 READY, RUNNING, FINISHED, DEAD = 1, 2, 3, 4
@@ -21,7 +22,6 @@ JOB_VERSION, LEASE_VERSION = 1, 2
 JOB_HEADER = struct.Struct(">BBIIQQQI")
 ID_SIZE = 16
 GUESS_PAUSE_SECONDS = 60  # After a shard was unavailable, claims follow only watches, which do not fire there.
-REPROBE_SECONDS = 60  # All passed jobs are probed again this long after the latest one.
 PASSED_HEAD_POLL_MS = 250
 READY_SUFFIX_SIZES = (24, 32)  # Without and with SEQUENCE.
 SHARED_PARTITION_COUNT = 1024
@@ -116,9 +116,8 @@ class Queue:
         self._guess_time = time.monotonic()
         self._sequence = 0
         self._unavailable_keys = []  # Those of the latest passed job, until their shards answer.
-        self._passed_entry_keys = set()
+        self._passed_entries = PassedEntries(gateway)
         self._resume_keys = {}  # By partition: the successor of its last passed entry.
-        self._reprobe_time = 0
 
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
         """Stores a ready job with a random ID, and returns it."""
@@ -165,6 +164,8 @@ class Queue:
     def _refresh_partition_count(self):
         if self._count_read.start_if_due():
             self._check_outage()
+        if self._passed_entries.poll_recovery():
+            self._resume_keys = {}
 
     def _read_partition_count(self, gateway):
         """Raises the partition count, and returns False if the stored one is locked or unavailable."""
@@ -179,17 +180,17 @@ class Queue:
             self._partition_count = max(self._partition_count, count)
 
     def _check_outage(self):
-        """Lets claims return to the entries that were reserved when a later one was passed, and in time to the passed ones."""
+        """Lets claims return to the entries that were reserved when a later one was passed, and after an outage to the passed ones."""
         self._resume_keys = {}
         if self._unavailable_keys and self._gateway.probe_keys(self._unavailable_keys):
             self._unavailable_keys = []
-        if not self._unavailable_keys or time.monotonic() >= self._reprobe_time:
-            self._passed_entry_keys = set()
+        if not self._unavailable_keys:
+            self._passed_entries.clear_entries()
 
     def _pass_entry(self, partition, entry_key, unavailable_keys):
-        self._passed_entry_keys.add(entry_key)
+        self._passed_entries.add_entry(entry_key, unavailable_keys)
         self._resume_keys[partition] = entry_key + b"\0"
-        self._unavailable_keys, self._reprobe_time = unavailable_keys, time.monotonic() + REPROBE_SECONDS
+        self._unavailable_keys = unavailable_keys
 
     def _list_shard_keys(self, job_id, *states):
         """Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states."""
@@ -281,7 +282,7 @@ class Queue:
         request.update(txn=txn, limit=1, skipLocked=True, format="BYTES")
         while (scan := self._gateway.try_call("Scan", request)) and scan["entries"]:
             key = base64.b64decode(scan["entries"][0]["keyBytes"])
-            if key in self._passed_entry_keys:
+            if self._passed_entries.has_entry(key):
                 self._resume_keys[partition] = key + b"\0"
             elif len(key) - len(prefix) in READY_SUFFIX_SIZES:  # Any other key belongs to a queue with a shorter prefix.
                 return scan, key, struct.unpack_from(">Q", key, len(prefix))[0]

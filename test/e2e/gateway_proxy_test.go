@@ -28,6 +28,9 @@ type gatewayProxy struct {
 	endpoints []string // One for each node.
 	mutex     sync.Mutex
 	calls     []gatewayCall
+	// The responses to the next delayCount requests that contain delayPattern are delayed until the client disconnects.
+	delayPattern []byte
+	delayCount   int
 }
 
 func startGatewayProxy(t *testing.T, nodeEndpoints []string) *gatewayProxy {
@@ -52,8 +55,16 @@ func (p *gatewayProxy) forwardCall(writer http.ResponseWriter, request *http.Req
 	p.mutex.Lock()
 	index := len(p.calls)
 	p.calls = append(p.calls, gatewayCall{method: path.Base(request.URL.Path), startTime: time.Now(), request: body})
+	isDelayed := p.delayCount > 0 && bytes.Contains(body, p.delayPattern)
+	if isDelayed {
+		p.delayCount--
+	}
 	p.mutex.Unlock()
 
+	if isDelayed {
+		<-request.Context().Done()
+		return false
+	}
 	forwarded := request.Clone(request.Context())
 	forwarded.URL.Scheme, forwarded.URL.Host, forwarded.Body = "http", endpoint, io.NopCloser(bytes.NewReader(body))
 	response, err := http.DefaultTransport.RoundTrip(forwarded)
@@ -74,6 +85,22 @@ func (p *gatewayProxy) forwardCall(writer http.ResponseWriter, request *http.Req
 	writer.WriteHeader(response.StatusCode)
 	_, err = writer.Write(content)
 	return err == nil
+}
+
+func (p *gatewayProxy) delayResponses(pattern []byte, count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.delayPattern, p.delayCount = pattern, count
+}
+
+func (p *gatewayProxy) countRequests(pattern []byte) int {
+	return len(slices.DeleteFunc(p.listCalls(), func(call gatewayCall) bool { return !bytes.Contains(call.request, pattern) }))
+}
+
+// isClientIdle reports whether the last 4 calls are Waits.
+func (p *gatewayProxy) isClientIdle() bool {
+	calls := p.listCalls()
+	return !slices.ContainsFunc(calls[len(calls)-4:], func(call gatewayCall) bool { return call.method != "Wait" })
 }
 
 func (p *gatewayProxy) listCalls() []gatewayCall {

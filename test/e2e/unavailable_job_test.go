@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"testing"
@@ -189,10 +190,7 @@ func TestExampleWorkersPassJobsOnAnUnavailableShard(t *testing.T) {
 			}
 
 			// The passed jobs must not keep the worker busy.
-			waitUntil(t, "the worker has passed the last job", func() bool {
-				calls := worker.proxy.listCalls()
-				return !slices.ContainsFunc(calls[len(calls)-4:], func(call gatewayCall) bool { return call.method != "Wait" })
-			})
+			waitUntil(t, "the worker has passed the last job", worker.proxy.isClientIdle)
 
 			for index := range outage.cluster.Endpoints() {
 				if !outage.cluster.IsRunning(index) {
@@ -200,6 +198,52 @@ func TestExampleWorkersPassJobsOnAnUnavailableShard(t *testing.T) {
 				}
 			}
 			waitUntil(t, "the passed jobs are claimed", func() bool { return outage.getCounts()[jobqueue.Ready] == 0 })
+		})
+	}
+}
+
+func TestExampleWorkersReturnToAJobAfterASlowProbe(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	for interpreter := range workerScripts {
+		t.Run(interpreter, func(t *testing.T) {
+			t.Parallel()
+			skipUnlessInstalled(t, interpreter)
+			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+			outage := queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, openClient(t, cluster.Endpoints())}}
+			outage.isAvailable = killMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")
+			enqueueUnavailableJob := func() {
+				id := jobqueue.NewID()
+				for !outage.isAvailable(queuePrefix+"j"+string(id[:])) || outage.isIndexAvailable(jobqueue.Running, 'x', id) {
+					id = jobqueue.NewID()
+				}
+				outage.enqueueJobWithID(jobqueue.Job{ID: id, Payload: []byte(`[]`)})
+			}
+			enqueueUnavailableJob()
+			proxy := startExampleWorker(cli, interpreter, "run", cluster.Endpoints()).proxy
+			for _, slowProbeCount := range []int{1, 2} {
+				id := jobqueue.NewID()
+				for !outage.isClaimable(id) || !outage.isIndexAvailable(jobqueue.Finished, 'f', id) {
+					id = jobqueue.NewID()
+				}
+				encodeKey := func(kind string) string {
+					return base64.StdEncoding.EncodeToString([]byte(queuePrefix + kind + string(id[:])))
+				}
+				// Only a probe lists both keys.
+				probePattern := fmt.Appendf(nil, "%q,%s%q", encodeKey("j"), map[string]string{"python3": " "}[interpreter], encodeKey("l"))
+				proxy.delayResponses(probePattern, slowProbeCount)
+				outage.enqueueJobWithID(jobqueue.Job{ID: id, Payload: []byte(`[]`)})
+				var enqueueTime time.Time
+				waitUntil(t, fmt.Sprintf("the job is finished after %d slow probes", slowProbeCount), func() bool {
+					if time.Since(enqueueTime) > 5*time.Second { // Later passed jobs must not postpone the next probe.
+						enqueueUnavailableJob()
+						enqueueTime = time.Now()
+					}
+					return outage.getJob(id).State == jobqueue.Finished
+				})
+				require.Greater(t, proxy.countRequests(probePattern), slowProbeCount)
+			}
+			waitUntil(t, "the worker is idle", proxy.isClientIdle)
 		})
 	}
 }
