@@ -1732,7 +1732,7 @@ type AcquireTurnRequest struct {
 	// the pause after an overlapping turn, and the others follow its decision.
 	IsGranted bool `protobuf:"varint,11,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
 	// The transaction without a turn whose start timestamp is ticket is still open. That renews the lease of each inferred
-	// turn that it may hold. All other fields are unused.
+	// turn that it may hold and that overlaps ranges. All other fields are unused.
 	IsRenewal     bool `protobuf:"varint,12,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,12 +49,13 @@ func (t *inferredTurn) isStartedWithin(age, now time.Duration) bool {
 	return age <= now-t.startedAt+t.minAge/8
 }
 
-// renewInferredTurns renews the leases of the turns that may be meant for the open transaction with startTS.
-func (l *leader) renewInferredTurns(startTS keyspace.Timestamp) {
+// renewInferredTurns renews the leases of the turns that may be meant for the open transaction with startTS,
+// which has used ranges.
+func (l *leader) renewInferredTurns(startTS keyspace.Timestamp, ranges []*wire.KeyRange) {
 	now := l.config.Loop.Now()
 	lower, upper := l.timestamps.estimateAge(startTS, now)
 	for _, turn := range l.rangeTurns {
-		if t := turn.inferred; t != nil && t.leaseExpiresAt != 0 && t.isStartedWithin(lower, now) && upper >= now-t.latestBeginAt {
+		if t := turn.inferred; t != nil && t.leaseExpiresAt != 0 && t.isStartedWithin(lower, now) && upper >= now-t.latestBeginAt && haveOverlap(turn.ranges, ranges) {
 			t.leaseExpiresAt = max(t.leaseExpiresAt, now+turnLeaseDuration)
 		}
 	}

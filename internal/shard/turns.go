@@ -48,7 +48,7 @@ func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
 func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
 	switch {
 	case acquire.IsRenewal:
-		l.renewInferredTurns(acquire.Ticket)
+		l.renewInferredTurns(acquire.Ticket, acquire.Ranges)
 		r.Reply(new(wire.Response))
 	case acquire.Inferred != nil:
 		l.applyInferred(acquire)

@@ -201,6 +201,31 @@ func TestTurnOfALongAttemptEndsWithItsLease(t *testing.T) {
 	}
 }
 
+func TestTransactionOnAnotherKeyDoesNotRenewATurn(t *testing.T) {
+	for name, otherKey := range map[string]string{"same shard": "{tag}other", "any shard": "other"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, keys := startContentionCluster(t), [][]byte{[]byte("{tag}counter")}
+			workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 500 * time.Millisecond}).startWorkers(2)
+			slow := &contender{client: s.startClientWithShare(alwaysDelegate), keys: keys, functionTime: 30 * time.Second, ownRetryDelay: 10 * time.Millisecond}
+			// The failure of the sixth attempt starts the turn.
+			beginCount := 0
+			slow.onAttempt = func(*coordinator.Txn) {
+				if beginCount++; beginCount == 7 {
+					slow.keys = [][]byte{[]byte(otherKey)}
+				}
+			}
+			s.scheduler.Advance(time.Second)
+			for slow.startCall(); beginCount < 7; {
+				s.scheduler.Advance(time.Millisecond)
+			}
+			pause := workers.measureLongestPause(15 * time.Second)
+			require.Greater(t, pause, 3*time.Second)
+			require.Less(t, pause, 8*time.Second)
+		})
+	}
+}
+
 func TestTurnOfAPeriodicLoopDoesNotCoverItsDelay(t *testing.T) {
 	s, keys := startContentionCluster(t), makeCounterKeys(1)
 	workers := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 100 * time.Millisecond, ownRetryDelay: 10 * time.Millisecond}
@@ -216,5 +241,22 @@ func TestSlowRetryLoopWithIrregularDelaysCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: time.Second, functionTime: 5 * time.Second}
 	slow.onAttempt = func(*coordinator.Txn) { slow.ownRetryDelay = time.Second + drawDuration(slow.Rand(), 5*time.Second) }
+	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+}
+
+func TestLongAttemptThatOnlyWritesItsKeyCommits(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second, write: (*coordinator.Txn).Delete}
+	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+}
+
+// Until its write, such an attempt is indistinguishable from that of TestTransactionOnAnotherKeyDoesNotRenewATurn.
+func TestLongAttemptThatUsesItsKeyLateCommits(t *testing.T) {
+	keys := makeCounterKeys(1)
+	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
+	slow.write = func(txn *coordinator.Txn, key []byte) error {
+		slow.After(15*time.Second, func() { mustSucceed(txn.Delete(key)) })
+		return nil
+	}
 	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 }
