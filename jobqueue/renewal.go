@@ -14,15 +14,12 @@ const renewalTimeout = 2 * coordinator.RequestTimeout
 
 // renewAgedLeases returns those of claimed that it can give at least half of LeaseDuration from now. A lease starts
 // before its commit, which may wait for any time. The jobs of a failed renewal are left to RequeueStalled, or to another call
-// if callerCtx has ended. It expires the jobs that have become overdue since their claim.
+// if callerCtx has ended.
 func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, claimed []ClaimedJob) []ClaimedJob {
 	ctx, cancel := addGracePeriod(callerCtx)
 	defer cancel()
 	// RequeueStalled compares wall clocks, so Round removes the monotonic reading.
-	isAged := func(c ClaimedJob) bool {
-		now := time.Now().Round(0)
-		return c.Lease.Expiry.Sub(now) < q.config.LeaseDuration/2 || c.Job.isOverdueAt(now)
-	}
+	isAged := func(c ClaimedJob) bool { return time.Until(c.Lease.Expiry.Round(0)) < q.config.LeaseDuration/2 }
 	for commitAllowance := time.Duration(0); slices.ContainsFunc(claimed, isAged); {
 		if callerCtx.Err() != nil {
 			q.lateClaims.addJobs(group, claimed)
@@ -39,8 +36,7 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 	return claimed
 }
 
-// commitRenewal omits the jobs whose leases are lost, and the overdue ones, which become Dead. The other leases
-// expire after commitAllowance plus LeaseDuration.
+// commitRenewal omits the jobs whose leases are lost. The others expire after commitAllowance plus LeaseDuration.
 func (q *Queue) commitRenewal(ctx context.Context, client claimClient, claimed []ClaimedJob, commitAllowance time.Duration) (renewed []ClaimedJob, err error) {
 	ctx, cancel := context.WithCancel(ctx) // With a deadline, a loaded client would refuse the transaction.
 	defer cancel()
@@ -57,18 +53,11 @@ func (q *Queue) commitRenewal(ctx context.Context, client claimClient, claimed [
 		}
 		renewed = nil
 		for index, c := range claimed {
-			stored, err := checkLease(c.Lease, values[index])
-			if err != nil {
-				continue
-			}
-			if now := time.Now(); c.Job.isOverdueAt(now) {
-				err = q.endAttempt(ctx, txn, requeueOrExpire(c.Job, now, 0), q.locateLease(stored))
-			} else {
-				c.Lease, err = q.renewLease(ctx, txn, stored, values[index], now.Add(commitAllowance))
+			if stored, lossErr := checkLease(c.Lease, values[index]); lossErr == nil {
+				if c.Lease, err = q.renewLease(ctx, txn, stored, values[index], time.Now().Add(commitAllowance)); err != nil {
+					return err
+				}
 				renewed = append(renewed, c)
-			}
-			if err != nil {
-				return err
 			}
 		}
 		return nil

@@ -116,7 +116,7 @@ func TestWaitingWorkersGetTheJobsOfAClaimThatCommittedLate(t *testing.T) {
 	require.ElementsMatch(t, [][]ClaimedJob{lateJobs[:1], lateJobs[1:]}, [][]ClaimedJob{<-results, <-results})
 }
 
-func TestWaitAndClaimExpiresTheOverdueJobOfALateClaim(t *testing.T) {
+func TestWaitAndClaimOmitsTheOverdueJobOfALateClaim(t *testing.T) {
 	for name, leaseDuration := range map[string]time.Duration{"expired lease": time.Minute, "valid lease": 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			queue, client := startQueueWithJobs(t, leaseDuration, 1)
@@ -140,11 +140,24 @@ func TestWaitAndClaimExpiresTheOverdueJobOfALateClaim(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, claimed, 1)
 			require.Equal(t, runnable.ID, claimed[0].Job.ID)
-			require.NoError(t, client.View(ctx, func(txn *primakv.Txn) (err error) {
-				overdue, err = queue.GetJob(ctx, txn, overdue.ID)
-				return err
-			}))
-			require.Equal(t, Dead, overdue.State)
+			var requeued Job
+			for partition := queue.LocateEntry(Entry{State: Running, JobID: overdue.ID}); requeued.ID != overdue.ID; {
+				require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
+					requeued, _, err = queue.RequeueStalled(ctx, txn, partition, claimTime.Add(leaseDuration+time.Second))
+					return err
+				}))
+			}
+			require.Equal(t, Dead, requeued.State)
 		})
 	}
+}
+
+// A worker behind a backlog claims each job just before its deadline.
+func TestClaimKeepsTheJobsWhoseDeadlinePassesDuringItsCommit(t *testing.T) {
+	queue, client := startQueueWithJobs(t, time.Hour, 2)
+	claimed, err := queue.commitClaim(t.Context(), client, testTenant, 0, 2)
+	require.NoError(t, err)
+	require.Len(t, claimed, 2)
+	claimed[0].Job.Deadline = time.Now().Add(-time.Nanosecond)
+	require.Len(t, queue.renewAgedLeases(t.Context(), workerGroup{client, testTenant}, claimed), 2)
 }

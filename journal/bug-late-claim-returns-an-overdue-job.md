@@ -6,8 +6,12 @@
 
 **Cause.** The last step of `WaitAndClaim` checked the age of each lease, but not the job's deadline.
 
-**Fix.** That step makes an overdue job `Dead`, in the transaction that renews the others. This also covers a deadline that passes during a slow commit.
+**Fix.** `WaitAndClaim` omits the overdue jobs of a late claim. `RequeueStalled` makes them `Dead` once their leases expire.
 
-**Cost.** One more transaction in that case. Such a job has an attempt that never ran.
+**A wrong first fix.** It expired every overdue job in the transaction that renews leases, also after an ordinary claim. A second tester (a model) ran a worker behind a backlog with deadlines:
+more jobs became overdue during each commit, so that 11,679 became `Dead` and none was returned. An unavailable shard of the `Dead` index also cost the whole batch its attempt.
+`Deadline` is the latest time of a claim, so an ordinary claim keeps its jobs.
 
-**Test.** Both cases of `TestWaitAndClaimExpiresTheOverdueJobOfALateClaim` failed with `should have 1 item(s), but has 2`.
+**Cost.** Such a job has an attempt that never ran, and counts as `Running` until its lease expires.
+
+**Tests.** Both cases of `TestWaitAndClaimOmitsTheOverdueJobOfALateClaim` failed with `should have 1 item(s), but has 2`. `TestClaimKeepsTheJobsWhoseDeadlinePassesDuringItsCommit` failed on the first fix.
