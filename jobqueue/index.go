@@ -17,7 +17,7 @@ type indexedJob struct {
 }
 
 // takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
-// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job, and passes those on an unavailable shard.
+// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job, and passes those that an outage blocks.
 func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
 	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
 	end := binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
@@ -45,6 +45,9 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		}
 		if target := getClientTxn(txn); target != nil {
 			target.CheckShardsOnFailure(q.iterateNeededKeys(txn, entries...))
+			if !q.config.Plain {
+				target.FailIfLockedInOutage(q.iterateRecordKeys(entries...))
+			}
 		}
 		jobs, err := q.readBatch(ctx, txn, tenant, entries, latest)
 		if err != nil {

@@ -12,7 +12,8 @@ import (
 )
 
 // The keys of a job are on several shards, so an unavailable shard soon has a job at the head of every partition.
-// Once an operation has met that shard, later ones pass such jobs, as they pass locked ones.
+// Once an operation has met that shard, later ones pass such jobs, as they pass locked entries. The same
+// holds for a job whose record or lease has a lock with its primary on that shard.
 
 const (
 	// maxPassedCount bounds the entries that one operation passes. The next one continues after them.
@@ -97,6 +98,12 @@ func (f *outageFilter) acceptsEntry(entry storedEntry) bool {
 			return false
 		}
 	}
+	for key := range f.queue.iterateRecordKeys(entry) {
+		if f.target.GetClient().IsLockedInOutage(key) {
+			f.passEntry(entry)
+			return false
+		}
+	}
 	f.hasAccepted = true
 	return true
 }
@@ -140,6 +147,18 @@ func (f *outageFilter) recordHead() {
 		f.head.blockedUntil = time.Now().Add(blockedPartitionPause)
 	}
 	f.queue.passedHeads.setHead(f.prefix, f.head)
+}
+
+// iterateRecordKeys yields the keys of the jobs and leases that taking entries from their index writes.
+func (q *Queue) iterateRecordKeys(entries ...storedEntry) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, entry := range entries {
+			hasLease := entry.State == Ready || entry.State == Running
+			if !yield(q.appendRecordKey(nil, kindJob, entry.JobID[:])) || hasLease && !yield(q.appendRecordKey(nil, kindLease, entry.JobID[:])) {
+				return
+			}
+		}
+	}
 }
 
 // iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.

@@ -8,7 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// This file holds the operations that only the gateway uses.
+// This file holds the operations that only the gateway and the outage checks use.
 
 // PingShard returns once the leader of shard has answered.
 func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {

@@ -26,6 +26,7 @@ type outageTable struct {
 type outagePing struct {
 	deadline   time.Time
 	isAnswered chan struct{}
+	lockedKeys sync.Map // The set of the keys, as strings, that were found locked with a primary on this shard.
 }
 
 // CheckShardsOnFailure makes the client ping the shards of keys if a read or the commit of t gets no answer.
@@ -89,7 +90,7 @@ func (c *Client) startOutagePing(shard keyspace.GroupID) {
 	}()
 }
 
-// MayHaveOutage reports whether IsUnavailable can be true for any key.
+// MayHaveOutage reports whether IsUnavailable or IsLockedInOutage can be true for any key.
 func (c *Client) MayHaveOutage() bool { return c.outages.pingCount.Load() > 0 }
 
 // IsUnavailable reports whether the shard of key has not answered since a failure. See Txn.CheckShardsOnFailure.

@@ -29,6 +29,8 @@ type Txn struct {
 	fetchCount int
 	// checkedKeys are those of CheckShardsOnFailure. Guarded by mutex.
 	checkedKeys []iter.Seq[[]byte]
+	// lockCheckedKeys are those of FailIfLockedInOutage. Guarded by mutex.
+	lockCheckedKeys []iter.Seq[[]byte]
 	// isCancelledInOutage is set by CancelCommitInOutage. Guarded by mutex.
 	isCancelledInOutage bool
 }
@@ -89,7 +91,7 @@ func (t *Txn) confirmReads() {
 
 // fetch requires t.mutex. A retryable error promises that the attempt cannot commit, so it aborts the attempt.
 func (t *Txn) fetch(ctx context.Context, read fetcher) error {
-	err := t.client.fetch(ctx, read)
+	err := t.fetchWithLockCheck(ctx, read)
 	t.fetchCount++
 	t.checkShards(ctx, err)
 	if coordinator.IsRetryable(err) {
@@ -251,7 +253,7 @@ func (t *Txn) Add(key []byte, delta int64) error {
 // Commit implements primakv.Txn.Commit.
 func (t *Txn) Commit(ctx context.Context) error {
 	defer t.lockOperationForCommit()()
-	return t.finish(ctx, t.startCommit)
+	return t.finish(ctx, t.commitWithLockCheck)
 }
 
 // startCommit requires t.mutex.
@@ -268,13 +270,13 @@ func (t *Txn) Rollback(ctx context.Context) error {
 	t.mutex.Lock()
 	t.confirmReads() // Run cannot confirm the reads of an aborted attempt, but may return its error.
 	t.mutex.Unlock()
-	return t.finish(ctx, (*coordinator.Txn).Rollback)
+	return t.finish(ctx, func(ctx context.Context) error { return t.runTask(ctx, (*coordinator.Txn).Rollback) })
 }
 
 // Prepare implements primakv.Txn.Prepare. Prepared returns the result.
 func (t *Txn) Prepare(ctx context.Context) error {
 	defer t.lockOperationForCommit()()
-	return t.finish(ctx, (*coordinator.Txn).Prepare)
+	return t.finish(ctx, func(ctx context.Context) error { return t.runTask(ctx, (*coordinator.Txn).Prepare) })
 }
 
 // AbandonNextCommit makes the next Commit stop at phase. See coordinator.Txn.Abandon.
@@ -284,8 +286,14 @@ func (t *Txn) AbandonNextCommit(phase coordinator.Phase) {
 	t.abandonPhase = &phase
 }
 
+// runTask requires t.mutex.
+func (t *Txn) runTask(ctx context.Context, start func(*coordinator.Txn, func(error)) coordinator.Task) error {
+	w := t.client.newWaiter()
+	return t.client.waitForTask(ctx, w, start(t.txn, w.done))
+}
+
 // finish runs a method that ends the transaction.
-func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(error)) coordinator.Task) error {
+func (t *Txn) finish(ctx context.Context, run func(context.Context) error) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.client.checkActive(ctx); err != nil {
@@ -296,8 +304,7 @@ func (t *Txn) finish(ctx context.Context, start func(*coordinator.Txn, func(erro
 		ctx, cancel = t.client.withOutageCancel(ctx, t.txn.ID().Primary)
 		defer cancel()
 	}
-	w := t.client.newWaiter()
-	err := t.client.waitForTask(ctx, w, start(t.txn, w.done))
+	err := run(ctx)
 	t.checkShards(ctx, err)
 	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return t.txn.RecordInterruption(err)

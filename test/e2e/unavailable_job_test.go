@@ -145,16 +145,7 @@ func TestDeleteOldestPassesAJobOnAnUnavailableShard(t *testing.T) {
 		require.Len(t, collectValues(t, outage.ListIndex(t.Context(), txn, jobqueue.Finished, "", 0)), 2)
 		return nil
 	})
-	idleClient, ctx := openClient(t, cluster.Endpoints()), newContext(t)
-	for index := range 1000 {
-		client := outage.client
-		if index%100 == 0 {
-			client = idleClient
-		}
-		txn, err := client.Begin(ctx)
-		require.NoError(t, err)
-		require.NoError(t, txn.Rollback(ctx))
-	}
+	idleClient, ctx := openDelegatingClient(t, cluster, outage.client), newContext(t)
 	var deleted jobqueue.Entry
 	require.NoError(t, idleClient.Update(ctx, func(txn *primakv.Txn) (err error) {
 		deleted, err = outage.DeleteOldest(ctx, txn, jobqueue.Finished, 0, time.Now())

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// A lock on an available shard cannot be resolved while the shard of its primary is unavailable.
+// This file tells a caller that can choose its keys which ones have such a lock.
+
+// FailIfLockedInOutage makes the further reads and the Commit of t fail with a retryable error, instead of waiting, once one of keys
+// is found to have a lock whose primary is unavailable. IsLockedInOutage then reports that key. keys must be safe for concurrent use.
+func (t *Txn) FailIfLockedInOutage(keys iter.Seq[[]byte]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lockCheckedKeys = append(t.lockCheckedKeys, keys)
+}
+
+// IsLockedInOutage reports whether key was found locked by a transaction whose primary's shard has not answered since.
+func (c *Client) IsLockedInOutage(key []byte) bool {
+	for _, ping := range c.outages.pings.Range {
+		if _, isLocked := ping.(*outagePing).lockedKeys.Load(string(key)); isLocked {
+			return true
+		}
+	}
+	return false
+}
+
+// fetchWithLockCheck requires t.mutex.
+func (t *Txn) fetchWithLockCheck(ctx context.Context, read fetcher) error {
+	if len(t.lockCheckedKeys) == 0 {
+		return t.client.fetch(ctx, read)
+	}
+	fetchCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer t.startLockCheck(cancel)()
+	err := t.client.fetch(fetchCtx, read)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil && fetchCtx.Err() != nil {
+		t.txn.CancelFetch()
+		return context.Cause(fetchCtx)
+	}
+	return err
+}
+
+// commitWithLockCheck requires t.mutex.
+func (t *Txn) commitWithLockCheck(ctx context.Context) error {
+	if len(t.lockCheckedKeys) == 0 || t.abandonPhase != nil {
+		return t.runTask(ctx, t.startCommit)
+	}
+	var isCancelled atomic.Bool
+	w := t.client.newWaiter()
+	task := t.txn.Commit(w.done)
+	defer t.startLockCheck(func(cause error) {
+		isCancelled.Store(true)
+		task.Cancel(cause)
+	})()
+	err := t.client.waitForTask(ctx, w, task)
+	if isCancelled.Load() && errors.Is(err, coordinator.ErrOutcomeUnknown) {
+		return t.runTask(ctx, (*coordinator.Txn).Commit) // The repetition aborts a delegated commit, or reports its outcome.
+	}
+	return err
+}
+
+// startLockCheck examines t.lockCheckedKeys every outageTimeout, and calls onLocked at most once, possibly after stop. It requires t.mutex.
+func (t *Txn) startLockCheck(onLocked func(error)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	sequences, startTS := t.lockCheckedKeys, t.txn.ID().StartTS
+	timer := time.AfterFunc(outageTimeout, func() {
+		keysByShard := map[keyspace.GroupID][][]byte{}
+		for _, keys := range sequences {
+			for key := range keys {
+				shard := keyspace.LocateKey(key, t.client.ShardCount())
+				keysByShard[shard] = append(keysByShard[shard], key)
+			}
+		}
+		for ; ctx.Err() == nil; time.Sleep(outageTimeout) {
+			var cause error
+			for shard, keys := range keysByShard {
+				if holder, isFound := t.client.recordOutageLocks(ctx, shard, startTS, keys); isFound {
+					cause = fmt.Errorf("%w: the primary of txn %v, which holds a lock on shard %d, does not answer", coordinator.ErrUnavailable, holder, shard)
+				}
+			}
+			if cause != nil {
+				onLocked(cause)
+				return
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// recordOutageLocks finds the oldest lock on keys, which belong to shard. If its primary is unavailable,
+// it records all keys of its holder on shard, so that a batch costs one failure per shard and not per key.
+func (c *Client) recordOutageLocks(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, keys [][]byte) (holder coordinator.TxnID, isFound bool) {
+	lock, err := c.FindBlockingLock(ctx, shard, startTS, coordinator.KeyAccess{WrittenKeys: keys})
+	if err != nil || lock == nil || lock.Age < outageTimeout {
+		return holder, false
+	}
+	primaryShard := keyspace.LocateKey(lock.Txn.Primary, c.ShardCount())
+	ping, isPending := c.outages.pings.Load(primaryShard)
+	if !isPending || !c.IsUnavailable(lock.Txn.Primary) {
+		if errors.Is(c.PingShard(ctx, primaryShard), coordinator.ErrUnavailable) { // An election ends before this timeout.
+			c.startOutagePing(primaryShard)
+		}
+		return holder, false
+	}
+	err = c.fetch(ctx, fetchFunc(func(done func(error)) {
+		c.chooseCoordinator().ListLockedKeys(shard, lock.Txn.StartTS, func(lockedKeys [][]byte, err error) {
+			for _, key := range lockedKeys {
+				ping.(*outagePing).lockedKeys.Store(string(key), struct{}{})
+			}
+			done(err)
+		})
+	}))
+	return lock.Txn, err == nil
+}
