@@ -6,5 +6,4 @@
 - Cost: while the watermarks are expired, a commit of several shards takes one more round trip and needs all of them.
 - Limit: the monotonic clock must advance during the pause, as it does under SIGSTOP. Without a clock, a recovered shard would have to wait for every unreachable shard, or every commit check its locks.
 - Tests: `TestPausedPrimaryDoesNotCommitBeforeItLearnsOfARecoveryFence` (before: committed instead of aborted).
-- Open: a deposed metadata leader answers reports until it steps down, which renews watermarks that lack the fence (`TestDeposedLeaderReturnsNoWatermarks`).
-  Confirming its leadership before each response failed `TestDistantNodesReceiveWatermarks`, and was withdrawn.
+- A [deposed metadata leader](bug-deposed-leader-renews-watermarks.md) could still renew the watermarks.

@@ -2704,9 +2704,12 @@ type ReportResponse struct {
 	// The report is ignored, because the node's address leads to another process with its ID.
 	IsDuplicate bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// The secret with which nodes create and check timestamp and decision proofs.
-	ProofKey      []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProofKey []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
+	// For this duration after the leader's response, no broadcast of a recovery fence that watermarks lacks ends,
+	// unless all shards have applied it.
+	WatermarksTtlNs int64 `protobuf:"varint,22,opt,name=watermarks_ttl_ns,json=watermarksTtlNs,proto3" json:"watermarks_ttl_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -2765,6 +2768,13 @@ func (x *ReportResponse) GetProofKey() []byte {
 		return x.ProofKey
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetWatermarksTtlNs() int64 {
+	if x != nil {
+		return x.WatermarksTtlNs
+	}
+	return 0
 }
 
 // RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
@@ -4057,7 +4067,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
 	"\fContendedKey\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf1\x01\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -4065,7 +4075,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
 	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\x12\x1b\n" +
-	"\tproof_key\x18\x15 \x01(\fR\bproofKey\"C\n" +
+	"\tproof_key\x18\x15 \x01(\fR\bproofKey\x12*\n" +
+	"\x11watermarks_ttl_ns\x18\x16 \x01(\x03R\x0fwatermarksTtlNs\"C\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +

@@ -889,6 +889,7 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.Watermarks = m.Watermarks.CloneVT()
 	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.IsDuplicate = m.IsDuplicate
+	r.WatermarksTtlNs = m.WatermarksTtlNs
 	if rhs := m.ProofKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3584,6 +3585,13 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WatermarksTtlNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatermarksTtlNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.ProofKey) > 0 {
 		i -= len(m.ProofKey)
 		copy(dAtA[i:], m.ProofKey)
@@ -5624,6 +5632,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 	l = len(m.ProofKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WatermarksTtlNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatermarksTtlNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11468,6 +11479,25 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 				m.ProofKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarksTtlNs", wireType)
+			}
+			m.WatermarksTtlNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatermarksTtlNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19404,6 +19434,25 @@ func (m *ReportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProofKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarksTtlNs", wireType)
+			}
+			m.WatermarksTtlNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatermarksTtlNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

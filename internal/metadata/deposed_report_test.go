@@ -1,24 +1,32 @@
 package metadata
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/api/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
-// The watermarks of a deposed leader may lack a recovery fence whose broadcast has ended.
-func TestDeposedLeaderReturnsNoWatermarks(t *testing.T) {
+// A later leader may start a broadcast as soon as this one has lost its quorum.
+func TestWatermarksOfADeposedLeaderExpireBeforeALaterBroadcastEnds(t *testing.T) {
 	h := startHarness(t, 3, Settings{})
-	require.NotNil(t, h.sendReport(1))
-	h.hasNoQuorum = true
-	pending := h.callAdmin(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: &wire.NodeReport{NodeId: 1}}})
-	var violation error
-	if pending.response.GetAdmin().GetReport() != nil {
-		violation = errors.New("a leader without a quorum answered a report")
+	const step = 100 * time.Millisecond
+	for range 50 {
+		require.Greater(t, time.Duration(h.sendReport(1).WatermarksTtlNs), 2*h.group.config.Settings.ReportInterval)
+		h.scheduler.Advance(step)
 	}
-	knownbug.Expect(t, violation)
+	h.hasNoQuorum = true
+	deadline := h.scheduler.Now() + h.group.leader.getFenceTimeout() - fenceClockMargin
+	for range 50 {
+		require.LessOrEqual(t, time.Duration(h.sendReport(1).WatermarksTtlNs), max(deadline-h.scheduler.Now(), 0))
+		h.scheduler.Advance(step)
+	}
+}
+
+func TestUnconfirmedLeaderReturnsExpiredWatermarks(t *testing.T) {
+	h := startHarness(t, 3, Settings{})
+	h.group.StopLeading()
+	h.hasNoQuorum = true
+	h.group.StartLeading()
+	require.Zero(t, h.sendReport(1).WatermarksTtlNs)
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -29,6 +30,8 @@ type leader struct {
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
+	// watermarksDeadline ends the TTL of the watermarks in responses to reports. See renewWatermarks.
+	watermarksDeadline time.Duration
 }
 
 func (l *leader) start() {
@@ -52,6 +55,7 @@ func (l *leader) start() {
 	l.retention.recoveryFence = max(l.retention.recoveryFence, l.latestMap.OracleFloor)
 	l.startRestoreCheck()
 	l.tick()
+	l.renewWatermarks()
 }
 
 func (l *leader) stop() {

@@ -10,20 +10,33 @@ import (
 )
 
 const (
-	// fenceReportDelay exceeds the usual duration of a report.
+	// fenceReportDelay exceeds the usual duration of a report plus the usual age of the latest confirmation of the leadership.
 	fenceReportDelay = 1500 * time.Millisecond
 	// fenceClockMargin allows for different clock rates of the nodes.
 	fenceClockMargin = 500 * time.Millisecond
+	// watermarksRenewalInterval is the period of renewWatermarks.
+	watermarksRenewalInterval = 250 * time.Millisecond
 )
 
-// GetWatermarksTTL returns the time after the start of a report within which no broadcast can end
-// whose fence is neither in the response nor applied by all shards.
-func (s Settings) GetWatermarksTTL() time.Duration { return s.ReportInterval + fenceReportDelay }
+// getWatermarksTTL returns the time after the start of a successful confirmation of the leadership within which
+// no broadcast can end whose fence is neither in that leader's watermarks nor applied by all shards.
+func (s Settings) getWatermarksTTL() time.Duration { return s.ReportInterval + fenceReportDelay }
+
+// renewWatermarks periodically extends watermarksDeadline. A successful confirmation proves that no later leader
+// had been elected at its start, so a deposed leader cannot extend the deadline past the end of a later leader's broadcast.
+func (l *leader) renewWatermarks() {
+	if !l.isCurrent() {
+		return
+	}
+	l.config.Loop.After(watermarksRenewalInterval, l.renewWatermarks)
+	deadline := l.config.Loop.Now() + l.config.Settings.getWatermarksTTL()
+	l.ConfirmLeadership(func() { l.watermarksDeadline = deadline })
+}
 
 // getFenceTimeout returns how long a broadcast waits for a shard that does not apply the fence. By then, the watermarks
 // of its leader either contain the fence or have expired, which makes the leader assume a fence.
 func (l *leader) getFenceTimeout() time.Duration {
-	return l.config.Settings.GetWatermarksTTL() + fenceClockMargin
+	return l.config.Settings.getWatermarksTTL() + fenceClockMargin
 }
 
 // fenceBroadcast combines the recovery fences of any number of shards. One broadcast runs at a time: it replicates

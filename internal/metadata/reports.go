@@ -50,6 +50,7 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		return
 	}
 	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
+	response.WatermarksTtlNs = int64(max(l.watermarksDeadline-l.config.Loop.Now(), 0))
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {
 		response.ClusterMap = l.state.ClusterMap
 	}

@@ -31,6 +31,8 @@ type cluster struct {
 	requestCount int
 	// dropsRequest may be nil. It reports whether the request of a node is lost.
 	dropsRequest func(*wire.Request) bool
+	// isPartitioned may be nil. Frames between two nodes are lost if it returns true for their addresses in either order.
+	isPartitioned func(first, second string) bool
 }
 
 // process is one run of a node. It implements eventloop.Loop, and runs nothing once it is stopped.
@@ -95,6 +97,7 @@ func (e endpoint) sendFrame(address string, frame *wire.Frame) {
 		case target == nil || target.isStopped:
 			e.reportDisconnect(address, errors.New("connection refused"))
 		case e.source != nil && (e.source.isCutOff || target.isCutOff):
+		case e.source != nil && e.isPartitioned != nil && (e.isPartitioned(e.source.config.Address, address) || e.isPartitioned(address, e.source.config.Address)):
 		case e.source != nil && e.source.ClusterID() != "" && target.ClusterID() != "" && e.source.ClusterID() != target.ClusterID():
 			e.reportDisconnect(address, rpc.ErrClusterMismatch)
 		default:

@@ -136,7 +136,7 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse, collectionTim
 		n.visitShards(func(workerIndex int, s *hostedShard) {
 			s.SetWatermarks(response.Watermarks)
 			// The TTL starts before the request, because the process may have been paused since the metadata leader responded.
-			s.SetWatermarksDeadline(collectionTimes[workerIndex] + n.settings.GetWatermarksTTL())
+			s.SetWatermarksDeadline(collectionTimes[workerIndex] + time.Duration(response.WatermarksTtlNs))
 		})
 	}
 }
