@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -31,6 +32,9 @@ type openTurn struct {
 
 // isRequestedBy accepts a nil receiver.
 func (o *openTurn) isRequestedBy(ticket uint64) bool { return o != nil && o.ticket == ticket }
+
+// getRetentionWeight grows eightfold with each unused turn, which an eviction would make the loop repeat.
+func (o openTurn) getRetentionWeight(time.Duration) float64 { return math.Pow(o.timeout.Seconds(), 3) }
 
 func (o *openTurn) recordEnd(now time.Duration) {
 	o.nextStartAt = max(o.nextStartAt, o.startedAt) + (1+openTurnPauseFactor)*min(now-o.startedAt, o.timeout)

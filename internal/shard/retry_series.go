@@ -30,6 +30,7 @@ const (
 	retryDelayTolerance = 250 * time.Millisecond
 	sharedLongFactor    = 4
 	seriesRetention     = 2*maxInferredDuration + maxPeriodicDelay
+	maxChangeCount      = 1024
 )
 
 // retrySeries is a sequence of failed attempts.
@@ -157,15 +158,27 @@ func (k *keySeries) recordFailure(ticket uint64, duration, now time.Duration) se
 	return seriesChange{s, before, *s}
 }
 
+// getRetentionWeight is the time that the longest live series has lasted, in seconds, times the square of its attempt count.
+// The failures of fast attempts, and single ones, therefore rarely displace a loop. A pause counts with its remaining time.
+func (k keySeries) getRetentionWeight(now time.Duration) float64 {
+	weight := max(k.nextTurnAt-now, 0).Seconds()
+	for _, s := range k.series {
+		if s.isLive(now) {
+			weight = max(weight, (s.failedAt-s.startedAt).Seconds()*float64(s.attemptCount)*float64(s.attemptCount))
+		}
+	}
+	return weight
+}
+
 // isNext reports whether s may have a turn now. The oldest series that needs one is first.
 func (k *keySeries) isNext(s *retrySeries, now time.Duration) bool {
 	return now >= k.nextTurnAt && s.needsTurn() &&
 		!slices.ContainsFunc(k.series, func(other *retrySeries) bool { return other.ticket < s.ticket && other.needsTurn() })
 }
 
-// recordChange enables removeAttempt until maxRecentKeyCount changes have accumulated.
+// recordChange enables removeAttempt until maxChangeCount changes have accumulated.
 func (t *seriesTable) recordChange(ticket uint64, change seriesChange) {
-	if t.changes == nil || len(t.changes) >= maxRecentKeyCount {
+	if t.changes == nil || len(t.changes) >= maxChangeCount {
 		t.changes = map[uint64]seriesChange{}
 	}
 	t.changes[ticket] = change

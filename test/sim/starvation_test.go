@@ -260,3 +260,42 @@ func TestLongAttemptThatUsesItsKeyLateCommits(t *testing.T) {
 	}
 	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 }
+
+// startUnrelatedConflicts runs two concurrent transactions from Begin on a new key with prefix once per interval. One
+// of them conflicts, and has no rerun.
+func (s *simulation) startUnrelatedConflicts(prefix string, interval, functionTime time.Duration) {
+	client, keyCount := s.startClientWithShare(neverDelegate), 0
+	var startConflict func()
+	startConflict = func() {
+		keyCount++
+		pair := &contender{client: client, keys: [][]byte{fmt.Append(nil, prefix, keyCount)}, functionTime: functionTime, ownRetryDelay: time.Millisecond}
+		pair.startCall()
+		pair.startCall()
+		pair.isStopped = true
+		client.After(interval, startConflict)
+	}
+	startConflict()
+}
+
+// The leader gets conflicts on over 1,024 other keys between two failures of each loop.
+func TestRetryLoopCommitsBesideConflictsOnUnrelatedKeys(t *testing.T) {
+	const ms = time.Millisecond
+	keys := [][]byte{[]byte("{tag}counter")}
+	for name, slow := range map[string]*contender{
+		"inferred turn": {keys: keys, functionTime: 2500 * ms, ownRetryDelay: 10 * ms},
+		"periodic turn": {keys: keys, functionTime: 500 * ms, ownRetryDelay: 2500 * ms},
+		"open turn":     {keys: keys, functionTime: 20 * ms, ownRetryDelay: 1400 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startContentionCluster(t)
+			(&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 10 * ms}).startWorkers(2)
+			s.startUnrelatedConflicts("{tag}unrelated/", ms, 10*ms)
+			s.scheduler.Advance(2 * time.Second)
+			slow.client = s.startClientWithShare(neverDelegate)
+			slow.startCall()
+			slow.waitForCommits(t, 1, 20*(slow.functionTime+slow.ownRetryDelay))
+			t.Logf("committed in attempt %d", slow.attemptCount)
+		})
+	}
+}
