@@ -38,7 +38,7 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 			}
 		}
 	}
-	claimJob := func() (jobqueue.ID, error) {
+	claimJob := func(ctx context.Context) (jobqueue.ID, error) {
 		ctx, cancel := context.WithTimeout(ctx, 45*time.Second)
 		defer cancel()
 		claimed, err := queue.WaitAndClaim(ctx, client, tenant, 1)
@@ -57,19 +57,34 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	require.NoError(t, err)
 	var claimedID jobqueue.ID
 	claimResult := make(chan error, 1)
-	go func() {
-		var err error
-		claimedID, err = claimJob()
-		claimResult <- err
-	}()
-	require.Eventually(t, func() bool {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
+	isPrimaryLocked := func() bool {
+		readCtx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		return errors.Is(client.View(ctx, func(txn *primakv.Txn) error {
-			_, err := txn.BatchGet(ctx, [][]byte{append([]byte("j"), strandedID[:]...)})
+		err := client.View(readCtx, func(txn *primakv.Txn) error {
+			_, err := txn.BatchGet(readCtx, [][]byte{append([]byte("j"), strandedID[:]...)})
 			return err
-		}), context.DeadlineExceeded)
-	}, hangTimeout, 10*time.Millisecond, "the claim has locked its primary")
+		})
+		require.NoError(t, ctx.Err(), "no claim has locked its primary")
+		return errors.Is(err, context.DeadlineExceeded)
+	}
+	// A stall of this process lets the claim's locks expire, while it still waits for the counter. Another claim then replaces it.
+	const lockTimeout = 3 * time.Second
+	for isLocked := false; !isLocked; {
+		claimCtx, cancelClaim := context.WithCancel(ctx)
+		t.Cleanup(cancelClaim)
+		go func() {
+			var err error
+			claimedID, err = claimJob(claimCtx)
+			claimResult <- err
+		}()
+		for deadline := time.Now().Add(lockTimeout); !isLocked && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			isLocked = isPrimaryLocked()
+		}
+		if !isLocked {
+			cancelClaim()
+			require.ErrorIs(t, <-claimResult, context.Canceled)
+		}
+	}
 	killNodes(t, cluster, victims)
 	require.NoError(t, holder.Rollback(ctx))
 	require.NoError(t, <-claimResult, "the claim of a job that needs no unavailable shard")
@@ -85,7 +100,7 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	for _, index := range victims {
 		require.NoError(t, cluster.Restart(index))
 	}
-	claimedID, err = claimJob()
+	claimedID, err = claimJob(ctx)
 	require.NoError(t, err, "the claim of the first job, which has only one attempt")
 	require.Equal(t, strandedID, claimedID)
 }
