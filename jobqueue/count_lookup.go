@@ -2,6 +2,7 @@ package jobqueue
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ const (
 type countLookup struct {
 	read sharedRead
 	// usedCount is 1 more than the highest partition with a committed counter, so all users find the partitions below it.
-	usedCount atomic.Int64
+	usedCount         atomic.Int64
+	firstVersionProbe sync.Once
 }
 
 func (l *countLookup) getUsedCount() int { return max(1, int(l.usedCount.Load())) }

@@ -21,20 +21,35 @@ const (
 
 // refreshInBackground starts a load of all counts if that is due. It waits for it only if the cache has expired.
 func (q *Queue) refreshInBackground(ctx context.Context, cluster *primakv.Client) {
-	if time.Now().Before(q.partitions.getRefreshTime()) {
+	state := q.getClusterState(cluster)
+	if time.Now().Before(state.schedule.getRefreshTime()) {
 		return
 	}
-	load := q.countLoad.start(func() error {
+	load := state.countLoad.start(func() error {
 		discovery := q.startDiscovery(cluster)
 		startedAt, err := q.loadPartitionCounts(cluster)
 		if err == nil {
 			discovery.wait(context.Background(), discoveryWaitTimeout)
-			q.partitions.finishRefresh(startedAt.Add(partitionRefreshInterval))
+			state.schedule.finishRefresh(startedAt.Add(partitionRefreshInterval))
 		}
 		return err
 	})
-	if !q.partitions.isCurrent() {
+	if !state.schedule.isCurrent() {
 		load.wait(ctx, countWaitTimeout)
+	}
+}
+
+// refreshTenantCount starts a lookup per partitionRefreshInterval while the load of all counts is overdue. A lock on the
+// count of any other tenant blocks that load. It also blocks the discovery, for which one probe of the counters substitutes.
+func (q *Queue) refreshTenantCount(cluster *primakv.Client, tenant string) {
+	if q.areCountsCurrent(cluster) {
+		return
+	}
+	lookup := q.getCountLookup(cluster, tenant)
+	if !lookup.read.hasSucceededWithin(partitionRefreshInterval) {
+		q.startCountLookup(cluster, tenant)
+	} else if !q.getClusterState(cluster).discovery.hasSucceeded.Load() {
+		lookup.firstVersionProbe.Do(func() { go q.probeCounters(context.Background(), cluster, tenant, lookup) })
 	}
 }
 
@@ -57,6 +72,10 @@ func (q *Queue) cacheCommittedCount(txn Txn, tenant string, count int) {
 	}
 }
 
+func (q *Queue) areCountsCurrent(cluster *primakv.Client) bool {
+	return q.getClusterState(cluster).schedule.isCurrent()
+}
+
 func (q *Queue) areCountsUnavailable(cluster *primakv.Client) bool {
 	return (*client.Client)(cluster).IsUnavailable(q.encodePartitionCountKey(""))
 }
@@ -64,8 +83,8 @@ func (q *Queue) areCountsUnavailable(cluster *primakv.Client) bool {
 // confirmPartitionCount returns the count on which a claim may base ErrEmpty: a current one, or the cached one during
 // an outage of its shard. It returns primakv.ErrUnavailable while the count is locked.
 func (q *Queue) confirmPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
-	if cluster := getClient(txn); cluster != nil && !q.partitions.isCurrent() {
-		if !q.lookUpCount(ctx, cluster, tenant) && !q.partitions.isCurrent() && !q.areCountsUnavailable(cluster) {
+	if cluster := getClient(txn); cluster != nil && !q.areCountsCurrent(cluster) {
+		if !q.lookUpCount(ctx, cluster, tenant) && !q.areCountsCurrent(cluster) && !q.areCountsUnavailable(cluster) {
 			return 0, fmt.Errorf("partition count of tenant %q is %w: it is locked, or its shard has not answered", tenant, primakv.ErrUnavailable)
 		}
 	}

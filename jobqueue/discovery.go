@@ -10,7 +10,7 @@ import (
 )
 
 // The first version stored no partition count, but left a counter in every partition that it used. Each
-// Queue scans the counters of the partitions above 0 once, and stores the counts that are missing.
+// Queue scans the counters of the partitions above 0 once per cluster, and stores the counts that are missing.
 
 const (
 	// discoveryWaitTimeout bounds the delay of a Queue's first claims. The scan needs every shard.
@@ -27,7 +27,7 @@ func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
 }
 
 func (q *Queue) startDiscovery(cluster *primakv.Client) taskAttempt {
-	return q.discovery.start(func() error { return q.storeMissingCounts(cluster) })
+	return q.getClusterState(cluster).discovery.start(func() error { return q.storeMissingCounts(cluster) })
 }
 
 func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {

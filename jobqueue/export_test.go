@@ -1,17 +1,26 @@
 package jobqueue
 
-import "time"
+import (
+	"time"
+
+	"github.com/primakv/primakv"
+)
 
 // CountWaitingWorkers returns the number of WaitAndClaim calls that are between two claim attempts.
 func (q *Queue) CountWaitingWorkers() int {
-	q.refresher.mutex.Lock()
-	defer q.refresher.mutex.Unlock()
 	waiterCount := 0
-	for _, count := range q.refresher.waiterCounts {
-		waiterCount += count
+	for _, state := range q.clusterStates.Range {
+		refresher := &state.(*clusterState).refresher
+		refresher.mutex.Lock()
+		for _, count := range refresher.waiterCounts {
+			waiterCount += count
+		}
+		refresher.mutex.Unlock()
 	}
 	return waiterCount
 }
 
-// SetRefreshTime makes the cached partition counts valid until refreshAt.
-func (q *Queue) SetRefreshTime(refreshAt time.Time) { q.partitions.finishRefresh(refreshAt) }
+// SetRefreshTime makes the cached partition counts of cluster valid until refreshAt.
+func (q *Queue) SetRefreshTime(cluster *primakv.Client, refreshAt time.Time) {
+	q.getClusterState(cluster).schedule.finishRefresh(refreshAt)
+}

@@ -24,14 +24,14 @@ type workerGroup struct {
 
 // lateClaimTable holds the leased jobs that no call has returned.
 type lateClaimTable struct {
-	mutex         sync.Mutex
-	jobsByGroup   map[workerGroup][]ClaimedJob // No value is empty.
-	generation    context.Context              // Ends at the next addJobs.
-	endGeneration context.CancelFunc
+	mutex          sync.Mutex
+	batchesByGroup map[workerGroup][][]ClaimedJob // No value and no batch is empty.
+	generation     context.Context                // Ends at the next addJobs.
+	endGeneration  context.CancelFunc
 }
 
 func newLateClaimTable() *lateClaimTable {
-	t := &lateClaimTable{jobsByGroup: map[workerGroup][]ClaimedJob{}}
+	t := &lateClaimTable{batchesByGroup: map[workerGroup][][]ClaimedJob{}}
 	t.generation, t.endGeneration = context.WithCancel(context.Background())
 	return t
 }
@@ -56,22 +56,28 @@ func (t *lateClaimTable) addJobs(group workerGroup, claimed []ClaimedJob) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.jobsByGroup[group] = append(t.jobsByGroup[group], claimed...)
+	t.batchesByGroup[group] = append(t.batchesByGroup[group], slices.Clone(claimed))
 	t.endGeneration()
 	t.generation, t.endGeneration = context.WithCancel(context.Background())
 }
 
-// takeJobs removes and returns at most limit jobs of group.
+// takeJobs removes and returns at most limit jobs of one batch of group. Two batches together could exceed the size limit of one.
 func (t *lateClaimTable) takeJobs(group workerGroup, limit int) []ClaimedJob {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	jobs := t.jobsByGroup[group]
-	if len(jobs) <= limit {
-		delete(t.jobsByGroup, group)
-		return jobs
+	batches := t.batchesByGroup[group]
+	if len(batches) == 0 {
+		return nil
 	}
-	t.jobsByGroup[group] = jobs[limit:]
-	return slices.Clone(jobs[:limit])
+	jobs := batches[0]
+	if len(jobs) > limit {
+		batches[0] = jobs[limit:]
+		return slices.Clone(jobs[:limit])
+	}
+	if t.batchesByGroup[group] = slices.Delete(batches, 0, 1); len(batches) == 1 {
+		delete(t.batchesByGroup, group)
+	}
+	return jobs
 }
 
 // afterAddition calls callback once any group has got more jobs, unless unsubscribe is called first.
@@ -84,5 +90,5 @@ func (t *lateClaimTable) afterAddition(callback func()) (unsubscribe func() bool
 func (t *lateClaimTable) hasJobs(group workerGroup) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.jobsByGroup[group]) > 0
+	return len(t.batchesByGroup[group]) > 0
 }

@@ -15,12 +15,15 @@ import (
 func TestLockedPartitionCount(t *testing.T) {
 	client := primakvtest.StartCluster(t)
 	for name, run := range map[string]func(context.Context, fixture){
-		"equal count":  func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 4) },
-		"lower count":  func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 1) },
-		"higher count": func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 8) },
-		"other tenant": testLockedCountOfAnotherTenant,
-		"empty claim":  testEmptyClaimWithLockedCount,
-		"enqueue":      testEnqueueWithLockedCount,
+		"equal count":       func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 4) },
+		"lower count":       func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 1) },
+		"higher count":      func(ctx context.Context, f fixture) { testJobLifeCycleWithLockedCount(ctx, f, 8) },
+		"other tenant":      testLockedCountOfAnotherTenant,
+		"empty claim":       testEmptyClaimWithLockedCount,
+		"enqueue":           testEnqueueWithLockedCount,
+		"busy Claim":        testBusyClaim,
+		"busy WaitAndClaim": testBusyWaitAndClaim,
+		"first version":     testFirstVersionWithLockedCountOfAnotherTenant,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -116,4 +119,45 @@ func testEnqueueWithLockedCount(ctx context.Context, f fixture) {
 	shortCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	require.ErrorIs(f, enqueueJob(shortCtx, 7), context.DeadlineExceeded, "partition 7 requires a higher stored count")
+}
+
+// probedPartitionCount is the number of partitions above 0 that a probe of the counters finds without the stored count.
+const probedPartitionCount = 32
+
+// claimFromBacklog keeps partition 0 of the tenant non-empty, and calls claimJob until that returns expectedID.
+func (f fixture) claimFromBacklog(expectedID jobqueue.ID, claimJob func() jobqueue.Job) {
+	f.enqueueBatch(10, jobqueue.Job{})
+	for deadline := time.Now().Add(wakeupTimeout / 2); claimJob().ID != expectedID; f.enqueue(jobqueue.Job{}) {
+		require.True(f, time.Now().Before(deadline), "no claim has returned job %v", expectedID)
+	}
+}
+
+func testBusyWorkerWithLockedCountOfAnotherTenant(f fixture, claimJob func() jobqueue.Job) {
+	job := f.openPartitionedQueue(probedPartitionCount + 2).enqueue(jobqueue.Job{ID: jobqueue.ID{15: probedPartitionCount + 1}})
+	f.lockPartitionCount("a")
+	f.claimFromBacklog(job.ID, claimJob)
+}
+
+func testBusyClaim(_ context.Context, f fixture) {
+	testBusyWorkerWithLockedCountOfAnotherTenant(f, func() jobqueue.Job {
+		job, _, err := f.claim(0, epoch)
+		require.NoError(f, err)
+		return job
+	})
+}
+
+func testBusyWaitAndClaim(ctx context.Context, f fixture) {
+	testBusyWorkerWithLockedCountOfAnotherTenant(f, func() jobqueue.Job {
+		claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+		require.NoError(f, err)
+		return claimed[0].Job
+	})
+}
+
+func testFirstVersionWithLockedCountOfAnotherTenant(ctx context.Context, f fixture) {
+	expectedIDs := f.enqueueAsFirstVersion()
+	f.lockPartitionCount("a")
+	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+	require.NoError(f, err)
+	require.Contains(f, expectedIDs, claimed[0].Job.ID)
 }

@@ -68,7 +68,8 @@ func (t *passedHeadTable) setHead(prefix []byte, head passedHead) {
 // outageFilter passes the entries of one head scan whose jobs need an unavailable shard.
 type outageFilter struct {
 	queue       *Queue
-	target      *client.Txn // Nil unless there may be an outage.
+	target      *client.Txn      // Nil unless there may be an outage.
+	heads       *passedHeadTable // Set with target.
 	prefix      []byte
 	head        passedHead
 	passedCount int
@@ -81,7 +82,8 @@ func (q *Queue) startOutageFilter(txn Txn, prefix []byte) (filter outageFilter, 
 	if target == nil || q.config.Plain || !target.GetClient().MayHaveOutage() {
 		return outageFilter{queue: q}, prefix
 	}
-	filter = outageFilter{queue: q, target: target, prefix: prefix, head: q.passedHeads.getHead(prefix)}
+	heads := &q.getClusterState(getClient(txn)).passedHeads
+	filter = outageFilter{queue: q, target: target, heads: heads, prefix: prefix, head: heads.getHead(prefix)}
 	if filter.head.resumeKey == nil {
 		return filter, prefix
 	}
@@ -146,7 +148,7 @@ func (f *outageFilter) recordHead() {
 	if f.head.blockedUntil = (time.Time{}); !f.hasAccepted && f.passedCount < maxPassedCount {
 		f.head.blockedUntil = time.Now().Add(blockedPartitionPause)
 	}
-	f.queue.passedHeads.setHead(f.prefix, f.head)
+	f.heads.setHead(f.prefix, f.head)
 }
 
 // iterateRecordKeys yields the keys of the jobs and leases that taking entries from their index writes.

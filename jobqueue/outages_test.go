@@ -8,7 +8,7 @@ import (
 
 func TestWorkersPauseOnlyAfterPassingTheLastDueEntry(t *testing.T) {
 	for passedCount, isPauseExpected := range map[int]bool{maxPassedCount - 1: true, maxPassedCount: false} {
-		filter := outageFilter{queue: new(Queue), prefix: []byte("prefix")}
+		filter := outageFilter{heads: new(passedHeadTable), prefix: []byte("prefix")}
 		for range passedCount {
 			filter.passEntry(storedEntry{key: []byte("key")})
 		}

@@ -25,12 +25,10 @@ const (
 // partitionCache keeps the stored partition counts off the path of most transactions.
 type partitionCache struct {
 	mutex sync.RWMutex
-	// counts holds the highest count seen per tenant. One that never commits only adds empty partitions.
+	// counts holds the highest count seen per tenant. One that never commits, or is of another cluster, only adds empty partitions.
 	counts map[string]int
 	// committedCounts lets a writer skip its read.
 	committedCounts map[clusterTenant]committedCount
-	refreshAt       time.Time
-	expiresAt       time.Time // Zero until finishRefresh.
 	// generation ends, and is replaced, when a count increases.
 	generation    context.Context
 	endGeneration context.CancelFunc
@@ -121,43 +119,50 @@ func (c *partitionCache) setCommittedCount(key clusterTenant, count int) {
 	c.committedCounts[key] = committedCount{count, time.Now()}
 }
 
-func (c *partitionCache) getRefreshTime() time.Time {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.refreshAt
+// refreshSchedule holds until when a partitionCache includes the counts of one cluster.
+type refreshSchedule struct {
+	mutex     sync.RWMutex
+	refreshAt time.Time
+	expiresAt time.Time // Zero until finishRefresh.
+}
+
+func (s *refreshSchedule) getRefreshTime() time.Time {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.refreshAt
 }
 
 // startRefresh reports whether the caller must load the counts. Concurrent claims then use the cached
 // counts. They would otherwise all scan the same shard.
-func (c *partitionCache) startRefresh(now time.Time) (isDue bool) {
-	if now.Before(c.getRefreshTime()) {
+func (s *refreshSchedule) startRefresh(now time.Time) (isDue bool) {
+	if now.Before(s.getRefreshTime()) {
 		return false
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isDue = !now.Before(c.refreshAt); isDue {
-		c.refreshAt = now.Add(partitionRefreshInterval)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isDue = !now.Before(s.refreshAt); isDue {
+		s.refreshAt = now.Add(partitionRefreshInterval)
 	}
 	return isDue
 }
 
-func (c *partitionCache) setRefreshTime(refreshAt time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.refreshAt = refreshAt
+func (s *refreshSchedule) setRefreshTime(refreshAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshAt = refreshAt
 }
 
 // finishRefresh follows a successful load in the background.
-func (c *partitionCache) finishRefresh(refreshAt time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.refreshAt, c.expiresAt = refreshAt, refreshAt.Add(partitionCountLifetime-partitionRefreshInterval)
+func (s *refreshSchedule) finishRefresh(refreshAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshAt, s.expiresAt = refreshAt, refreshAt.Add(partitionCountLifetime-partitionRefreshInterval)
 }
 
-func (c *partitionCache) isCurrent() bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return time.Now().Before(c.expiresAt)
+func (s *refreshSchedule) isCurrent() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return time.Now().Before(s.expiresAt)
 }
 
 // decodePartitionCount returns 0 for an absent or malformed value, which the next writer replaces.
@@ -206,6 +211,7 @@ func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, co
 func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (count int, err error) {
 	if cluster := getClient(txn); cluster != nil {
 		q.refreshInBackground(ctx, cluster)
+		q.refreshTenantCount(cluster, tenant)
 	} else {
 		err = q.refreshPartitionCounts(ctx, txn)
 	}
@@ -215,13 +221,13 @@ func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant str
 // refreshPartitionCounts loads the counts in txn if that is due. After a failure, it leaves claims twice the whole
 // seconds that the failure took, so that they continue while the shard of the counts is unreachable.
 func (q *Queue) refreshPartitionCounts(ctx context.Context, txn Txn) error {
-	startedAt := time.Now()
-	if !q.partitions.startRefresh(startedAt) {
+	schedule, startedAt := &q.getClusterState(nil).schedule, time.Now()
+	if !schedule.startRefresh(startedAt) {
 		return nil
 	}
 	err := q.scanPartitionCounts(ctx, txn, q.partitions.raiseCount)
 	if err != nil {
-		q.partitions.setRefreshTime(time.Now().Add(min(2*time.Since(startedAt).Truncate(time.Second), partitionRefreshInterval)))
+		schedule.setRefreshTime(time.Now().Add(min(2*time.Since(startedAt).Truncate(time.Second), partitionRefreshInterval)))
 	}
 	return err
 }

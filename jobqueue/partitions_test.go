@@ -67,7 +67,7 @@ func (f fixture) requireRefresh(receiveJob func() jobqueue.Job, expiresAt time.T
 
 func testWaiterRefreshesWhenCacheExpires(f fixture) {
 	expiresAt := time.Now().Add(time.Second)
-	f.queue.SetRefreshTime(expiresAt)
+	f.queue.SetRefreshTime(f.client, expiresAt)
 	f.requireRefresh(f.startWorkers(1), expiresAt)
 }
 
@@ -83,7 +83,7 @@ func TestRefreshSurvivesClosedClientOfAnotherWaiter(t *testing.T) {
 	}
 	f := fixture{T: t, client: clients[0]}.openQueue(jobqueue.Config{})
 	expiresAt := time.Now().Add(time.Second)
-	f.queue.SetRefreshTime(expiresAt)
+	f.queue.SetRefreshTime(f.client, expiresAt)
 	receiveJob := f.startWorkers(1)
 	require.Eventually(t, func() bool { return f.queue.CountWaitingWorkers() == 1 }, wakeupTimeout, time.Millisecond)
 	result := make(chan error)

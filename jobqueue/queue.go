@@ -63,14 +63,11 @@ type Config struct {
 // Queue is safe for concurrent use. A program should create it once, since it caches the partition
 // counts of the queue's other users.
 type Queue struct {
-	config      Config
-	partitions  *partitionCache
-	refresher   partitionRefresher
-	discovery   backgroundTask
-	passedHeads passedHeadTable
-	lateClaims  *lateClaimTable
+	config     Config
+	partitions *partitionCache
+	lateClaims *lateClaimTable
 
-	countLoad      sharedRead
+	clusterStates  sync.Map // From a coordinator.ClusterTag to a *clusterState.
 	countLookups   sync.Map // From a clusterTenant to a *countLookup.
 	probeSemaphore chan struct{}
 
@@ -97,7 +94,6 @@ func New(config Config) (*Queue, error) {
 	config.Partitions = maps.Clone(config.Partitions)
 	return &Queue{
 		config: config, partitions: newPartitionCache(), lateClaims: newLateClaimTable(),
-		refresher:      partitionRefresher{waiterCounts: map[waiterGroup]int{}},
 		probeSemaphore: make(chan struct{}, maxProbedTenantCount),
 	}, nil
 }

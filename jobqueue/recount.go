@@ -32,7 +32,7 @@ func (q *Queue) findReadyExcess(ctx context.Context, txn *primakv.Txn, tenant st
 	if !recount.task.hasSucceeded.Load() {
 		q.recountWaits.runWaits(ctx, func(ctx context.Context) {
 			// The tenant may have further partitions until the discovery has succeeded.
-			if q.startDiscovery(cluster).wait(ctx, recountWaitTimeout); q.discovery.hasSucceeded.Load() {
+			if q.startDiscovery(cluster).wait(ctx, recountWaitTimeout); q.getClusterState(cluster).discovery.hasSucceeded.Load() {
 				recount.task.start(func() (err error) {
 					recount.excess, err = q.removeReadyExcess(cluster, tenant)
 					return err

@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
 // renewalTimeout bounds one renewal, so that an unavailable shard of its jobs does not block the worker.
 const renewalTimeout = 2 * coordinator.RequestTimeout
 
+// outagePollInterval separates the checks of addJobsAfterOutage, which send no request.
+const outagePollInterval = 250 * time.Millisecond
+
 // renewAgedLeases returns those of claimed that it can give at least half of LeaseDuration from now. A lease starts
 // before its commit, which may wait for any time. The jobs of a failed renewal are left to RequeueStalled, or to another call
-// if callerCtx has ended.
+// if callerCtx has ended. Another call also gets the jobs that need an unavailable shard, once that answers.
 func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, claimed []ClaimedJob) []ClaimedJob {
 	ctx, cancel := addGracePeriod(callerCtx)
 	defer cancel()
@@ -26,7 +30,7 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 			return nil
 		}
 		start := time.Now()
-		if renewed, err := q.commitRenewal(ctx, group.client, claimed, commitAllowance); err == nil {
+		if renewed, err := q.commitRenewal(ctx, group, claimed, commitAllowance); err == nil {
 			// Without the allowance, the loop would not end if every commit takes over half of LeaseDuration.
 			claimed, commitAllowance = renewed, 2*time.Since(start)
 		} else if callerCtx.Err() == nil {
@@ -36,23 +40,28 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 	return claimed
 }
 
-// commitRenewal omits the jobs whose leases are lost. The others expire after commitAllowance plus LeaseDuration.
-func (q *Queue) commitRenewal(ctx context.Context, client claimClient, claimed []ClaimedJob, commitAllowance time.Duration) (renewed []ClaimedJob, err error) {
+// commitRenewal omits the jobs whose leases are lost or need an unavailable shard. The others expire after commitAllowance plus LeaseDuration.
+func (q *Queue) commitRenewal(ctx context.Context, group workerGroup, claimed []ClaimedJob, commitAllowance time.Duration) (renewed []ClaimedJob, err error) {
 	ctx, cancel := context.WithCancel(ctx) // With a deadline, a loaded client would refuse the transaction.
 	defer cancel()
 	defer time.AfterFunc(renewalTimeout, cancel).Stop()
-	keys := make([][]byte, len(claimed))
-	for index, c := range claimed {
-		keys[index] = q.appendRecordKey(nil, kindLease, c.Job.ID[:])
-	}
-	err = client.Update(ctx, func(txn *primakv.Txn) error {
+	var cluster *client.Client
+	var available, unavailable []ClaimedJob
+	err = group.client.Update(ctx, func(txn *primakv.Txn) error {
 		q.claimAttemptCount.Add(1)
+		cluster = getClientTxn(txn).GetClient()
+		available, unavailable = q.splitByAvailability(cluster, claimed)
+		keys := make([][]byte, len(available))
+		for index, c := range available {
+			keys[index] = q.appendRecordKey(nil, kindLease, c.Job.ID[:])
+			getClientTxn(txn).CheckShardsOnFailure(slices.Values(q.listRenewalKeys(c.Lease)))
+		}
 		values, err := txn.BatchGet(ctx, keys)
 		if err != nil {
 			return err
 		}
 		renewed = nil
-		for index, c := range claimed {
+		for index, c := range available {
 			if stored, lossErr := checkLease(c.Lease, values[index]); lossErr == nil {
 				if c.Lease, err = q.renewLease(ctx, txn, stored, values[index], time.Now().Add(commitAllowance)); err != nil {
 					return err
@@ -62,5 +71,35 @@ func (q *Queue) commitRenewal(ctx context.Context, client claimClient, claimed [
 		}
 		return nil
 	})
+	if err == nil && len(unavailable) > 0 {
+		go q.addJobsAfterOutage(cluster, group, unavailable)
+	}
 	return renewed, err
+}
+
+// listRenewalKeys returns a key of each shard that the renewal of lease writes.
+func (q *Queue) listRenewalKeys(lease Lease) [][]byte {
+	return [][]byte{q.appendRecordKey(nil, kindLease, lease.JobID[:]), q.appendEntryKey(nil, lease.Entry())}
+}
+
+// splitByAvailability separates the jobs whose renewal needs a shard that cluster has found unavailable.
+func (q *Queue) splitByAvailability(cluster *client.Client, claimed []ClaimedJob) (available, unavailable []ClaimedJob) {
+	for _, c := range claimed {
+		if slices.ContainsFunc(q.listRenewalKeys(c.Lease), cluster.IsUnavailable) {
+			unavailable = append(unavailable, c)
+		} else {
+			available = append(available, c)
+		}
+	}
+	return available, unavailable
+}
+
+// addJobsAfterOutage makes each job of unavailable a late claim once its shards answer, or cluster is closed.
+func (q *Queue) addJobsAfterOutage(cluster *client.Client, group workerGroup, unavailable []ClaimedJob) {
+	for len(unavailable) > 0 {
+		time.Sleep(outagePollInterval)
+		var available []ClaimedJob
+		available, unavailable = q.splitByAvailability(cluster, unavailable)
+		q.lateClaims.addJobs(group, available)
+	}
 }

@@ -40,6 +40,13 @@ func (s *sharedRead) start(read func() error) *readAttempt {
 	return attempt
 }
 
+// hasSucceededWithin reports whether the latest attempt has succeeded, and started less than maxAge ago.
+func (s *sharedRead) hasSucceededWithin(maxAge time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.latest != nil && s.latest.hasSucceeded.Load() && time.Since(s.latest.startedAt) < maxAge
+}
+
 // isUnanswered reports whether the latest attempt runs or has failed.
 func (s *sharedRead) isUnanswered() bool {
 	s.mutex.Lock()

@@ -161,3 +161,35 @@ func TestClaimKeepsTheJobsWhoseDeadlinePassesDuringItsCommit(t *testing.T) {
 	claimed[0].Job.Deadline = time.Now().Add(-time.Nanosecond)
 	require.Len(t, queue.renewAgedLeases(t.Context(), workerGroup{client, testTenant}, claimed), 2)
 }
+
+func TestLateClaimsStayWithinTheSizeOfABatch(t *testing.T) {
+	const jobCount = 12
+	queue, client := startQueueWithJobs(t, time.Hour, 1)
+	ctx := t.Context()
+	for range jobCount - 1 {
+		require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) error {
+			_, err := queue.Enqueue(ctx, txn, Job{ID: NewID(), Tenant: testTenant, Payload: make([]byte, 1000<<10)})
+			return err
+		}))
+	}
+	var batches [][]ClaimedJob
+	for claimedCount := 0; claimedCount < jobCount; {
+		claimed, err := queue.WaitAndClaim(ctx, client, testTenant, MaxBatchSize)
+		require.NoError(t, err)
+		batches, claimedCount = append(batches, claimed), claimedCount+len(claimed)
+	}
+	for _, batch := range batches {
+		queue.lateClaims.addJobs(workerGroup{client, testTenant}, batch)
+	}
+	for completedCount := 0; completedCount < jobCount; {
+		claimed, err := queue.WaitAndClaim(ctx, client, testTenant, MaxBatchSize)
+		require.NoError(t, err)
+		require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			for index := 0; index < len(claimed) && err == nil; index++ {
+				_, err = queue.CompleteIf(ctx, txn, claimed[index], time.Now())
+			}
+			return err
+		}), "CompleteIf of a batch of %d jobs", len(claimed))
+		completedCount += len(claimed)
+	}
+}

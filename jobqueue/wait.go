@@ -128,8 +128,9 @@ func (q *Queue) commitClaim(callerCtx context.Context, client claimClient, tenan
 
 // waitForJob returns a partition of tenant that has a due entry, or anyPartition once there is a late claim.
 func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant string) (int, error) {
-	q.refresher.addWaiter(q, waiterGroup{client, tenant})
-	defer q.refresher.removeWaiter(waiterGroup{client, tenant})
+	refresher := &q.getClusterState(client).refresher
+	refresher.addWaiter(q, waiterGroup{client, tenant})
+	defer refresher.removeWaiter(waiterGroup{client, tenant})
 	for {
 		if partition, err := q.watchPartitions(ctx, client, tenant); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
 			return partition, err
@@ -149,9 +150,10 @@ func (q *Queue) watchPartitions(ctx context.Context, client *primakv.Client, ten
 	}
 	var partitions []int
 	var prefixes [][]byte
+	passedHeads := &q.getClusterState(client).passedHeads
 	partitionCount := max(q.PartitionCount(tenant), q.partitions.getCount(tenant))
 	for partition := range partitionCount {
-		if prefix := q.appendIndexPrefix(nil, Ready, tenant, partition); !time.Now().Before(q.passedHeads.getHead(prefix).blockedUntil) {
+		if prefix := q.appendIndexPrefix(nil, Ready, tenant, partition); !time.Now().Before(passedHeads.getHead(prefix).blockedUntil) {
 			partitions, prefixes = append(partitions, partition), append(prefixes, prefix)
 		}
 	}
@@ -177,12 +179,11 @@ type waiterGroup struct {
 	tenant string
 }
 
-// partitionRefresher keeps a partitionCache current while workers wait, and so run no claim that would.
+// partitionRefresher keeps the cached counts of one cluster current while workers wait, and so run no claim that would.
 type partitionRefresher struct {
 	mutex        sync.Mutex
 	waiterCounts map[waiterGroup]int // A client without waiters may be closed.
 	isScheduled  bool
-	nextLookupAt time.Time // Used only by refreshCounts, whose calls do not overlap.
 }
 
 func (r *partitionRefresher) addWaiter(q *Queue, group waiterGroup) {
@@ -191,7 +192,7 @@ func (r *partitionRefresher) addWaiter(q *Queue, group waiterGroup) {
 	r.waiterCounts[group]++
 	if !r.isScheduled {
 		r.isScheduled = true
-		r.scheduleRefresh(q)
+		r.scheduleRefresh(q, group.client)
 	}
 }
 
@@ -203,8 +204,8 @@ func (r *partitionRefresher) removeWaiter(group waiterGroup) {
 	}
 }
 
-func (r *partitionRefresher) scheduleRefresh(q *Queue) {
-	time.AfterFunc(max(time.Until(q.partitions.getRefreshTime()), minRefreshDelay), func() { r.refreshCounts(q) })
+func (r *partitionRefresher) scheduleRefresh(q *Queue, cluster *primakv.Client) {
+	time.AfterFunc(max(time.Until(q.getClusterState(cluster).schedule.getRefreshTime()), minRefreshDelay), func() { r.refreshCounts(q) })
 }
 
 // listGroups ends the refreshes until the next waiter if it returns none.
@@ -220,12 +221,9 @@ func (r *partitionRefresher) refreshCounts(q *Queue) {
 	if len(groups) == 0 {
 		return
 	}
-	defer r.scheduleRefresh(q)
+	defer r.scheduleRefresh(q, groups[0].client)
 	q.refreshInBackground(context.Background(), groups[0].client)
-	if time.Now().After(r.nextLookupAt) && !q.partitions.isCurrent() {
-		r.nextLookupAt = time.Now().Add(partitionRefreshInterval)
-		for _, group := range groups {
-			q.startCountLookup(group.client, group.tenant)
-		}
+	for _, group := range groups {
+		q.refreshTenantCount(group.client, group.tenant)
 	}
 }

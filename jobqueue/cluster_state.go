@@ -1,0 +1,29 @@
+package jobqueue
+
+import (
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// clusterState is the part of a Queue that is valid for only one cluster.
+type clusterState struct {
+	schedule    refreshSchedule
+	countLoad   sharedRead
+	refresher   partitionRefresher
+	discovery   backgroundTask
+	passedHeads passedHeadTable
+}
+
+// getClusterState takes nil for the unknown cluster of a Txn that is not of the Go client.
+func (q *Queue) getClusterState(cluster *primakv.Client) *clusterState {
+	var tag coordinator.ClusterTag
+	if cluster != nil {
+		tag = (*client.Client)(cluster).ClusterTag()
+	}
+	stored, exists := q.clusterStates.Load(tag)
+	if !exists {
+		stored, _ = q.clusterStates.LoadOrStore(tag, &clusterState{refresher: partitionRefresher{waiterCounts: map[waiterGroup]int{}}})
+	}
+	return stored.(*clusterState)
+}
