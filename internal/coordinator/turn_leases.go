@@ -85,7 +85,8 @@ func (t *Txn) addRenewedRange(keyRange KeyRange) {
 		return
 	}
 	if t.renewedRangeCount++; t.renewedRangeCount > maxRenewedRangeCount {
-		keyRange = KeyRange{}
+		t.coordinator.loop.Post(func() { t.renewedRanges = []*wire.KeyRange{{}} })
+		return
 	}
 	added := &wire.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}
 	t.coordinator.loop.Post(func() { t.renewedRanges = append(t.renewedRanges, added) })

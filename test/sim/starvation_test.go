@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -248,6 +249,24 @@ func TestLongAttemptThatOnlyWritesItsKeyCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second, write: (*coordinator.Txn).Delete}
 	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+}
+
+// A renewal has at most rpc.MaxOtherKeyCount ranges.
+func TestLongAttemptWithManyKeysCommits(t *testing.T) {
+	for _, otherKeyCount := range []int{rpc.MaxOtherKeyCount - 1, rpc.MaxOtherKeyCount, 2 * rpc.MaxOtherKeyCount} {
+		t.Run(fmt.Sprint(otherKeyCount), func(t *testing.T) {
+			t.Parallel()
+			keys := makeCounterKeys(1)
+			slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
+			slow.write = func(txn *coordinator.Txn, key []byte) error {
+				for index := range otherKeyCount {
+					mustSucceed(txn.Delete(fmt.Append(nil, "other", index)))
+				}
+				return txn.Delete(key)
+			}
+			require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+		})
+	}
 }
 
 // Until its write, such an attempt is indistinguishable from that of TestTransactionOnAnotherKeyDoesNotRenewATurn.
