@@ -109,7 +109,8 @@ func (c *Client) recordOutageLocks(ctx context.Context, shard keyspace.GroupID, 
 	primaryShard := keyspace.LocateKey(lock.Txn.Primary, c.ShardCount())
 	ping, isPending := c.outages.pings.Load(primaryShard)
 	if !isPending || !c.IsUnavailable(lock.Txn.Primary) {
-		if errors.Is(c.PingShard(ctx, primaryShard), coordinator.ErrUnavailable) { // An election ends before this timeout.
+		// An election ends before the ping times out, but so may ctx. A later call then uses the result.
+		if errors.Is(c.PingShard(c.lifetime, primaryShard), coordinator.ErrUnavailable) {
 			c.startOutagePing(primaryShard)
 		}
 		return holder, false

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -38,18 +39,16 @@ func openDelegatingClient(t *testing.T, cluster *localcluster.Cluster, busyClien
 	return idleClient
 }
 
-// An interrupted batch can leave a lock on a record or lease of a job whose index entry is free.
-func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
-	slowtest.Require(t)
-	t.Parallel()
-	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+// startQueueBeforeOutage enqueues the jobs ids, which need no shard that is unavailable without nodeIndexes.
+func startQueueBeforeOutage(t *testing.T) (cluster *localcluster.Cluster, nodeIndexes []int, outage queueOutage, ids []jobqueue.ID) {
+	cluster, _ = startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")
-	outage := queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, openClient(t, cluster.Endpoints())}, isAvailable: isAvailable}
+	outage = queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, openClient(t, cluster.Endpoints())}, isAvailable: isAvailable}
 	var id jobqueue.ID
 	for !outage.isIndexAvailable(jobqueue.Running, 'x', id) {
 		id[15]++
 	}
-	ids := make([]jobqueue.ID, 9)
+	ids = make([]jobqueue.ID, 9)
 	for index := range ids {
 		for id[0]++; !outage.isClaimable(id); {
 			id[0]++
@@ -57,6 +56,14 @@ func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 		ids[index] = id
 		outage.enqueueJobWithID(jobqueue.Job{ID: id})
 	}
+	return cluster, nodeIndexes, outage, ids
+}
+
+// An interrupted batch can leave a lock on a record or lease of a job whose index entry is free.
+func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster, nodeIndexes, outage, ids := startQueueBeforeOutage(t)
 	claimJob := func(client *primakv.Client) (job jobqueue.Job) {
 		ctx := newContext(t)
 		require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
@@ -71,7 +78,7 @@ func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 
 	primary := "primary"
 	lockJobKey := func(kind string, id jobqueue.ID, isPrimaryAvailable bool) *primakv.Txn {
-		for primary += "0"; isAvailable(primary) != isPrimaryAvailable; {
+		for primary += "0"; outage.isAvailable(primary) != isPrimaryAvailable; {
 			primary += "0"
 		}
 		return prepareLockHolder(t, outage.client, primary, queuePrefix+kind+string(id[:]))
@@ -97,7 +104,7 @@ func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 	var requeued jobqueue.Job
 	ctx := newContext(t)
 	require.NoError(t, outage.client.Update(ctx, func(txn *primakv.Txn) (err error) {
-		requeued, _, err = outage.RequeueStalled(ctx, txn, int(id[15]), time.Now().Add(2*time.Hour))
+		requeued, _, err = outage.RequeueStalled(ctx, txn, int(ids[0][15]), time.Now().Add(2*time.Hour))
 		return err
 	}))
 	require.Equal(t, ids[1], requeued.ID)
@@ -117,4 +124,29 @@ func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 	}
 	require.ElementsMatch(t, []jobqueue.ID{ids[2], ids[3], ids[8]}, passedIDs)
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1, jobqueue.Running: 8}, outage.getCounts())
+}
+
+// Each call ends before a ping of the shard of the lock's primary can time out.
+func TestShortClaimsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster, nodeIndexes, outage, ids := startQueueBeforeOutage(t)
+	primary := "primary"
+	for index, kind := range []string{"j", "l"} {
+		for primary += "0"; outage.isAvailable(primary); {
+			primary += "0"
+		}
+		prepareLockHolder(t, outage.client, primary, queuePrefix+kind+string(ids[index][:]))
+	}
+	killNodes(t, cluster, nodeIndexes)
+
+	client := openClient(t, cluster.Endpoints())
+	var claimed []jobqueue.ClaimedJob
+	waitUntil(t, "a job behind the locked ones is claimed", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		claimed, _ = outage.WaitAndClaim(ctx, client, queueTenant, 1)
+		return len(claimed) > 0
+	})
+	require.Contains(t, ids[2:], claimed[0].Job.ID)
 }
