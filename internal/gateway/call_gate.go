@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -14,15 +16,19 @@ import (
 const (
 	// uncheckedDivisor is the ratio of budgets.work to the part of it that calls may hold without a check of their shards and keys.
 	uncheckedDivisor = 4
+	// uncheckedCallDivisor is that ratio for budgets.calls.
+	uncheckedCallDivisor = 2
 	// recheckInterval separates the checks of a call that waits without memory.
 	recheckInterval = 250 * time.Millisecond
 	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
 	repeatedPingTimeout = 250 * time.Millisecond
 )
 
-// callGate keeps the calls that wait for an unavailable shard or a lock from filling budgets.work. It is safe for concurrent use.
+// callGate keeps the calls that wait for an unavailable shard or a lock from filling budgets.work or budgets.calls.
+// It is safe for concurrent use.
 type callGate struct {
-	unchecked tieredBudget // Counts a part of budgets.work again. Nothing waits for it.
+	unchecked      tieredBudget        // Counts a part of budgets.work again. Nothing waits for it.
+	uncheckedCalls *semaphore.Weighted // Likewise for budgets.calls, in calls.
 
 	mutex sync.Mutex
 	pings map[keyspace.GroupID]*shardPing // The latest of each shard.
@@ -37,8 +43,12 @@ type shardPing struct {
 	isAnswered bool
 }
 
-func newCallGate(workSize int64) *callGate {
-	return &callGate{unchecked: newTieredBudget(workSize / uncheckedDivisor), pings: map[keyspace.GroupID]*shardPing{}}
+func newCallGate(b *budgets) *callGate {
+	return &callGate{
+		unchecked:      newTieredBudget(b.workSize / uncheckedDivisor),
+		uncheckedCalls: semaphore.NewWeighted(b.callsSize / callOverhead / uncheckedCallDivisor),
+		pings:          map[keyspace.GroupID]*shardPing{},
+	}
 }
 
 // checkedCluster is implemented by client.Client.
@@ -47,13 +57,14 @@ type checkedCluster interface {
 	lockFinder
 }
 
-// gatePermit covers the part of budgets.work that one call holds: by a check, or else by reservations in callGate.unchecked.
+// gatePermit covers one call and its part of budgets.work: by a check, or else by callGate.uncheckedCalls and callGate.unchecked.
 // One goroutine at a time may use it.
 type gatePermit struct {
 	gate         *callGate
 	cluster      checkedCluster
 	getNeeds     func() *callNeeds
 	isChecked    bool
+	isCounted    bool // In gate.uncheckedCalls.
 	reservations []*bufferbudget.Reservation
 }
 
@@ -76,10 +87,16 @@ func (p *gatePermit) tryGrow(size, totalSize int64) bool {
 	return reservation.TryGrowWithinLimit(size)
 }
 
-// admitRequest covers cost bytes that the call already holds. It fails if they do not fit into callGate.unchecked, and a shard of
+// tryCountCall reports whether callGate.uncheckedCalls counts the call. It does not block.
+func (p *gatePermit) tryCountCall() bool {
+	p.isCounted = p.isCounted || p.gate.uncheckedCalls.TryAcquire(1)
+	return p.isCounted
+}
+
+// admitRequest covers the call and cost bytes that it already holds. It fails if they need a check, and a shard of
 // the call does not answer or one of its keys has a lasting lock.
 func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
-	if cost <= inlineSize || p.tryGrow(cost, cost) {
+	if p.tryCountCall() && (cost <= inlineSize || p.tryGrow(cost, cost)) {
 		return nil
 	}
 	if err := p.checkShards(); err != nil {
@@ -88,10 +105,10 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 	return p.checkLocks(ctx)
 }
 
-// waitForAdmission repeats the check until it succeeds, for a call that holds none of budgets.work and may therefore wait.
+// waitForAdmission repeats the check until it succeeds, for a call that holds none of budgets.work and may therefore wait if tryCountCall succeeds.
 // It waits for a lock until ctx ends if p can cover requestCost, and for anything else at most budgetTimeout.
 func (p *gatePermit) waitForAdmission(ctx context.Context, requestCost int64) error {
-	p.release()
+	p.releaseWork()
 	isCovered := requestCost <= inlineSize
 	for deadline := time.Now().Add(budgetTimeout); ; {
 		err := p.checkShards()
@@ -102,6 +119,9 @@ func (p *gatePermit) waitForAdmission(ctx context.Context, requestCost int64) er
 			if isCovered = isCovered || p.tryGrow(requestCost, requestCost); isCovered {
 				deadline = time.Now().Add(budgetTimeout)
 			}
+		}
+		if !p.tryCountCall() {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -114,6 +134,13 @@ func (p *gatePermit) waitForAdmission(ctx context.Context, requestCost int64) er
 }
 
 func (p *gatePermit) release() {
+	if p.releaseWork(); p.isCounted {
+		p.isCounted = false
+		p.gate.uncheckedCalls.Release(1)
+	}
+}
+
+func (p *gatePermit) releaseWork() {
 	for _, reservation := range p.reservations {
 		reservation.Release()
 	}

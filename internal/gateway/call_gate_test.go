@@ -27,7 +27,7 @@ func TestCommitsForAnUnavailableShardHoldAPartOfTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(coordinator.RequestTimeout)
 		const workSize, cost = 64 << 20, 1 << 20
-		gate, cluster := newCallGate(workSize), new(unlockedCluster)
+		gate, cluster := newCallGate(&budgets{workSize: workSize, callsSize: workSize / 2}), new(unlockedCluster)
 		cluster.downCount.Store(1)
 		keyByShard := map[keyspace.GroupID][]byte{}
 		for index := 0; len(keyByShard) < cluster.ShardCount(); index++ {
@@ -68,7 +68,7 @@ func TestScansForAnUnavailableShardDelayNoOtherRead(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(coordinator.RequestTimeout)
 			b, cluster := newBudgets(memoryLimit), new(unlockedCluster)
-			gate := newCallGate(b.workSize)
+			gate := newCallGate(b)
 			cluster.downCount.Store(1)
 			scanRange := func(keyRange coordinator.KeyRange) error {
 				a := &admission{budgets: b, call: b.calls.NewReservation(nil)}

@@ -51,7 +51,7 @@ type Gateway struct {
 // New returns a gateway, which the caller closes.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, errorWriter: connect.NewErrorWriter(), budgets: newBudgets(config.MemoryLimit), primaries: newPrimarySelector()}
-	g.gate = newCallGate(g.budgets.workSize)
+	g.gate = newCallGate(g.budgets)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	_, g.handler = api.NewGatewayHandler(service{g},
 		connect.WithCodec(binaryCodec{}),

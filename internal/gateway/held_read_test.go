@@ -28,7 +28,7 @@ func (c *expiringLockCluster) FindBlockingLock(context.Context, keyspace.GroupID
 func TestHeldReadWaitsForItsLockWhileTheQuarterIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, cluster := newBudgets(1<<30), &expiringLockCluster{unlockAt: time.Now().Add(2 * budgetTimeout)}
-		gate := newCallGate(b.workSize)
+		gate := newCallGate(b)
 		require.True(t, gate.unchecked.large.NewReservation(nil).TryGrow(b.workSize))
 		a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
 		defer a.release()

@@ -15,7 +15,7 @@ func TestFirstCheckAfterAnOutageSucceeds(t *testing.T) {
 		t.Run(idleDuration.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(coordinator.RequestTimeout)
-				gate, cluster := newCallGate(64<<20), new(unlockedCluster)
+				gate, cluster := newCallGate(newBudgets(512<<20)), new(unlockedCluster)
 				permit := gate.newPermit(cluster, 1, func(needs *callNeeds) { needs.addWrite([]byte("key")) })
 				cluster.downCount.Store(uint32(cluster.ShardCount()))
 				require.ErrorIs(t, permit.checkShards(), coordinator.ErrUnavailable)

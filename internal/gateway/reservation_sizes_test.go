@@ -51,7 +51,7 @@ func TestEveryReservationFitsBesideBlockedCalls(t *testing.T) {
 		var refusals []string
 		for blockedName, blockedSize := range sizes {
 			b := newBudgets(memoryLimit)
-			for permit := (&gatePermit{gate: newCallGate(b.workSize)}); permit.tryGrow(blockedSize.workSize, blockedSize.workSize); {
+			for permit := (&gatePermit{gate: newCallGate(b)}); permit.tryGrow(blockedSize.workSize, blockedSize.workSize); {
 				_, isReserved := tryReserveCall(b, blockedSize)
 				require.True(t, isReserved, "an unchecked %s at a limit of %d bytes", blockedName, memoryLimit)
 			}
@@ -74,7 +74,7 @@ func TestFinishedReadKeepsOnlyTheMemoryOfItsResult(t *testing.T) {
 	b := newBudgets(256 << 20)
 	other, _ := tryReserveCall(b, callSize{workSize: b.workSize})
 	a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
-	permit := newCallGate(b.workSize).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
+	permit := newCallGate(b).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
 	require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(memory coordinator.ReadMemory) error {
 		defer other.release() // Only the first attempt finds no free memory.
 		return memory.Reserve(resultSize)
@@ -88,7 +88,7 @@ func TestScanOfTheMostShardsReservesTheKeysOfAllPages(t *testing.T) {
 	key, b := make([]byte, keyspace.MaxKeySize), newBudgets(maxRequestMemoryBase)
 	pageSize := (&wire.ScanResponse{NextKey: key, Remainder: &wire.KeyRange{Start: key, End: key}}).SizeVT()
 	a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
-	permit := newCallGate(b.workSize).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
+	permit := newCallGate(b).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
 	limit := getScanResultLimit(coordinator.KeyRange{End: key}, placement.MaxShardCount)
 	require.NoError(t, a.runRead(t.Context(), permit, limit, func(memory coordinator.ReadMemory) error {
 		for range placement.MaxShardCount {
