@@ -9,6 +9,6 @@ After a transient error, the scan also restarted at its last entry and passed th
 **Fix.** The timeout restarts with each page that advances the scan, and a retry starts where the last page ended. Started together with the failing backup, the fixed one finished in 114 s.
 
 **What remains.** Such a backup is slow, because an older version on disk costs the read of an undo chunk. One of the same size took 1.3 s without load.
-`primakv scan` uses the public iterator, which does not report empty pages, so its timeout restarts only with an entry.
+`primakv scan` had [the same bug](bug-advancing-scan-times-out.md).
 
 **Tests.** `TestBackupThatAdvancesOutlastsItsTimeout`, `TestEachPageOfNewerKeysAdvancesTheBackup`.

@@ -40,9 +40,14 @@ func (t *idleTimeout) scheduleCancellation() {
 func (t *idleTimeout) suspendDuring(write func() error) error {
 	t.timer.Stop()
 	err := write()
+	t.recordProgress()
+	return err
+}
+
+// recordProgress restarts the timeout.
+func (t *idleTimeout) recordProgress() {
 	t.startedAt = time.Now()
 	t.scheduleCancellation()
-	return err
 }
 
 // describe marks err as a timeout if the timeout has expired.

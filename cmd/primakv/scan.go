@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 type scanFlags struct {
@@ -23,7 +25,7 @@ func newScanCommand() *cobra.Command {
 		Use:   "scan",
 		Short: "List keys and values in key order, from one snapshot",
 		Long: `List keys and values in key order, from one snapshot. Each line has a key, a tab and a value, and
-either is quoted if it is not printable. --timeout limits the wait for each entry, not the whole scan.`,
+either is quoted if it is not printable. --timeout limits the time without progress, not the whole scan.`,
 		Example: `  primakv scan --prefix job/
   primakv scan --start a --end n --reverse --limit 10 --keys-only`,
 		Args: requireArguments(),
@@ -77,22 +79,23 @@ func (s *scanFlags) decodeBound(flagName, text string) ([]byte, error) {
 func (s *scanFlags) printRange(ctx context.Context, output io.Writer, start, end []byte) error {
 	ctx, timeout := newIdleTimeout(ctx, s.timeout)
 	defer timeout.stop()
-	client, err := s.openClient(ctx)
+	cluster, err := s.openClient(ctx)
 	if err != nil {
 		return timeout.describe(err)
 	}
-	defer client.Close()
-	s.extendRequestTimeout(client)
+	defer cluster.Close()
+	s.extendRequestTimeout(cluster)
 	timeout.enableGracePeriod()
-	txn, err := client.Begin(ctx, primakv.WithIsolation(primakv.Snapshot))
+	txn, err := cluster.Begin(ctx, primakv.WithIsolation(primakv.Snapshot))
 	if err != nil {
 		return timeout.describe(err)
 	}
-	for entry, err := range txn.Scan(ctx, start, end, s.options) {
+	keyRange := coordinator.KeyRange{Start: start, End: end}
+	for entry, err := range (*client.Txn)(txn).ScanWithProgress(ctx, keyRange, coordinator.ScanOptions(s.options), timeout.recordProgress) {
 		if err != nil {
 			return timeout.describe(err)
 		}
-		if err := timeout.suspendDuring(func() error { return s.printEntry(output, entry) }); err != nil {
+		if err := timeout.suspendDuring(func() error { return s.printEntry(output, primakv.KeyValue(entry)) }); err != nil {
 			return err
 		}
 	}

@@ -149,13 +149,18 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 
 // Scan implements primakv.Txn.Scan. The loop body may use the transaction.
 func (t *Txn) Scan(ctx context.Context, keyRange coordinator.KeyRange, options coordinator.ScanOptions) iter.Seq2[coordinator.KeyValue, error] {
+	return t.ScanWithProgress(ctx, keyRange, options, func() {})
+}
+
+// ScanWithProgress is Scan, and calls onFetch after each successful fetch, whose pages may be empty. onFetch must not use the transaction.
+func (t *Txn) ScanWithProgress(ctx context.Context, keyRange coordinator.KeyRange, options coordinator.ScanOptions, onFetch func()) iter.Seq2[coordinator.KeyValue, error] {
 	return func(yield func(coordinator.KeyValue, error) bool) {
 		t.mutex.Lock()
 		scan, err := t.txn.NewScan(keyRange, options)
 		t.mutex.Unlock()
 		for err == nil {
 			var entry coordinator.KeyValue
-			if entry, err = t.readNext(ctx, scan); err == nil && (entry.Key == nil || !yield(entry, nil)) {
+			if entry, err = t.readNext(ctx, scan, onFetch); err == nil && (entry.Key == nil || !yield(entry, nil)) {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
 				scan.Close()
@@ -201,7 +206,7 @@ func (s *ShardScan) FetchPage(ctx context.Context) error {
 func (s *ShardScan) GetPageStart() []byte { return s.scan.GetPageStart() }
 
 // readNext returns an entry with a nil Key at the end of scan.
-func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator.KeyValue, error) {
+func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan, onFetch func()) (coordinator.KeyValue, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for {
@@ -212,6 +217,7 @@ func (t *Txn) readNext(ctx context.Context, scan *coordinator.Scan) (coordinator
 		if err := t.fetch(ctx, scan); err != nil {
 			return coordinator.KeyValue{}, err
 		}
+		onFetch()
 	}
 }
 
