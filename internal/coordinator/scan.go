@@ -99,7 +99,11 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) 
 // GetPageStart returns the key at which the next page of a shard scan starts, after Next has returned NeedsFetch.
 // The scan has returned all entries below it. A page can advance it without having an entry.
 func (s *Scan) GetPageStart() []byte {
-	return bytes.Clone(slices.Concat(s.stored.drained, s.stored.ready)[0].remainder.GetStart())
+	start := slices.Concat(s.stored.drained, s.stored.ready)[0].remainder.GetStart()
+	if len(start) > keyspace.MaxKeySize { // NewShardScan may refuse it. The result selects the same keys.
+		return keyspace.Successor(start[:keyspace.MaxKeySize])
+	}
+	return bytes.Clone(start)
 }
 
 // Fetch reads the next page of each shard whose entries are used up, or nearly. Pages grow with the
