@@ -1063,7 +1063,7 @@ type PrewriteRequest struct {
 	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
 	RestoreLoad uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	// Another coordinator may have committed start_ts, even with other mutations. If a forced election may have
-	// discarded that commit, the primary's shard creates no record and answers TXN_TOO_OLD.
+	// discarded its record, a shard creates none and answers CONFLICT.
 	IsRepeatable  bool `protobuf:"varint,13,opt,name=is_repeatable,json=isRepeatable,proto3" json:"is_repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -81,6 +81,8 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			l.config.Logger.Warn("aborting a transaction that a participant has not prepared for its commit timestamp", "shard", l.config.Group,
 				"participant", shard, "state", status.State, "start_ts", id.StartTS, "commit_ts", commit.CommitTs, "min_commit_ts", status.MinCommitTs)
 			l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}}))
+		case status.State == wire.TxnState_COMMITTED && status.CommitTs != commit.CommitTs:
+			l.decideLostCommit(txn, commitEvidence{commitTS: status.CommitTs, mayBeCommitted: true})
 		default:
 			if confirmedCount++; confirmedCount == len(participants) {
 				txn.checkedFence, txn.checkedCommitTS = fence, commit.CommitTs

@@ -35,9 +35,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
-	if prewrite.IsRepeatable && l.holdsKey(prewrite.Primary) && l.mayHaveLostCommit(prewrite.StartTs) {
-		// The participants of a new record would hide those of the lost one from searchCommit.
-		l.refuse(r, rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d has no record and is below recovery fence %d", prewrite.StartTs, l.getRecoveryFence()))
+	if prewrite.IsRepeatable && l.mayHaveLostCommit(prewrite.StartTs) {
+		// A new lock would take the timestamp of the earlier commit, which reads may have passed since. The participants
+		// of a new primary record would also hide those of the lost one from searchCommit.
+		r.Fail(newConflictError(prewrite.StartTs, prewrite.Primary, "is the primary of a transaction whose locks a recovery may have lost"))
 		return
 	}
 	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
