@@ -3,7 +3,7 @@
 **Found by** a code reviewer (a model), and reproduced on a node with `--memory-limit 256MiB`.
 
 **Symptom.** While 2,000 callers repeated a `Read`, `Scan` or `Commit` of one key that a prepared transaction had locked, calls for other keys got `unavailable`.
-So did the `Abort` that would have released the lock.
+So did the `Abort` that would have released the lock. With the fix, a read of another key took 1 ms and the `Abort` 39 ms.
 
 **Cause.** [The gate](bug-gateway-reads-for-a-dead-shard.md) covered only the budget for decoded requests and responses. A small call needs none of that, but keeps its 16 KiB of the budget for calls while it waits.
 
