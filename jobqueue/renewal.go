@@ -19,6 +19,7 @@ const outagePollInterval = 250 * time.Millisecond
 // renewAgedLeases returns those of claimed that it can give at least half of LeaseDuration from now. A lease starts
 // before its commit, which may wait for any time. The jobs of a failed renewal are left to RequeueStalled, or to another call
 // if callerCtx has ended. Another call also gets the jobs that need an unavailable shard, once that answers.
+// A renewal repeats a claim, so it expires the jobs that have become overdue.
 func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, claimed []ClaimedJob) []ClaimedJob {
 	ctx, cancel := addGracePeriod(callerCtx)
 	defer cancel()
@@ -27,6 +28,9 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 	for commitAllowance := time.Duration(0); slices.ContainsFunc(claimed, isAged); {
 		if callerCtx.Err() != nil {
 			q.lateClaims.addJobs(group, claimed)
+			return nil
+		}
+		if claimed = q.expireOverdueJobs(callerCtx, group, claimed); len(claimed) == 0 {
 			return nil
 		}
 		start := time.Now()
@@ -40,11 +44,51 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 	return claimed
 }
 
+// withRenewalTimeout sets no deadline, with which a loaded client would refuse the transaction.
+func withRenewalTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(renewalTimeout, cancel)
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// expireOverdueJobs makes the overdue jobs of claimed Dead, and returns the others. It has a transaction of its
+// own, so that its failure costs the others no attempt. RequeueStalled then expires the overdue ones.
+func (q *Queue) expireOverdueJobs(ctx context.Context, group workerGroup, claimed []ClaimedJob) (runnable []ClaimedJob) {
+	var overdue []ClaimedJob
+	var keys [][]byte
+	now := time.Now()
+	for _, c := range claimed {
+		if c.Job.isOverdueAt(now) {
+			overdue, keys = append(overdue, c), append(keys, q.appendRecordKey(nil, kindLease, c.Job.ID[:]))
+		} else {
+			runnable = append(runnable, c)
+		}
+	}
+	if len(overdue) == 0 {
+		return runnable
+	}
+	ctx, cancel := withRenewalTimeout(ctx)
+	defer cancel()
+	_ = group.client.Update(ctx, func(txn *primakv.Txn) error {
+		q.claimAttemptCount.Add(1)
+		values, err := txn.BatchGet(ctx, keys)
+		for index := 0; index < len(overdue) && err == nil; index++ {
+			if stored, lossErr := checkLease(overdue[index].Lease, values[index]); lossErr == nil {
+				err = q.endAttempt(ctx, txn, requeueOrExpire(overdue[index].Job, now, 0), q.locateLease(stored))
+			}
+		}
+		return err
+	})
+	return runnable
+}
+
 // commitRenewal omits the jobs whose leases are lost or need an unavailable shard. The others expire after commitAllowance plus LeaseDuration.
 func (q *Queue) commitRenewal(ctx context.Context, group workerGroup, claimed []ClaimedJob, commitAllowance time.Duration) (renewed []ClaimedJob, err error) {
-	ctx, cancel := context.WithCancel(ctx) // With a deadline, a loaded client would refuse the transaction.
+	ctx, cancel := withRenewalTimeout(ctx)
 	defer cancel()
-	defer time.AfterFunc(renewalTimeout, cancel).Stop()
 	var cluster *client.Client
 	var available, unavailable []ClaimedJob
 	err = group.client.Update(ctx, func(txn *primakv.Txn) error {

@@ -116,7 +116,30 @@ func TestWaitingWorkersGetTheJobsOfAClaimThatCommittedLate(t *testing.T) {
 	require.ElementsMatch(t, [][]ClaimedJob{lateJobs[:1], lateJobs[1:]}, [][]ClaimedJob{<-results, <-results})
 }
 
-func TestWaitAndClaimOmitsTheOverdueJobOfALateClaim(t *testing.T) {
+func requireDeadJob(t *testing.T, queue *Queue, client *primakv.Client, id ID) {
+	var job Job
+	require.NoError(t, client.View(t.Context(), func(txn *primakv.Txn) (err error) {
+		job, err = queue.GetJob(t.Context(), txn, id)
+		return err
+	}))
+	require.Equal(t, Dead, job.State)
+}
+
+func TestRenewalExpiresAnOverdueJob(t *testing.T) {
+	queue, client := startQueueWithJobs(t, time.Hour, 2)
+	claimed, err := queue.commitClaim(t.Context(), client, testTenant, 0, 2)
+	require.NoError(t, err)
+	require.Len(t, claimed, 2)
+	overdueID, runnableID := claimed[0].Job.ID, claimed[1].Job.ID
+	claimed[0].Job.Deadline = time.Now().Add(-time.Nanosecond)
+	queue.config.LeaseDuration *= 3 // Less than half of it remains of each lease.
+	renewed := queue.renewAgedLeases(t.Context(), workerGroup{client, testTenant}, claimed)
+	require.Len(t, renewed, 1)
+	require.Equal(t, runnableID, renewed[0].Job.ID)
+	requireDeadJob(t, queue, client, overdueID)
+}
+
+func TestWaitAndClaimExpiresTheOverdueJobOfALateClaim(t *testing.T) {
 	for name, leaseDuration := range map[string]time.Duration{"expired lease": time.Minute, "valid lease": 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			queue, client := startQueueWithJobs(t, leaseDuration, 1)
@@ -140,14 +163,7 @@ func TestWaitAndClaimOmitsTheOverdueJobOfALateClaim(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, claimed, 1)
 			require.Equal(t, runnable.ID, claimed[0].Job.ID)
-			var requeued Job
-			for partition := queue.LocateEntry(Entry{State: Running, JobID: overdue.ID}); requeued.ID != overdue.ID; {
-				require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
-					requeued, _, err = queue.RequeueStalled(ctx, txn, partition, claimTime.Add(leaseDuration+time.Second))
-					return err
-				}))
-			}
-			require.Equal(t, Dead, requeued.State)
+			requireDeadJob(t, queue, client, overdue.ID)
 		})
 	}
 }

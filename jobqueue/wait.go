@@ -40,8 +40,7 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 	err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err())
 	group := workerGroup{client, tenant}
 	for partition := anyPartition; err == nil; partition, err = q.waitForJob(ctx, client, tenant) {
-		// A late claim may be arbitrarily old. RequeueStalled expires its overdue jobs.
-		claimed := slices.DeleteFunc(q.lateClaims.takeJobs(group, limit), func(c ClaimedJob) bool { return c.Job.isOverdueAt(time.Now()) })
+		claimed := q.expireOverdueJobs(ctx, group, q.lateClaims.takeJobs(group, limit)) // A late claim may be arbitrarily old.
 		if len(claimed) == 0 {
 			if claimed, err = q.commitClaim(ctx, client, tenant, partition, limit); err != nil {
 				return nil, err

@@ -6,12 +6,15 @@
 
 **Cause.** The last step of `WaitAndClaim` checked the age of each lease, but not the job's deadline.
 
-**Fix.** `WaitAndClaim` omits the overdue jobs of a late claim. `RequeueStalled` makes them `Dead` once their leases expire.
+**Fix.** `WaitAndClaim` makes the overdue jobs of a late claim, or of a batch that needs a renewal, `Dead` in a transaction of their own. If that fails, `RequeueStalled` does it.
 
 **A wrong first fix.** It expired every overdue job in the transaction that renews leases, also after an ordinary claim. A second tester (a model) ran a worker behind a backlog with deadlines:
 more jobs became overdue during each commit, so that 11,679 became `Dead` and none was returned. An unavailable shard of the `Dead` index also cost the whole batch its attempt.
 `Deadline` is the latest time of a claim, so an ordinary claim keeps its jobs.
 
-**Cost.** Such a job has an attempt that never ran, and counts as `Running` until its lease expires.
+**An incomplete second fix** only omitted the overdue jobs of a late claim. A third tester (a model) got a job from a renewal 8 s after its deadline, and saw an omitted one stay `Running`.
 
-**Tests.** Both cases of `TestWaitAndClaimOmitsTheOverdueJobOfALateClaim` failed with `should have 1 item(s), but has 2`. `TestClaimKeepsTheJobsWhoseDeadlinePassesDuringItsCommit` failed on the first fix.
+**Cost.** Such a job has an attempt that never ran. The other jobs of its batch wait for one more transaction, for up to 10 s in an outage.
+
+**Tests.** Both cases of `TestWaitAndClaimExpiresTheOverdueJobOfALateClaim` failed with `should have 1 item(s), but has 2`. `TestClaimKeepsTheJobsWhoseDeadlinePassesDuringItsCommit` failed on the first fix,
+and `TestRenewalExpiresAnOverdueJob` on the second.
