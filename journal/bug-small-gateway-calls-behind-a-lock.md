@@ -2,15 +2,15 @@
 
 **Found by** a code reviewer (a model), and reproduced on a node with `--memory-limit 256MiB`.
 
-**Symptom.** While 2,000 callers repeated a `Read`, `Scan` or `Commit` of one key that a prepared transaction had locked, calls for other keys got `unavailable`.
+**Symptom.** While 2,000 callers repeated a `Read`, `Scan`, `Commit` or `Begin` with `waitForTurn` of one key that a prepared transaction had locked, calls for other keys got `unavailable`.
 So did the `Abort` that would have released the lock. With the fix, a read of another key took 1 ms and the `Abort` 39 ms.
 
 **Cause.** [The gate](bug-gateway-reads-for-a-dead-shard.md) covered only the budget for decoded requests and responses. A small call needs none of that, but keeps its 16 KiB of the budget for calls while it waits.
 
-**Fix.** The gate also counts calls. Beyond half of that budget, a `Read`, `Scan` or `Commit` takes the same check as a large one, and gets `unavailable` instead of waiting for a lasting lock or an unavailable shard.
+**Fix.** The gate also counts calls. Beyond half of that budget, such a call takes the same check as a large one, and gets `unavailable` instead of waiting for a lasting lock or an unavailable shard.
 
-**Cost.** Beyond 512 such calls in flight at the lowest limit, and 4,096 from 2 GiB, a further `Read` or `Commit` takes one more round trip to its shards.
+**Cost.** Beyond 512 such calls in flight at the lowest limit, and 4,096 from 2 GiB, a further `Read`, `Commit` or `Begin` with a turn takes one more round trip to its shards.
 
-**Not covered.** `Begin`, `GetOutcome` and `Abort` do not pass the gate, so those that wait for an unavailable shard can still fill the budget.
+**Not covered.** Other calls of `Begin`, `GetOutcome` and `Abort` wait for no lock and do not pass the gate. Those that wait for an unavailable group may still fill the budget, which was not tested.
 
-**Test.** `TestSmallCallsBehindALockLeaveRoomForOtherCalls` failed for all three methods with `the gateway is overloaded: its calls in flight use their share of --memory-limit`.
+**Test.** `TestSmallCallsBehindALockLeaveRoomForOtherCalls` failed for all four methods with `the gateway is overloaded: its calls in flight use their share of --memory-limit`.

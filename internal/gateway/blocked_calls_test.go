@@ -17,7 +17,7 @@ func TestSmallCallsBehindALockLeaveRoomForOtherCalls(t *testing.T) {
 	// The node admits 1,024 calls. A blocked call lasts 10 s, so in the queue for that budget, a call would exceed attemptTimeout.
 	const callerCount, attemptTimeout = 2000, 3 * time.Second
 	slowtest.Require(t)
-	for _, method := range []string{"Read", "Scan", "Commit"} {
+	for _, method := range []string{"Read", "Scan", "Commit", "Begin"} {
 		t.Run(method, func(t *testing.T) {
 			h := startSmallNode(t)
 			node, holder := h.nodes[0], h.beginLockHolder("{a}locked")
@@ -29,6 +29,11 @@ func TestSmallCallsBehindALockLeaveRoomForOtherCalls(t *testing.T) {
 					_, err = node.Read(ctx, &api.ReadRequest{Keys: []string{"{a}locked"}})
 				case "Scan":
 					_, err = node.Scan(ctx, &api.ScanRequest{Prefix: "{a}lock"})
+				case "Begin":
+					var begun *api.BeginResponse
+					if begun, err = node.Begin(ctx, &api.BeginRequest{Primary: "{a}locked", WaitForTurn: true}); err == nil {
+						_, err = node.Read(ctx, &api.ReadRequest{Txn: begun.Txn, Keys: []string{"{a}locked"}})
+					}
 				default:
 					var begun *api.BeginResponse
 					if begun, err = node.Begin(ctx, &api.BeginRequest{Primary: "{a}locked"}); err == nil {

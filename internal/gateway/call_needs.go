@@ -68,6 +68,15 @@ func (n *callNeeds) addRange(keyRange coordinator.KeyRange, waitsForLocks bool) 
 	}
 }
 
+// addTurns adds the keys and ranges on which an attempt with retry takes turns.
+func (n *callNeeds) addTurns(retry coordinator.RetryState) {
+	reads := coordinator.ReadSet{Ranges: retry.Ranges}
+	for _, queue := range retry.Queues {
+		reads.Keys = append(reads.Keys, queue.Key)
+	}
+	n.addReads(reads)
+}
+
 // setSnapshotKeys replaces the keys whose locks are checked, for a Read or Scan.
 func (n *callNeeds) setSnapshotKeys(keys ...[]byte) {
 	clear(n.accessByShard)

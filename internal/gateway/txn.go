@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"time"
 
 	api "github.com/primakv/primakv/api/gateway"
@@ -44,6 +45,14 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	}
 	if primary == nil {
 		primary = s.primaries.drawPrimary(ctx, cluster)
+	}
+	if len(state.retry.Queues) > 0 {
+		// The turns ahead of it last until their timeouts while a lock blocks their holders.
+		permit := s.gate.newPermit(cluster, math.MaxUint64, func(needs *callNeeds) { needs.addTurns(state.retry) })
+		defer permit.release()
+		if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
+			return txnHandle{}, err
+		}
 	}
 	state.retry.MayKeepTurns = true // A transaction that only reads needs no further call.
 	txn, err := cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
