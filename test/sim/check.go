@@ -36,7 +36,12 @@ func (s *simulation) checkRecovery() error {
 	if err := s.settleMismatchedTxns(); err != nil {
 		return err
 	}
-	if err := s.waitUntil(recoveryTimeout, s.commitFinalTxn); err != nil {
+	// Replicas notice the damage of an outcome record only when settleWriters reads it.
+	if err = s.waitUntil(recoveryTimeout, s.commitFinalTxn); err != nil && s.restoreLastCopies() {
+		err = s.waitUntil(recoveryTimeout, s.commitFinalTxn)
+		s.settleWriters()
+	}
+	if err != nil {
 		return fmt.Errorf("no progress: %w", err)
 	}
 	if err := s.checkRestart(); err != nil {
@@ -114,6 +119,10 @@ func (s *simulation) checkReplicas() error {
 	addresses := map[uint32]string{}
 	for _, member := range status.Nodes {
 		addresses[member.Id] = member.Address
+		// The report of a lost node counts for over a second, so `primakv status` asks each node too.
+		if member.Live && slices.ContainsFunc(s.machines, func(m *machine) bool { return m.isLost && m.address == member.Address }) {
+			return fmt.Errorf("the lost node %s still counts as live", member.Address)
+		}
 	}
 	for _, shard := range status.Shards {
 		if lockCount := shard.Report.GetLockCount(); lockCount > 0 {
