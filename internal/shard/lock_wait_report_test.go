@@ -44,3 +44,18 @@ func TestPrewriteIsReportedOnlyBehindALastingLock(t *testing.T) {
 		})
 	}
 }
+
+func TestDroppedWaiterIsReportedOnce(t *testing.T) {
+	h := newBudgetHarness(t)
+	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+	h.sendLockWaiters()
+	h.loop.Advance(4 * lockWaitReportDelay)
+	require.Len(t, h.lockWaitLabels, lockWaiterCount/2, "the reads")
+
+	h = newBudgetHarness(t)
+	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+	h.loop.Advance(time.Second)
+	h.sendLockWaiters()
+	h.loop.Advance(2 * rpc.MaxWait)
+	require.Len(t, h.lockWaitLabels, lockWaiterCount, "the reads and the prewrites")
+}

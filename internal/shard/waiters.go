@@ -54,7 +54,7 @@ func (l *leader) reportLockWaits(holder *preparedTxn) {
 	for index := range holder.waiters {
 		r := &holder.waiters[index]
 		isReportable := isLasting || r.Request.GetRead() != nil || r.Request.GetScan() != nil
-		if isReportable && r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline && !r.isDropped() {
+		if isReportable && r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline {
 			r.lockWaitReportAt = r.deadline
 			r.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, IsLockWait: true})
 		}
