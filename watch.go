@@ -10,15 +10,15 @@ import (
 
 // Watch waits for a change that a transaction has not seen. It holds no resources outside of Wait.
 type Watch struct {
-	txn      *Txn
-	keyRange coordinator.KeyRange
+	txn    *Txn
+	change coordinator.WatchCondition
 }
 
 // Watch returns a watch of the keys with start <= key < end. An empty end means no upper bound. It may
-// precede or follow the reads of that range.
+// precede or follow the reads of that range. It takes a round trip to the range's shards, of at most 2 s.
+// If one does not answer, Wait may return without a change once that shard is available.
 func (t *Txn) Watch(start, end []byte) *Watch {
-	t.ID() // Fixes the snapshot of a transaction that has not read yet.
-	return &Watch{t, coordinator.KeyRange{Start: bytes.Clone(start), End: bytes.Clone(end)}}
+	return &Watch{t, t.unwrap().Watch(coordinator.KeyRange{Start: bytes.Clone(start), End: bytes.Clone(end)})}
 }
 
 // Wait returns nil once a commit that the transaction's snapshot lacks, its own included, has written
@@ -28,7 +28,7 @@ func (t *Txn) Watch(start, end []byte) *Watch {
 // Wait never misses a change, but may return without one, so read again. It lasts through leader
 // changes and outages until ctx ends, and fails with ErrOverloaded if a shard has no room for the watch,
 // or with ErrUnavailable if another cluster has replaced the client's.
-func (w *Watch) Wait(ctx context.Context) error { return w.txn.unwrap().WaitForChange(ctx, w.keyRange) }
+func (w *Watch) Wait(ctx context.Context) error { return w.txn.unwrap().WaitForChange(ctx, w.change) }
 
 // WaitForEntry returns the index of one of prefixes under which a SkipLocked scan would find an entry.
 // Each entry wakes one waiter among all clients, the oldest first, and another every 500 ms until a

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
@@ -98,11 +100,31 @@ func cancelAtClockStep(ctx context.Context, cancel context.CancelCauseFunc, read
 	return wallStart
 }
 
-// WaitForChange implements primakv.Watch.Wait.
-func (t *Txn) WaitForChange(ctx context.Context, keyRange coordinator.KeyRange) error {
+// Watch implements primakv.Txn.Watch. Every commit in keyRange that is called after it returns satisfies its result.
+func (t *Txn) Watch(keyRange coordinator.KeyRange) coordinator.WatchCondition {
+	change := coordinator.WatchCondition{Range: keyRange, AfterTS: t.ID().StartTS}
+	if change.AfterTS == 0 {
+		return change
+	}
+	var shards []keyspace.GroupID
+	if err := t.client.fetch(cmp.Or(t.runContext, context.Background()), fetchFunc(func(done func(error)) {
+		t.client.chooseCoordinator().RaiseCommitBounds(keyRange, change.AfterTS, func(shardsWithoutBound []keyspace.GroupID) {
+			shards = shardsWithoutBound
+			done(nil)
+		})
+	})); err != nil {
+		return coordinator.WatchCondition{Range: keyRange, AfterTS: coordinator.MinAfterTS}
+	}
+	change.ShardsWithoutBound = shards
+	return change
+}
+
+// WaitForChange implements primakv.Watch.Wait. change is a result of Watch.
+func (t *Txn) WaitForChange(ctx context.Context, change coordinator.WatchCondition) error {
 	t.mutex.Lock()
-	conditions := t.txn.WatchConditions(keyRange)
+	conditions := t.txn.WatchConditions(change.Range)
 	t.mutex.Unlock()
+	conditions[0] = change
 	_, err := t.client.Wait(ctx, conditions)
 	return err
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/api/wire"
@@ -15,11 +16,16 @@ type WatchCondition struct {
 	// AfterTS waits for a commit above that timestamp to write in Range. If it is 0, the condition is
 	// instead an entry that a SkipLocked scan would return. Such an entry satisfies one waiter at a time.
 	AfterTS keyspace.Timestamp
+	// ShardsWithoutBound is the result of RaiseCommitBounds for AfterTS. On those shards, every commit counts.
+	ShardsWithoutBound []keyspace.GroupID
 	// Now, unless it is 0, is the caller's time in Unix nanoseconds, and counts only the entries that are
 	// due as it advances. Range is then that of a prefix, which each key follows with its time in 8
 	// big-endian bytes.
 	Now int64
 }
+
+// MinAfterTS is the AfterTS that every commit exceeds.
+const MinAfterTS keyspace.Timestamp = 1
 
 // NewPrefixCondition waits for an entry under prefix. now is as WatchCondition.Now.
 func NewPrefixCondition(prefix []byte, now int64) WatchCondition {
@@ -72,7 +78,7 @@ func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err
 	copies := make([]WatchCondition, len(conditions))
 	for index, condition := range conditions {
 		err = cmp.Or(err, condition.check())
-		copies[index] = WatchCondition{condition.Range.clone(), condition.AfterTS, condition.Now}
+		copies[index] = WatchCondition{condition.Range.clone(), condition.AfterTS, slices.Clone(condition.ShardsWithoutBound), condition.Now}
 	}
 	if err != nil {
 		done(0, err)
@@ -103,6 +109,9 @@ func (t *watchTask) addCondition(index int, condition WatchCondition) {
 		added := &shardWatch{
 			watch: wire.Watch{Kind: kind, Range: keyRange, AfterTs: condition.AfterTS, ClockOrigin: int64(clockOrigin)},
 			task:  t, index: index, session: t.getWatchSession(shard),
+		}
+		if slices.Contains(condition.ShardsWithoutBound, shard) {
+			added.watch.AfterTs = MinAfterTS
 		}
 		t.watches = append(t.watches, added)
 		added.session.addWatch(added)
@@ -140,8 +149,8 @@ func (t *watchTask) finish(index int, err error) {
 	}
 }
 
-// WatchConditions returns conditions that cover what the transaction has not seen of keyRange: the
-// commits that its snapshot lacks, and the entries that its SkipLocked scans so far may have omitted.
+// WatchConditions returns conditions that cover what the transaction has not seen of keyRange: first the
+// commits that its snapshot lacks, and then the entries that its SkipLocked scans so far may have omitted.
 // The transaction must have its StartTS.
 func (t *Txn) WatchConditions(keyRange KeyRange) []WatchCondition {
 	conditions := []WatchCondition{{Range: keyRange, AfterTS: t.startTS.Load()}}

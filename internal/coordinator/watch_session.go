@@ -147,7 +147,9 @@ func (s *watchSession) poll(body *wire.WatchRequest) {
 			}
 			s.confirmWatches(response.GetWatch().GetConfirmedIds())
 			s.deferSend()
-		case response.Error.Code == wire.ErrorCode_NOT_LEADER || response.Error.Code == wire.ErrorCode_UNAVAILABLE:
+		case response.Error.Code == wire.ErrorCode_NOT_LEADER, response.Error.Code == wire.ErrorCode_UNAVAILABLE,
+			// The leader waits for the oracle's check of a timestamp.
+			response.Error.Code == wire.ErrorCode_BLOCKED, response.Error.Code == wire.ErrorCode_QUEUED:
 			s.reopen()
 		default:
 			*remote = remoteSession{}

@@ -17,7 +17,7 @@ func (r *Router) recordTimestampProof(response *wire.Response) {
 // attachTimestampProof saves the receiver of request a call to the oracle. A relayed request may have a higher proof.
 func (r *Router) attachTimestampProof(request *wire.Request) {
 	switch request.Body.(type) {
-	case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Prewrite, *wire.Request_Validate, *wire.Request_Commit, *wire.Request_Fence:
+	case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Prewrite, *wire.Request_Validate, *wire.Request_Commit, *wire.Request_Fence, *wire.Request_Watch:
 		if proof.GetTimestamp(r.timestampProof) > proof.GetTimestamp(request.TimestampProof) {
 			request.TimestampProof = r.timestampProof
 		}

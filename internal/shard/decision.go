@@ -82,9 +82,9 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
 	l.proposals.push(command, r, l.getCommittedValues(command).getSize())
 	l.requestProposalFor(r)
+	l.notifyDecision(txn, command.Finalize.CommitTs) // It tells a first report from a repeated one by txn.release.
 	l.locks.release(txn, command.Finalize)
 	l.lease.maxReleasedTS = max(l.lease.maxReleasedTS, command.Finalize.CommitTs)
-	l.notifyDecision(txn, command.Finalize.CommitTs)
 	l.wakeWaiters(txn)
 }
 

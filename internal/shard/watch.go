@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/list"
 	"iter"
+	"math"
 	"strings"
 	"time"
 
@@ -90,6 +91,13 @@ func checkWatches(added []*wire.Watch) *wire.Error {
 	return nil
 }
 
+func getMaxAfterTS(added []*wire.Watch) (ts keyspace.Timestamp) {
+	for _, w := range added {
+		ts = max(ts, w.AfterTs)
+	}
+	return ts
+}
+
 func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	l.removeWatch(session.watches[added.Id])
 	if l.watches.byteCount >= maxWatchBytes || !l.hasWatchMemory() {
@@ -107,6 +115,7 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	if w.kind != wire.WatchKind_WATCH_CHANGE {
 		l.deferOffers(watched)
 	} else {
+		l.observeTimestamp(w.afterTS) // A later prewrite commits above it, even while the client replaces its session.
 		l.fireIfChanged(w, added.Range.GetStart())
 	}
 }
@@ -202,9 +211,14 @@ func (l *leader) removeWatch(w *watch) {
 }
 
 // notifyDecision reports the outcome of txn to the watches of its keys. commitTS is 0 after an abort.
+// A commit that no read can have seen yet fires them all, because its prewrite may have preceded a watch
+// and allowed a timestamp below that watch's.
 func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) {
 	if l.watches.byteCount == 0 {
 		return
+	}
+	if commitTS != 0 && txn.release == nil {
+		commitTS = math.MaxUint64
 	}
 	for _, mutation := range txn.prewrite.Mutations {
 		key := aliasKey(mutation.Key)
