@@ -23,10 +23,10 @@ export class GatewayError extends Error {
   }
 }
 
-/** Resolves to { response, content }, or to { isTimedOut: true }. */
-function postJSON(url, body, timeout) {
+/** Sends a GET if body is undefined, and otherwise a POST. Resolves to { response, content }, or to { isTimedOut: true }. */
+function sendRequest(url, body, timeout) {
   return new Promise((resolve, reject) => {
-    const request = http.request(url, { method: "POST", headers: { "Content-Type": "application/json" }, timeout });
+    const request = http.request(url, { method: body === undefined ? "GET" : "POST", headers: { "Content-Type": "application/json" }, timeout });
     request.on("response", (response) => text(response).then((content) => resolve({ response, content }), reject));
     request.on("timeout", () => {
       resolve({ isTimedOut: true });
@@ -75,7 +75,7 @@ export class Gateway {
       const body = JSON.stringify(buildRequest());
       const [url, startTime] = [new URL(method, this.#urls[this.#urlIndex]), performance.now()];
       // A missing response is equivalent to the code "unavailable".
-      const { response, content, isTimedOut } = await postJSON(url, body, probeTimeoutMs ?? callTimeoutMs).catch(() => ({}));
+      const { response, content, isTimedOut } = await sendRequest(url, body, probeTimeoutMs ?? callTimeoutMs).catch(() => ({}));
       if (response) {
         if (response.headers["content-type"] !== "application/json") {
           throw new GatewayError("unknown", `HTTP status ${response.statusCode}: ${content}`);
@@ -87,9 +87,19 @@ export class Gateway {
         }
         if (reply.code !== "unavailable") throw new GatewayError(reply.code, reply.message, response.headers["primakv-retry-token"]);
       }
-      this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      await this.#switchNode();
       await sleep(retryDelayMs);
       if (isOptional && (response || (isTimedOut && probeTimeoutMs))) return undefined;
+    }
+  }
+
+  /** Moves to the next node that answers /healthz, since a call would wait callTimeoutMs for a silent one. If none does, that is the next node. */
+  async #switchNode() {
+    for (let attempt = 0; attempt <= this.#urls.length; attempt++) {
+      this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      const url = new URL("/healthz", this.#urls[this.#urlIndex]);
+      const { response } = await sendRequest(url, undefined, this.getProbeTimeoutMs()).catch(() => ({}));
+      if (response) return;
     }
   }
 

@@ -85,11 +85,24 @@ class Gateway:
                 if reply["code"] != "unavailable":
                     raise GatewayError(reply["code"], reply.get("message"), response.getheader("primakv-retry-token", ""))
                 is_unavailable = True
-            connection.close()
-            self._connections.append(self._connections.pop(0))
+            self._switch_node()
             time.sleep(RETRY_DELAY_SECONDS)
             if is_unavailable and is_optional:
                 return None
+
+    def _switch_node(self):
+        """Moves to the next node that answers /healthz, since a call would wait CALL_TIMEOUT_SECONDS for a silent one."""
+        self._connections[0].close()
+        for _ in range(len(self._connections) + 1):  # If none answers, that is the next node.
+            self._connections.append(self._connections.pop(0))
+            connection = self._connections[0]
+            connection.timeout = self.get_probe_timeout()
+            try:
+                connection.request("GET", "/healthz")
+                connection.getresponse().read()
+                return
+            except (OSError, http.client.HTTPException):
+                connection.close()
 
     def run_transaction(self, body, txn="", check_rerun=lambda: None):
         """Returns body(txn), and reruns it with a new txn while it is aborted, unless check_rerun() raises an exception.

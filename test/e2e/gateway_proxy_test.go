@@ -6,6 +6,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path"
 	"slices"
 	"sync"
@@ -48,6 +50,13 @@ func startGatewayProxy(t *testing.T, nodeEndpoints []string) *gatewayProxy {
 }
 
 func (p *gatewayProxy) forwardCall(writer http.ResponseWriter, request *http.Request, endpoint string) (isAnswered bool) {
+	if request.URL.Path == "/healthz" { // No call of the gateway.
+		forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoint})
+		isAnswered = true
+		forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { isAnswered = false }
+		forwarder.ServeHTTP(writer, request)
+		return isAnswered
+	}
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return false
