@@ -87,6 +87,7 @@ func (m *commit) abortAlone(cause error) {
 func (m *commit) abortShared(cause error) {
 	m.isStopped = true
 	m.cancelPrewrites()
+	m.suspendStepIfUnreachable() // A delegated commit has no heartbeats.
 	id := m.prepared.ID
 	// A resumed transaction is retried by its remote caller.
 	isCancelled := func() bool { return m.done == nil || m.txn.isResumed }

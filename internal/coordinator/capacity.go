@@ -106,6 +106,12 @@ func (t *Txn) discardStep() {
 	}
 }
 
+// suspendStep precedes a wait for a shard. The client's window counts none, or one slow shard would fill it.
+func (t *Txn) suspendStep() {
+	t.discardStep()
+	t.leaveClientWindow()
+}
+
 // updateBottleneck includes the window of shard in b.
 func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 	if t.load.hasWaited || t.load.hasReservation || b.shard == anyShard {
@@ -122,9 +128,7 @@ func (t *Txn) updateBottleneck(b *bottleneck, shard keyspace.GroupID) {
 // waitForCapacity calls resume once b.gate, which is not nil, has room. It calls fail instead if the
 // transaction is refused or has ended.
 func (t *Txn) waitForCapacity(b bottleneck, resume func(), fail func(error)) {
-	// The client's window counts no wait for a shard, or one slow shard would fill it.
-	t.discardStep() // resume begins the step again.
-	t.leaveClientWindow()
+	t.suspendStep() // resume begins the step again.
 	b.gate.Wait(t.getRemainingTime(), func(failure *wire.Error) {
 		switch {
 		case t.isReleased || t.coordinator.isClosed:

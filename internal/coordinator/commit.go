@@ -111,7 +111,7 @@ func (m *commit) requestStatus(done func(*wire.Response)) {
 func (m *commit) probeParticipants() {
 	for _, shard := range m.prepared.Participants {
 		if !m.isDecided && m.router.IsUnreachable(shard) {
-			m.callInStep(newInspectRequest(shard, m.prepared.ID), m.prewrite)
+			m.probeParticipant(shard)
 		}
 	}
 	if m.pendingCount == 0 {
@@ -127,17 +127,6 @@ func (m *commit) prewriteIfDecided() {
 	m.requestStatus(func(response *wire.Response) {
 		if _, isDecided := readDecision(m.prepared.ID, response); isDecided && !m.isStopped && m.sentCount == 0 {
 			m.prewrite()
-		}
-	})
-}
-
-// callInStep sends one request of the current step, and calls nextStep once all have succeeded.
-func (m *commit) callInStep(request *wire.Request, nextStep func()) {
-	shard := request.Group
-	m.pendingCount++
-	m.call(request, func(response *wire.Response) {
-		if !m.isStopped && m.countResponse(shard, response) {
-			nextStep()
 		}
 	})
 }

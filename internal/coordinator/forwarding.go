@@ -6,6 +6,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 )
 
@@ -27,6 +28,7 @@ type forwardingRouter struct {
 	calls            list[forwardedCall]
 	callsByRequest   map[*wire.Request]*forwardedCall
 	isCheckScheduled bool
+	probes           map[keyspace.GroupID]shardProbe // Of the shards with a pending or failed one.
 }
 
 type forwardedCall struct {
@@ -36,6 +38,8 @@ type forwardedCall struct {
 	deadline          time.Duration // After it, the call moves to no other delegateShard. 0 after Cancel.
 	timeout           time.Duration
 	needsResend       bool // The envelope was cancelled because delegateShard has changed.
+	startedAt         time.Duration
+	hasProbed         bool // See probeShardsIfSlow.
 }
 
 func (f *forwardingRouter) shouldForward(request *wire.Request) bool {
@@ -59,9 +63,13 @@ func (f *forwardingRouter) Send(request *wire.Request) {
 	f.Router.Send(request)
 }
 
-// Call implements rpc.Caller.
+// Call implements rpc.Caller. New work for a shard whose probe has failed goes directly, so that its window counts it.
 func (f *forwardingRouter) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
-	if f.shouldForward(request) {
+	isUnavailable := f.hasFailedProbe(request.Group)
+	if isUnavailable {
+		f.probeShard(request.Group)
+	}
+	if f.shouldForward(request) && (!isUnavailable || !loadcontrol.IsNewWork(request)) {
 		f.forwardCall(request, timeout, done)
 	} else {
 		f.Router.Call(request, timeout, done)
@@ -81,6 +89,7 @@ func (f *forwardingRouter) GetTimestamp(above keyspace.Timestamp, timeout time.D
 // Cancel implements Router. The delegate may still deliver request.
 func (f *forwardingRouter) Cancel(request *wire.Request) {
 	if call := f.callsByRequest[request]; call != nil {
+		f.probeShardsIfSlow(call, slowCancelledCallAge)
 		call.needsResend, call.deadline, request = false, 0, call.envelope
 	}
 	f.Router.Cancel(request)
@@ -88,6 +97,7 @@ func (f *forwardingRouter) Cancel(request *wire.Request) {
 
 func (f *forwardingRouter) forwardCall(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
 	call := &forwardedCall{request: request, envelope: f.newEnvelope(request, timeout), done: done, timeout: timeout, deadline: f.loop.Now() + timeout}
+	call.startedAt = f.loop.Now()
 	if f.callsByRequest == nil {
 		f.callsByRequest = map[*wire.Request]*forwardedCall{}
 	}
@@ -143,6 +153,7 @@ func (f *forwardingRouter) checkDelegateShard() {
 		f.delegateShard = f.delegateShard%keyspace.GroupID(f.shardCount) + 1
 	}
 	for call := range f.calls.iterate {
+		f.probeShardsIfSlow(call, slowCallAge)
 		if call.envelope.Group != f.delegateShard && f.loop.Now() < call.deadline {
 			call.needsResend = true
 			f.Router.Cancel(call.envelope)

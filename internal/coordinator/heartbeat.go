@@ -77,6 +77,7 @@ func (c *Coordinator) sendHeartbeats() {
 			continue
 		}
 		m.nextHeartbeatAt = now + m.ttl/3
+		m.suspendStepIfUnreachable()
 		for index := range m.participants {
 			if p := &m.participants[index]; p.isSent {
 				due[p.shard] = append(due[p.shard], m.prepared.ID.StartTS)

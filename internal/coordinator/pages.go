@@ -78,7 +78,9 @@ func (r *pageReader) fetchPage(p *page) {
 	} else {
 		t.pendingReads.pushBack(&p.node, request)
 	}
+	t.suspendStepIfUnreachable(p.cursor.shard)
 	t.coordinator.call(request, func(response *wire.Response) {
+		t.suspendStepIfUnreachable(p.cursor.shard)
 		t.pendingReads.remove(&p.node)
 		page, memoryErr := t.retainPage(response.GetScan())
 		if options.SkipLocked {

@@ -145,7 +145,9 @@ func (r *Read) sendRequests() (shardCount int) {
 func (r *Read) fetchShard(s *shardRead) {
 	r.fillRequest(s)
 	r.txn.pendingReads.pushBack(&s.node, &s.request)
+	r.txn.suspendStepIfUnreachable(s.request.Group)
 	r.txn.coordinator.call(&s.request, func(response *wire.Response) {
+		r.txn.suspendStepIfUnreachable(s.request.Group)
 		r.txn.pendingReads.remove(&s.node)
 		if err := r.storeValues(s, response); err != nil || len(s.pendingSlots) == 0 {
 			r.round.complete(err)

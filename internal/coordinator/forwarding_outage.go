@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+// This file detects the outage of a shard whose requests are forwarded, which the wrapped Router does not observe.
+// The probes are forwarded too, so that the clients of a slow cluster open no further connections.
+
+const (
+	// slowCallAge is the age at which a forwarded call causes a probe of its shards.
+	slowCallAge = time.Second
+	// slowCancelledCallAge is the same for a cancelled call, whose caller may have a timeout below slowCallAge.
+	slowCancelledCallAge = slowCallAge / 4
+)
+
+// shardProbe is the state of the probes of one shard.
+type shardProbe struct {
+	isPending bool
+	hasFailed bool // The latest one has ended with UNAVAILABLE.
+}
+
+// IsUnreachable implements Router.
+func (f *forwardingRouter) IsUnreachable(group keyspace.GroupID) bool {
+	return f.Router.IsUnreachable(group) || f.hasFailedProbe(group)
+}
+
+func (f *forwardingRouter) hasFailedProbe(group keyspace.GroupID) bool {
+	return f.probes[group].hasFailed && f.loadShare.isSmall()
+}
+
+// probeShardsIfSlow probes the shards of call once, if call has reached minAge.
+func (f *forwardingRouter) probeShardsIfSlow(call *forwardedCall, minAge time.Duration) {
+	if call.hasProbed || f.loop.Now()-call.startedAt < minAge {
+		return
+	}
+	call.hasProbed = true
+	f.probeShard(call.request.Group)
+	for _, shard := range call.request.GetDelegateCommit().GetParticipants() {
+		f.probeShard(shard)
+	}
+}
+
+// probeShard inspects an arbitrary transaction, because a Delegate forwards no ping.
+func (f *forwardingRouter) probeShard(shard keyspace.GroupID) {
+	probe := f.probes[shard]
+	if probe.isPending || shard == keyspace.MetadataGroup {
+		return
+	}
+	if f.probes == nil {
+		f.probes = map[keyspace.GroupID]shardProbe{}
+	}
+	f.probes[shard] = shardProbe{isPending: true, hasFailed: probe.hasFailed}
+	request := newInspectRequest(shard, TxnID{StartTS: keyspace.TimestampStep, Primary: placeholderPrimary})
+	f.forwardCall(request, RequestTimeout, func(response *wire.Response) {
+		if response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE {
+			f.probes[shard] = shardProbe{hasFailed: true}
+		} else {
+			delete(f.probes, shard)
+		}
+	})
+}
