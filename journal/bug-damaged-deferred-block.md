@@ -12,6 +12,6 @@ A second copy would add up to 24 MiB to each checkpoint.
 
 **Cost.** Four more blocks per checkpoint, each as large as the largest of its group: about 32 KiB, or one large value. The effect on speed was not measured.
 
-**Limit.** Two damaged blocks of one group, or the loss of their table, still make all keys of that replica unreadable (`TestUnrecoverableDeferredBlockInterruptsOpen`).
+**Limit.** Two damaged blocks of one group, or the loss of their table, still made all keys of that replica unreadable. A second copy has [replaced the parity](bug-damaged-deferred-table.md) for that reason.
 
 **Test.** `TestAdjacentDamagedBlocksOfDeferredItemsLoseNoKey`. Before the fix: `space 1 is damaged: simulated checksum mismatch`, for block 0.

@@ -60,6 +60,8 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	minExtraBytes := int(min(s.budget.limit/8+1, maxUnstoredBytes))
 	extraBytes := max(s.cache.dirtyBytes, minExtraBytes)
 	estimatedSize += min(minExtraBytes, estimatedSize/4)
+	deferral := s.planDeferral(s.lastDeferral)
+	estimatedSize += min(s.cache.dirtyBytes, deferral.maxValueBytes+s.postponedBytes+s.unreadableBytes) // The copies of the deferred blocks.
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
@@ -68,7 +70,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		checkpointNumber: s.checkpointCount,
 		safePoint:        s.safePoint,
 		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
-		deferral:         s.planDeferral(s.lastDeferral),
+		deferral:         deferral,
 		segments:         s.cache.freeze(),
 		extraBytes:       extraBytes,
 	}

@@ -32,28 +32,36 @@ func storeDeferredItems(t *testing.T) (storage *engine.Memory, blockKeys [][]byt
 	return storage, blockKeys
 }
 
+// requireDeferredItems checks that a Store and an Exporter of space have all items of storeDeferredItems.
+func requireDeferredItems(t *testing.T, space engine.Space) {
+	t.Helper()
+	var store *Store
+	require.NoError(t, engine.CatchDamage(func() { store, _ = Open(space, NewBudget(ampleLimit)) }))
+	for index := range deferredKeyCount {
+		version := store.Get(formatKey(index), 2)
+		require.True(t, version.Found && bytes.Equal(makeDeferredValue(index), version.Value), "key %d", index)
+	}
+	recordCount := 0
+	NewExporter(space).Export([]byte{historySection}, math.MaxInt, func(_, _ []byte) { recordCount++ })
+	require.Equal(t, deferredKeyCount, recordCount)
+}
+
 func TestAdjacentDamagedBlocksOfDeferredItemsLoseNoKey(t *testing.T) {
 	storage, blockKeys := storeDeferredItems(t)
 	for first := range blockKeys {
-		for last := first; last < min(first+4, len(blockKeys)); last++ {
+		for last := first; last < len(blockKeys); last++ {
 			storage.CorruptRange(1, blockKeys[first], keyspace.Successor(blockKeys[last]))
-			var store *Store
-			require.NoError(t, engine.CatchDamage(func() { store, _ = Open(storage.Space(1), NewBudget(ampleLimit)) }), "blocks %d to %d", first, last)
-			for index := range deferredKeyCount {
-				version := store.Get(formatKey(index), 2)
-				require.True(t, version.Found && bytes.Equal(makeDeferredValue(index), version.Value), "key %d", index)
-			}
-			recordCount := 0
-			NewExporter(storage.Space(1)).Export([]byte{historySection}, math.MaxInt, func(_, _ []byte) { recordCount++ })
-			require.Equal(t, deferredKeyCount, recordCount)
+			requireDeferredItems(t, storage.Space(1))
 		}
 	}
 }
 
+// Each range includes both copies of a block, or a block and the number of blocks.
 func TestUnrecoverableDeferredBlockInterruptsOpen(t *testing.T) {
 	storage, blockKeys := storeDeferredItems(t)
-	for _, end := range [][]byte{blockKeys[6], {deferredPrefix + 1}, nil} {
-		storage.CorruptRange(1, blockKeys[1], end)
-		require.Error(t, engine.CatchDamage(func() { Open(storage.Space(1), NewBudget(ampleLimit)) }))
+	copyKey := append([]byte{deferredCopyPrefix}, blockKeys[1][1:]...)
+	for _, damaged := range [][2][]byte{{copyKey, blockKeys[2]}, {copyKey, {deferredPrefix + 1}}, {blockKeys[1], {deferredCountPrefix + 1}}, {blockKeys[1], nil}} {
+		storage.CorruptRange(1, damaged[0], damaged[1])
+		require.Error(t, engine.CatchDamage(func() { Open(storage.Space(1), NewBudget(ampleLimit)) }), "range %q", damaged)
 	}
 }

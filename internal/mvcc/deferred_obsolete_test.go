@@ -60,10 +60,11 @@ func TestDamagedObsoleteDeferredBlockLosesNoKey(t *testing.T) {
 	}
 }
 
-func TestDamagedDeferredBlockWithoutParityInterruptsOpen(t *testing.T) {
+func TestDamagedDeferredBlockOfAnEarlierVersionInterruptsOpen(t *testing.T) {
 	storage, blockKeys := storeDeferredItems(t)
 	batch := storage.Space(1).NewBatch()
-	batch.DeleteRange(makeKey(parityPrefix), makeKey(parityPrefix+1))
+	batch.DeleteRange(makeKey(deferredCopyPrefix), makeKey(deferredCopyPrefix+1))
+	batch.DeleteRange(makeKey(deferredCountPrefix), makeKey(deferredCountPrefix+1))
 	batch.Commit()
 	for index := range 2 {
 		storage.CorruptRange(1, blockKeys[index], blockKeys[index+1])

@@ -20,8 +20,8 @@ const (
 // exportedPrefixes are those of the engine keys whose contents the records preserve, or that an Importer derives from them.
 // A checkpoint with any other key is not exported.
 var exportedPrefixes = []byte{
-	deferredPrefix, dataPrefix, lockValuePrefix, manifestPrefix, primaryOutcomePrefix, primaryOutcomePrefix + 1,
-	secondaryOutcomePrefix, secondaryOutcomePrefix + 1, purgePrefix, undoPrefix, parityPrefix, manifestCopyPrefix,
+	deferredCopyPrefix, deferredPrefix, dataPrefix, lockValuePrefix, manifestPrefix, primaryOutcomePrefix, primaryOutcomePrefix + 1,
+	secondaryOutcomePrefix, secondaryOutcomePrefix + 1, purgePrefix, undoPrefix, deferredCountPrefix, manifestCopyPrefix,
 }
 
 // privateBudgetBytes is the memory of the store of an Exporter or an Importer.

@@ -12,16 +12,19 @@ const formatVersion = 1
 
 // The first byte of each engine key. Integers in keys are big-endian. See also exportedPrefixes.
 const (
-	deferredPrefix  = 'c' // + index: a block of dirty items that the checkpoint did not write back.
-	dataPrefix      = 'd' // + key: a keyState.
-	lockValuePrefix = 'l' // + start timestamp, index: a value of an undecided transaction.
-	manifestPrefix  = 'm' // The counters of the store and the caller's state.
+	// + checkpoint, index: the same value as under deferredPrefix. A lookup may open the table that follows its key, so
+	// this prefix precedes dataPrefix.
+	deferredCopyPrefix = 'b'
+	deferredPrefix     = 'c' // + checkpoint, index: a block of dirty items that the checkpoint did not write back.
+	dataPrefix         = 'd' // + key: a keyState.
+	lockValuePrefix    = 'l' // + start timestamp, index: a value of an undecided transaction.
+	manifestPrefix     = 'm' // The counters of the store and the caller's state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
 	primaryOutcomePrefix   = 'o'
 	secondaryOutcomePrefix = 'q'
 	purgePrefix            = 't' // + expiry timestamp, checkpoint, index: keys of stored tombstones.
 	undoPrefix             = 'u' // + address: a chunk. + address, 0: the base of a blind write.
-	parityPrefix           = 'v' // + checkpoint, group: the parity of a group of deferred blocks, and the number of all.
+	deferredCountPrefix    = 'v' // + checkpoint: the number of its deferred blocks, unless that is 0.
 	manifestCopyPrefix     = 'w' // The same value as under manifestPrefix.
 )
 

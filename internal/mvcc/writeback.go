@@ -43,7 +43,6 @@ type itemWriter struct {
 	baseBytes               int
 	block                   []byte // The deferred items that are not in the batch yet.
 	blockCount              uint64
-	parity                  parityGroups
 	stored                  recordReader
 	keyBuffer, recordBuffer []byte
 }
@@ -93,7 +92,7 @@ func (w *itemWriter) write(batch engine.Batch) {
 		writtenBack = slices.DeleteFunc(writtenBack, func(current *item) bool { return postponed[current] })
 	}
 	w.flushBlock(batch)
-	w.parity.write(batch, w.checkpointNumber, w.blockCount)
+	writeDeferredBlockCount(batch, w.checkpointNumber, w.blockCount)
 	w.writePurgeLists(batch, writtenBack)
 }
 
@@ -105,8 +104,7 @@ func (w *itemWriter) deferItem(batch engine.Batch, current *item) {
 
 func (w *itemWriter) flushBlock(batch engine.Batch) {
 	if len(w.block) > 0 {
-		batch.Set(makeKey(deferredPrefix, w.checkpointNumber, w.blockCount), w.block)
-		w.parity.addBlock(w.blockCount, w.block)
+		makeDeferredBlockKey(w.checkpointNumber, w.blockCount).Set(batch, w.block)
 		w.block, w.blockCount = w.block[:0], w.blockCount+1
 	}
 }
@@ -127,7 +125,7 @@ func (w *itemWriter) deferPostponedItems(batch engine.Batch, postponed map[*item
 // packDeferredItems replaces the deferred blocks, with preference for tombstones and then for new items.
 // It marks the other dirty items clean and returns those that change the engine.
 func (w *itemWriter) packDeferredItems(batch engine.Batch) (writtenBack []*item) {
-	batch.DeleteRange(makeKey(deferredPrefix, w.checkpointNumber-1), makeKey(deferredPrefix, w.checkpointNumber))
+	deleteDeferredBlocks(batch, w.checkpointNumber-1)
 	w.cleanedBytes = make([]int, len(w.segments))
 	for index, frozen := range slices.Backward(w.segments) {
 		frozen.prefetch()

@@ -1,6 +1,7 @@
 package diskfault
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -54,11 +55,11 @@ func CorruptLargestSSTableAt(directory string, space uint32, fraction float64) (
 		if len(table) <= len(largest) {
 			continue
 		}
-		tableSpace, err := readTableSpace(table)
+		firstKey, err := readFirstKey(table)
 		if err != nil {
 			return "", fmt.Errorf("read %s: %w", path, err)
 		}
-		if tableSpace == space {
+		if bytes.HasPrefix(firstKey, binary.BigEndian.AppendUint32(nil, space)) {
 			damagedPath, largest = path, table
 		}
 	}
@@ -69,20 +70,49 @@ func CorruptLargestSSTableAt(directory string, space uint32, fraction float64) (
 	return damagedPath, os.WriteFile(damagedPath, largest, 0o600)
 }
 
-// readTableSpace returns the engine space of a table's keys. It is 0 for a table without keys of a replica.
-func readTableSpace(table []byte) (uint32, error) {
+// sectorSize is the number of bytes that CorruptSSTableFooters overwrites.
+const sectorSize = 512
+
+// CorruptSSTableFooters zeroes the last sector of each table of an engine space whose keys start with keyPrefix.
+func CorruptSSTableFooters(directory string, space uint32, keyPrefix byte) error {
+	storedPrefix, damagedCount := append(binary.BigEndian.AppendUint32(nil, space), 0, keyPrefix), 0
+	for _, path := range ListSSTables(directory) {
+		table, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		firstKey, err := readFirstKey(table)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", path, err)
+		}
+		if bytes.HasPrefix(firstKey, storedPrefix) {
+			clear(table[max(len(table)-sectorSize, 0):])
+			if err := os.WriteFile(path, table, 0o600); err != nil {
+				return err
+			}
+			damagedCount++
+		}
+	}
+	if damagedCount == 0 {
+		return fmt.Errorf("%s has no table of space %d with the key prefix %q", directory, space, keyPrefix)
+	}
+	return nil
+}
+
+// readFirstKey returns the lowest stored key of a table, or nil if it has only range deletions.
+func readFirstKey(table []byte) ([]byte, error) {
 	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer reader.Close()
 	iterator, err := reader.NewPointIter(context.Background(), sstable.IterOptions{})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer iterator.Close()
-	if entry := iterator.First(); entry != nil && len(entry.K.UserKey) >= 4 {
-		return binary.BigEndian.Uint32(entry.K.UserKey), nil
+	if entry := iterator.First(); entry != nil {
+		return bytes.Clone(entry.K.UserKey), nil
 	}
-	return 0, iterator.Error()
+	return nil, iterator.Error()
 }

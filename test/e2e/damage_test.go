@@ -93,3 +93,31 @@ func TestOnlyCopyWithFlippedBitIsReportedAndKept(t *testing.T) {
 	require.EqualValues(t, bankAccountCount*initialBalance, sumCounters(t, client, "account/"))
 	require.FileExists(t, path)
 }
+
+func TestTimeoutOnADamagedOnlyReplicaNamesTheTable(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startLoadedCluster(t, 1)
+	require.NoError(t, cluster.StopNode(0))
+	expectedMessage := "is damaged: table " + filepath.Base(flipTableBit(t, cluster.NodeDirectory(0), 2))
+	require.NoError(t, cluster.Restart(0))
+	// A timeout that expires while the replica has just reopened has no refusal to report.
+	waitUntil(t, "the error of a scan names the table", func() bool {
+		return strings.Contains(cli.run("scan", "--keys-only", "--timeout", "5s").stderr, expectedMessage)
+	})
+}
+
+func TestOnlyReplicaServesWithoutTheTablesOfItsDeferredBlocks(t *testing.T) {
+	t.Parallel()
+	const shard, deferredPrefix = 1, 'c'
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1, ShardCount: 1, ServerArguments: []string{"--memory-limit", "256MiB"}})
+	cli.requireSuccess("bench", "load", "--keys", "300000")
+	expectedHash := hashAllEntries(t, cluster.Endpoints())
+	require.NoError(t, cluster.StopNode(0))
+	require.NoError(t, diskfault.CorruptSSTableFooters(cluster.NodeDirectory(0), shard+1, deferredPrefix))
+	require.NoError(t, cluster.Restart(0))
+	waitUntil(t, "the status reports the damage", func() bool { return strings.Contains(cli.run("status").stdout, "have damaged tables") })
+	require.Equal(t, expectedHash, hashAllEntries(t, cluster.Endpoints()))
+	client := openClient(t, cluster.Endpoints())
+	createAccounts(t, client)
+	require.EqualValues(t, bankAccountCount*initialBalance, sumCounters(t, client, "account/"))
+}
