@@ -168,10 +168,14 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	if node.Live {
 		state = "live"
 	}
+	separator := ", "
+	if node.Health.GetCondition() == wire.HealthCondition_HEALTH_COOLDOWN {
+		separator = ", recently "
+	}
 	if cause := health.GetCauseName(node.Health.GetCause()); node.Health.GetDetail() != "" {
-		state += ", blocked " + cause
+		state += separator + "blocked " + cause
 	} else if cause != "" {
-		state += ", slow " + cause
+		state += separator + "slow " + cause
 	}
 	if node.State == wire.NodeState_DRAINING {
 		state += ", draining"

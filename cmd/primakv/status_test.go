@@ -42,3 +42,14 @@ func TestStatusOfALargeClusterShowsOnlyWhatNeedsAttention(t *testing.T) {
 
 	require.Contains(t, formatStatus(newLargeStatus(100), true), "host384:7400")
 }
+
+func TestNodeRowDistinguishesACooldownFromItsCause(t *testing.T) {
+	for expectedState, nodeHealth := range map[string]*wire.NodeHealth{
+		"live, blocked storage":          {Condition: wire.HealthCondition_HEALTH_BLOCKED, Cause: wire.DelayCause_DELAY_STORAGE, Detail: "stall"},
+		"live, recently blocked storage": {Condition: wire.HealthCondition_HEALTH_COOLDOWN, Cause: wire.DelayCause_DELAY_STORAGE, Detail: "stall"},
+		"live, slow disk":                {Condition: wire.HealthCondition_HEALTH_SLOW, Cause: wire.DelayCause_DELAY_DISK},
+		"live, recently slow disk":       {Condition: wire.HealthCondition_HEALTH_COOLDOWN, Cause: wire.DelayCause_DELAY_DISK},
+	} {
+		require.Contains(t, formatNodeRow(&wire.NodeStatus{Live: true, Health: nodeHealth}), "\t"+expectedState+"\t")
+	}
+}
