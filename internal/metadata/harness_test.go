@@ -74,6 +74,8 @@ func (h *harness) changeLeader() {
 
 func (h *harness) HasFollowerShortOfMemory() bool { return false }
 
+func (h *harness) DescribeRefusal(reason string) string { return reason }
+
 func (h *harness) RequestUrgentProposal() { h.RequestProposal() }
 
 func (h *harness) RequestProposal() {

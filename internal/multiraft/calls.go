@@ -79,6 +79,9 @@ func (w *worker) routeCall(call rpc.Call) {
 
 func (w *worker) redirect(call rpc.Call, leaderNodeID uint32) {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "node %d does not lead group %d", w.config.NodeID, call.Request.Group)
+	if r := w.replicasByGroup[call.Request.Group]; r != nil {
+		failure.Message = r.DescribeRefusal(failure.Message)
+	}
 	if leaderNodeID != w.config.NodeID {
 		failure.LeaderAddress = w.topology.addresses[leaderNodeID]
 	}

@@ -108,3 +108,11 @@ func (r *replica) describeDamage() string {
 	}
 	return ""
 }
+
+// DescribeRefusal implements Replica.
+func (r *replica) DescribeRefusal(reason string) string {
+	if damage := r.describeDamage(); damage != "" {
+		return reason + "; the storage of its replica reports: " + damage
+	}
+	return reason
+}

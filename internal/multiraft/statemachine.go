@@ -88,6 +88,8 @@ type Replica interface {
 	GetTerm() *wire.ReplicaTerm
 	// HasFollowerShortOfMemory reports whether Config.IsShortOfMemory was recently true on the node of a follower.
 	HasFollowerShortOfMemory() bool
+	// DescribeRefusal returns the message of a NOT_LEADER error: reason, and any damage of the replica's space.
+	DescribeRefusal(reason string) string
 }
 
 // OpenStateMachine opens the state machine of group on the last checkpoint in space, or in its

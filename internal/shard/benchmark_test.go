@@ -23,8 +23,10 @@ type benchmarkPeer struct{ rpc.Caller }
 
 func (benchmarkPeer) RequestProposal()               {}
 func (benchmarkPeer) HasFollowerShortOfMemory() bool { return false }
-func (benchmarkPeer) RequestUrgentProposal()         {}
-func (benchmarkPeer) ConfirmLeadership(func())       {}
+
+func (benchmarkPeer) DescribeRefusal(reason string) string { return reason }
+func (benchmarkPeer) RequestUrgentProposal()               {}
+func (benchmarkPeer) ConfirmLeadership(func())             {}
 
 func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return new(wire.ReplicaTerm) }
 

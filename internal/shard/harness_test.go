@@ -91,6 +91,8 @@ func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: m
 
 func (h *harness) HasFollowerShortOfMemory() bool { return h.follower.config.Budgets.IsShortOfMemory() }
 
+func (h *harness) DescribeRefusal(reason string) string { return reason }
+
 func (h *harness) RequestUrgentProposal() {
 	h.output = append(h.output, "urgent proposal")
 	h.RequestProposal()

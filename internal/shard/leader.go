@@ -114,7 +114,9 @@ func (s *Shard) StopLeading() {
 }
 
 func (s *Shard) newStepDownError() *wire.Error {
-	return rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the leader of shard %d stepped down", s.config.Group)
+	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the leader of shard %d stepped down", s.config.Group)
+	failure.Message = s.config.Replica.DescribeRefusal(failure.Message)
+	return failure
 }
 
 // HandleCall implements multiraft.StateMachine.
