@@ -48,5 +48,5 @@ holds only for keys that were uncached when the preload was planned.
 
 ## What remains
 
-- Beside a busy queue, the old scan now takes 10 s, against 8 s at first. I did not find out how much of that is due to the bypass, with which a repeated scan reads the disk again.
+- The charge for undo chunks [has since been limited](bug-backup-under-write-load.md). With the full charge, beside a busy queue, the old scan took 10 s, against 8 s at first. I did not find out how much of that is due to the bypass, with which a repeated scan reads the disk again.
 - [loop-stalls.md](loop-stalls.md) lists the reads of the disk that are still on the loop.

@@ -11,6 +11,10 @@ const (
 	maxPartBytes = 4 << 20
 )
 
+// maxMeasuredUndoBytes limits the undo chunks in MeasureReads. A page reads more of them as its snapshot ages, so a scan
+// that a throttle delayed for all of them would take exponential time. See journal/bug-backup-under-write-load.md.
+const maxMeasuredUndoBytes = maxFillBytes
+
 // Preload reads what a Get or a scan needs from the engine, so that the caller's loop does not wait for
 // the disk. The caller calls ReadEngine and then Use. See journal/cold-scans.md.
 type Preload struct {
@@ -94,12 +98,13 @@ func (s *Store) isHistoryResident(current *item, ts Timestamp) bool {
 // IsBulk reports whether the preload may read hundreds of keys for its caller.
 func (p *Preload) IsBulk() bool { return p.keyCount >= minBulkKeys }
 
-// MeasureReads returns the number of keys that ReadEngine has read, and their size with that of the undo chunks.
+// MeasureReads returns the number of keys that ReadEngine has read, and their size with that of the undo chunks,
+// which count up to maxMeasuredUndoBytes.
 func (p *Preload) MeasureReads() (keyCount, size int) {
 	for _, entry := range p.entries {
 		size += len(entry.key) + len(entry.state.value)
 	}
-	return len(p.entries), size + p.history.readBytes
+	return len(p.entries), size + min(p.history.readBytes, maxMeasuredUndoBytes)
 }
 
 // ReadEngine reads the next part of the preload, and is repeated until it returns true. The whole preload has the first
@@ -152,11 +157,13 @@ func (p *Preload) readLatestStates(maxSize int) (isComplete bool) {
 
 func (p *Preload) startHistory() {
 	for _, entry := range p.entries {
-		if !p.omitsHistory && entry.state.commitTS > p.ts && (p.fill == nil || !p.fill.window.endsAtOrBefore(entry.key)) {
+		if !p.omitsHistory && entry.state.commitTS > p.ts {
 			p.rollbacks = append(p.rollbacks, planRollback(entry.key, entry.state))
 		}
 	}
 	if p.fill != nil {
+		// readEngine may have truncated the window to a small part of the cached keys that were planned.
+		p.rollbacks = slices.DeleteFunc(p.rollbacks, func(r *storedRollback) bool { return !p.fill.window.contains(r.key) })
 		// A key's cached state precedes its stored one, which may be older.
 		slices.SortStableFunc(p.rollbacks, func(a, b *storedRollback) int { return int(p.fill.step) * bytes.Compare(a.key, b.key) })
 		p.rollbacks = slices.CompactFunc(p.rollbacks, func(a, b *storedRollback) bool { return bytes.Equal(a.key, b.key) })
