@@ -10,6 +10,7 @@ so it compacts the other ranges, and merges the tables above the held ones withi
 **An incomplete first version.** Within level 0, Pebble merges only four or more tables that share a key. Each table of deferred blocks overlaps only its neighbours, so 99 checkpoints still left 99 of them.
 While a compaction is suspended, each batch therefore also deletes an absent key at the start of each prefix that it writes, which widens their tables and changes no entry.
 The second version deleted range keys instead, with which the same load left 3 to 5 tables per prefix, but which [lost commits](bug-read-errors-lose-commits.md).
+A busy node also needs [a write stall](bug-damaged-table-starves-level-zero.md) before Pebble merges them.
 
 **Rejected.**
 

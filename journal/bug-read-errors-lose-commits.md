@@ -13,11 +13,11 @@ Value blocks held the overwritten values of open views, from which snapshots are
 The engine now writes no value blocks. No view needs those of existing tables, because views end with the process. Range deletion blocks are read before the first entry, with a checked error.
 
 **A write stall.** The tester's builds without range keys ended with `level 0 awaits compactions`. Pebble avoids the inputs of a failed compaction below level 0 for 5 minutes,
-but the engine resumed its write stall as soon as the damage ended. It now widens tables and does not stall while Pebble avoids any.
+but the engine resumed its write stall as soon as the damage ended. While Pebble avoids any, it now widens tables and [stalls only for the possible compactions](bug-damaged-table-starves-level-zero.md).
 
 **Rejected.** Keeping the range keys and failing the compaction: the corruption event cannot return an error. No later version of Pebble v2 exists.
 
-**Cost.** While tables are widened, each batch makes one lookup per prefix. For 5 minutes after a failed compaction, the depth of level 0 does not limit writes.
+**Cost.** While tables are widened, each batch makes one lookup per prefix.
 
 **Tests.** `TestFailedReadOfCompactionChangesNoEntry` fails each read of a compaction in turn. With range keys, the space became empty; with value blocks, a view read an empty value.
 `TestWritesContinueAfterTransientErrorOfCompaction` failed with `writes stall`. `TestWideningKeepsKeyOfOneByte` covers the new deletion.

@@ -24,6 +24,7 @@ type compactionScheduler struct {
 	suspendedCount atomic.Int64
 	isEnabled      atomic.Bool
 	hasFailed      atomic.Bool
+	hasLastFailed  atomic.Bool // The result of the compaction that ended last.
 	wakeup         chan struct{}
 	stop           chan struct{}
 	granter        sync.WaitGroup
@@ -94,7 +95,9 @@ func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { signal(s.wak
 
 // Done releases the slot of a compaction, after compactionBackoff if one has just failed.
 func (s *compactionScheduler) Done() {
-	if s.hasFailed.Swap(false) {
+	hasFailed := s.hasFailed.Swap(false)
+	s.hasLastFailed.Store(hasFailed)
+	if hasFailed {
 		time.AfterFunc(compactionBackoff, s.release)
 	} else {
 		s.release()
@@ -104,6 +107,16 @@ func (s *compactionScheduler) Done() {
 func (s *compactionScheduler) release() {
 	s.runningCount.Add(-1)
 	s.UpdateGetAllowedWithoutPermission()
+}
+
+// isMakingProgress reports whether a compaction runs or awaits a slot. It excludes the compactions that may never end
+// without new writes: suspended ones, and the retries of a failed one. The caller must not hold a mutex of the database.
+func (s *compactionScheduler) isMakingProgress() bool {
+	if !s.isEnabled.Load() || s.hasLastFailed.Load() {
+		return false
+	}
+	isWaiting, _ := s.db.GetWaitingCompaction()
+	return isWaiting || s.runningCount.Load() > 0
 }
 
 // runWithoutSlot releases the slot of the calling compaction during wait, after which that compaction must end without further work.

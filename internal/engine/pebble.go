@@ -259,11 +259,13 @@ func (p *Pebble) Flush() {
 	p.check(p.storeManifestEnd()) // The missing table may be the one with the count.
 }
 
-// waitForCompactions bounds the read amplification. Unlike Pebble's own write stall, it lets a repair
-// write while a damaged table or a failed compaction keeps level 0 from being compacted. metrics must be current.
+// waitForCompactions bounds the read amplification. A damaged table or a failed compaction can keep tables in level 0
+// indefinitely, so unlike Pebble's own write stall, it then waits only for the compactions that are possible. Those
+// within level 0 need that wait: Pebble picks one only if it finds none to the base level. metrics must be current.
 func (p *Pebble) waitForCompactions(metrics *pebble.Metrics) {
 	isBehind := func() bool {
-		return metrics.Levels[0].Sublevels >= maxSublevelCount && !hasProblemSpans(metrics) && !p.hasDamage()
+		return metrics.Levels[0].Sublevels >= maxSublevelCount &&
+			(p.scheduler.isMakingProgress() || !hasProblemSpans(metrics) && !p.hasDamage())
 	}
 	if !isBehind() {
 		return
