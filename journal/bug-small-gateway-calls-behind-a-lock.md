@@ -11,6 +11,6 @@ So did the `Abort` that would have released the lock. With the fix, a read of an
 
 **Cost.** Beyond 512 such calls in flight at the lowest limit, and 4,096 from 2 GiB, a further `Read`, `Commit` or `Begin` with a turn takes one more round trip to its shards.
 
-**Not covered.** Other calls of `Begin`, `GetOutcome` and `Abort` wait for no lock and do not pass the gate. Those that wait for an unavailable group may still fill the budget, which was not tested.
+Other calls of `Begin`, `GetOutcome` and `Abort` wait for no lock, and were [gated later](bug-small-gateway-calls-for-an-unavailable-group.md).
 
 **Test.** `TestSmallCallsBehindALockLeaveRoomForOtherCalls` failed for all four methods with `the gateway is overloaded: its calls in flight use their share of --memory-limit`.

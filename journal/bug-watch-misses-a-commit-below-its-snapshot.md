@@ -30,3 +30,19 @@ That commit now precedes the watch.
 The gateway learns the range only at the first `Wait`. An older transaction that commits between the snapshot and that call, on a shard that the watcher has not read, is missed:
 `TestWaitFiresForAnOlderTxnThatCommitsBeforeTheFirstCall`. The snapshot does include that commit, so a caller that reads the range in its transaction misses nothing.
 Likewise, a transaction that was prepared before `Txn.Watch` belongs to the snapshot, and fires the watch only if it commits while the leader has that watch.
+
+### Attempts for the first `Wait`
+
+Such a commit does not contact the oracle, and `Begin` contacts no shard. The shard therefore receives the same requests whether the commit precedes or follows that `Begin`.
+A fix must add one of those messages, or fire in both orders. Three prototypes each made the test's `Wait` fire, and none was kept.
+
+| prototype | result |
+| --- | --- |
+| Every commit with a snapshot requests a timestamp in parallel with its prewrites, and commits above it. | It gives up the one-phase commit: a gateway `Commit` of one key took 3.4, 5.8 and 5.0 ms instead of 2.7, 3.4 and 3.4 ms. `bench claim --distribution uniform --workers 64` did not change: 668, 477 and 401 instead of 632, 458 and 419 txn/s. Every such commit then needs a majority of the metadata group, where its shards suffice today. |
+| A shard fires a new watch whose timestamp is above its bound, and raises the bound. | A loop of `Begin` and `Wait` on an idle range returned 1,068 times in 2 s instead of never. One read of another key of that shard before the `Wait` still hid the commit. |
+| The gateway's `Begin` raises the bounds of all shards, as `Txn.Watch` does for a range. | Every `Begin` sends a request to each shard, whether or not a `Wait` follows: 2.7, 3.0 and 2.9 ms instead of 1.2, 1.9 and 1.7 ms. It would also wait up to 2 s for any shard that has just failed. Without waiting for the answers, a commit could overtake the requests. |
+
+The figures are from three alternating runs on 3 nodes with 128 shards, on 3 CPUs of an overloaded machine. Each latency is the median of 400 calls.
+
+The first and third prototypes work by moving the commit out of the snapshot: a later `Read` in the watching transaction returned the old value. Today it returns the new one, so
+the watch keeps its documented condition, a commit that the snapshot lacks. A caller that expects real-time order must read or scan the range in that transaction first.

@@ -158,7 +158,11 @@ func (p *gatePermit) checkShards() error {
 		case <-time.After(time.Until(ping.deadline)):
 		}
 		if !ping.isDone() || !ping.isAnswered {
-			return fmt.Errorf("%w: shard %d does not answer, and the gateway has no memory for another call that waits", coordinator.ErrUnavailable, shard)
+			name := fmt.Sprint("shard ", shard)
+			if shard == keyspace.MetadataGroup {
+				name = "the timestamp oracle"
+			}
+			return fmt.Errorf("%w: %s does not answer, and the gateway has no memory for another call that waits", coordinator.ErrUnavailable, name)
 		}
 	}
 	return nil

@@ -36,6 +36,9 @@ func (n *callNeeds) addShardOf(key []byte) keyspace.GroupID {
 	return shard
 }
 
+// addOracle adds the metadata group, for a call that takes a timestamp.
+func (n *callNeeds) addOracle() { n.shards[keyspace.MetadataGroup] = struct{}{} }
+
 func (n *callNeeds) addWrite(key []byte) {
 	access := n.getOrAddAccess(n.addShardOf(key))
 	access.WrittenKeys = append(access.WrittenKeys, key)

@@ -65,8 +65,7 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 // isDecided reports whether the primary record of id has an outcome. Its repeated commit then waits for no lock and
 // for no other shard. The caller holds memory, so an unavailable primary fails the shared ping instead of delaying it.
 func (s service) isDecided(ctx context.Context, cluster *client.Client, id coordinator.TxnID) bool {
-	permit := s.gate.newPermit(cluster, id.StartTS, func(needs *callNeeds) { needs.addShardOf(id.Primary) })
-	if permit.checkShards() != nil {
+	if s.newPrimaryPermit(cluster, id).checkShards() != nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, availabilityTimeout)

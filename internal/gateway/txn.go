@@ -46,9 +46,11 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if primary == nil {
 		primary = s.primaries.drawPrimary(ctx, cluster)
 	}
-	if len(state.retry.Queues) > 0 {
-		// The turns ahead of it last until their timeouts while a lock blocks their holders.
-		permit := s.gate.newPermit(cluster, math.MaxUint64, func(needs *callNeeds) { needs.addTurns(state.retry) })
+	if !state.isWriteOnly { // A next_txn belongs to a Commit, which has a permit.
+		permit := s.gate.newPermit(cluster, math.MaxUint64, func(needs *callNeeds) {
+			needs.addOracle()
+			needs.addTurns(state.retry) // The turns ahead of it last until their timeouts while a lock blocks their holders.
+		})
 		defer permit.release()
 		if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 			return txnHandle{}, err
@@ -79,9 +81,19 @@ func (s service) resolveHandle(ctx context.Context, text string) (txnHandle, *cl
 	return handle, cluster, err
 }
 
+// newPrimaryPermit returns the permit of a call that needs the primary record of id, and waits for no lock.
+func (s service) newPrimaryPermit(cluster *client.Client, id coordinator.TxnID) *gatePermit {
+	return s.gate.newPermit(cluster, id.StartTS, func(needs *callNeeds) { needs.addShardOf(id.Primary) })
+}
+
 func (s service) GetOutcome(ctx context.Context, request *api.GetOutcomeRequest) (*api.Outcome, error) {
 	handle, cluster, err := s.resolveHandle(ctx, request.Txn)
 	if err != nil {
+		return nil, err
+	}
+	permit := s.newPrimaryPermit(cluster, handle.id)
+	defer permit.release()
+	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 		return nil, err
 	}
 	outcome, err := cluster.GetStatus(ctx, handle.id)
@@ -94,6 +106,11 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 		return nil, err
 	}
 	cluster.ReleaseTurns(handle.retry)
+	permit := s.newPrimaryPermit(cluster, handle.id)
+	defer permit.release()
+	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
+		return nil, err
+	}
 	outcome, err := cluster.Abort(ctx, handle.id, nil)
 	if outcome.State == coordinator.Aborted {
 		err = nil // The shards finish a pending cleanup.
