@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"runtime/pprof"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -71,6 +73,9 @@ func newWorkloadCommand(name, summary string, connection *connectionFlags, run b
 			}
 			defer client.Close()
 			clients[index] = client
+		}
+		if err := checkClusterServesReads(command.Context(), clients[0], max(options.Timeout, bench.DefaultTimeout)); err != nil {
+			return err
 		}
 		options.ExtraClients = clients[1:]
 		if usesGateway {
@@ -143,6 +148,20 @@ func newMergeCommand(connection *connectionFlags) *cobra.Command {
 	}
 	addOutputFlag(command.Flags(), &outputPath)
 	return command
+}
+
+// checkClusterServesReads fails before a run on an unavailable cluster, for which the workloads would wait for minutes.
+func checkClusterServesReads(ctx context.Context, client *primakv.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := client.View(ctx, func(txn *primakv.Txn) error {
+		_, err := txn.BatchGet(ctx, [][]byte{[]byte("bench/")})
+		return err
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the cluster served no read within %v; check 'primakv status': %w", timeout, err)
+	}
+	return err
 }
 
 // checkWritable fails before a run whose result could not be saved at path, the value of the flag

@@ -49,7 +49,11 @@ func RunBatch(ctx context.Context, client *primakv.Client, options Options) (Res
 	result, err := measure(ctx, &options, "batch", start, r.step, newIntervalLogger(&options, start))
 	result.JobsPerSecond = divide(float64(r.deletedCount.Load()), result.DurationSeconds)
 	for index := 0; index < len(r.batches) && err == nil; index++ {
-		err = r.damage.record(client.View(ctx, func(txn *primakv.Txn) error { return r.checkCounts(ctx, txn, index) }))
+		checkCtx, cancel := context.WithTimeout(ctx, controlTimeout)
+		if err = r.damage.record(client.View(checkCtx, func(txn *primakv.Txn) error { return r.checkCounts(checkCtx, txn, index) })); err != nil {
+			err = fmt.Errorf("verify the counts of tenant %d: %w", index, err)
+		}
+		cancel()
 	}
 	result.addViolations(r.damage.messages...)
 	return result, err

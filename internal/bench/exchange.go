@@ -54,6 +54,8 @@ func exchange[T any](ctx context.Context, client *primakv.Client, options *Optio
 }
 
 func putOnce(ctx context.Context, client *primakv.Client, key, value []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
 	return updateUntilCommitted(ctx, client, func(txn *primakv.Txn) error {
 		if _, err := txn.Get(ctx, key); err == nil {
 			return errors.New("the run ID and generator index have been used before on this cluster")

@@ -110,6 +110,8 @@ func (r *headScanRun) verify(ctx context.Context, result *Result) error {
 }
 
 func (r *headScanRun) readStoredIndexes(ctx context.Context) (stored digest, err error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
 	err = r.client.View(ctx, func(txn *primakv.Txn) error {
 		stored = digest{}
 		for entry, err := range txn.Scan(ctx, r.prefix, primakv.PrefixEnd(r.prefix), primakv.ScanOptions{}) {
