@@ -22,8 +22,9 @@ func (t *Txn) Watch(start, end []byte) *Watch {
 }
 
 // Wait returns nil once a commit that the transaction's snapshot lacks, its own included, has written
-// in the range. Where the transaction used SkipLocked scans, it also returns as [Client.WaitForEntry]
-// does. Call it after the transaction has ended.
+// in the range. So does any other commit there that was called after [Txn.Watch] returned, such as that of a
+// transaction that was already prepared. Where the transaction used SkipLocked scans, Wait also returns as
+// [Client.WaitForEntry] does. Call it after the transaction has ended.
 //
 // Wait never misses a change, but may return without one, so read again. It lasts through leader
 // changes and outages until ctx ends, and fails with ErrOverloaded if a shard has no room for the watch,

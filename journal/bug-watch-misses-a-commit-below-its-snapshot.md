@@ -29,7 +29,7 @@ That commit now precedes the watch.
 
 The gateway learns the range only at the first `Wait`. An older transaction that commits between the snapshot and that call, on a shard that the watcher has not read, is missed:
 `TestWaitFiresForAnOlderTxnThatCommitsBeforeTheFirstCall`. The snapshot does include that commit, so a caller that reads the range in its transaction misses nothing.
-Likewise, a transaction that was prepared before `Txn.Watch` belongs to the snapshot, and fires the watch only if it commits while the leader has that watch.
+Likewise, a transaction that holds locks before that call fires the watch only if it commits while the leader has that watch. For `Txn.Watch`, that case is [fixed](bug-watch-misses-a-prepared-commit.md).
 
 ### Attempts for the first `Wait`
 

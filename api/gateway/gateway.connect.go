@@ -64,7 +64,8 @@ type GatewayClient interface {
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
-	// misses nothing, also between two calls.
+	// fires whenever its condition holds, also between two calls. A snapshot can include a later commit of an
+	// older transaction, so read the range before watching it with changed_after_txn. See the README's known issues.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 
@@ -214,7 +215,8 @@ type GatewayHandler interface {
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
-	// misses nothing, also between two calls.
+	// fires whenever its condition holds, also between two calls. A snapshot can include a later commit of an
+	// older transaction, so read the range before watching it with changed_after_txn. See the README's known issues.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 

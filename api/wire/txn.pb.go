@@ -325,6 +325,8 @@ type ReadRequest struct {
 	SinceTs uint64 `protobuf:"varint,3,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	// If set, the sender is this transaction and may hold locks, so the read waits only for the locks that a validation waits for.
 	HolderStartTs uint64 `protobuf:"varint,4,opt,name=holder_start_ts,json=holderStartTs,proto3" json:"holder_start_ts,omitempty"`
+	// If set, the response has a lock_digest.
+	WatchedRange  *KeyRange `protobuf:"bytes,5,opt,name=watched_range,json=watchedRange,proto3" json:"watched_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,11 +389,20 @@ func (x *ReadRequest) GetHolderStartTs() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetWatchedRange() *KeyRange {
+	if x != nil {
+		return x.WatchedRange
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The values of a non-empty prefix of the keys. The sender requests the remainder again.
-	Values        []*Value  `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	Validity      *Validity `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
+	Values   []*Value  `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Validity *Validity `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
+	// A hash of the set of undecided transactions that started below ts and hold a lock in watched_range, or 0 if it is empty.
+	LockDigest    uint64 `protobuf:"fixed64,3,opt,name=lock_digest,json=lockDigest,proto3" json:"lock_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +449,13 @@ func (x *ReadResponse) GetValidity() *Validity {
 		return x.Validity
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetLockDigest() uint64 {
+	if x != nil {
+		return x.LockDigest
+	}
+	return 0
 }
 
 // Validity is a closed interval of timestamps at which the keys of a response have the returned values.
@@ -2263,15 +2281,18 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
 	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\x12,\n" +
-	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"t\n" +
+	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\xb1\x01\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
 	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\x12&\n" +
-	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\"o\n" +
+	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\x12;\n" +
+	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\"\x90\x01\n" +
 	"\fReadResponse\x12+\n" +
 	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\x122\n" +
-	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\"[\n" +
+	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x1f\n" +
+	"\vlock_digest\x18\x03 \x01(\x06R\n" +
+	"lockDigest\"[\n" +
 	"\bValidity\x12\x19\n" +
 	"\bfirst_ts\x18\x01 \x01(\x04R\afirstTs\x12\x17\n" +
 	"\alast_ts\x18\x02 \x01(\x04R\x06lastTs\x12\x1b\n" +
@@ -2481,27 +2502,28 @@ var file_wire_txn_proto_goTypes = []any{
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
 	3,  // 1: primakv.wire.TxnStatus.abort_reason:type_name -> primakv.wire.AbortReason
-	7,  // 2: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
-	6,  // 3: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
-	8,  // 4: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
-	11, // 5: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
-	8,  // 6: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
-	6,  // 7: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
-	1,  // 8: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
-	12, // 9: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
-	13, // 10: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
-	8,  // 11: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
-	3,  // 12: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
-	0,  // 13: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	8,  // 14: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
-	23, // 15: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
-	8,  // 16: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
-	28, // 17: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 2: primakv.wire.ReadRequest.watched_range:type_name -> primakv.wire.KeyRange
+	7,  // 3: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
+	6,  // 4: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
+	8,  // 5: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
+	11, // 6: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
+	8,  // 7: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
+	6,  // 8: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
+	1,  // 9: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
+	12, // 10: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
+	13, // 11: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
+	8,  // 12: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
+	3,  // 13: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
+	0,  // 14: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
+	8,  // 15: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
+	23, // 16: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
+	8,  // 17: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
+	28, // 18: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }

@@ -171,11 +171,14 @@ func (x *WatchRequest) GetIdsToConfirm() []uint64 {
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the session.
-	Id            uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          WatchKind `protobuf:"varint,2,opt,name=kind,proto3,enum=primakv.wire.WatchKind" json:"kind,omitempty"`
-	Range         *KeyRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	AfterTs       uint64    `protobuf:"varint,4,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
-	ClockOrigin   int64     `protobuf:"varint,5,opt,name=clock_origin,json=clockOrigin,proto3" json:"clock_origin,omitempty"`
+	Id          uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind        WatchKind `protobuf:"varint,2,opt,name=kind,proto3,enum=primakv.wire.WatchKind" json:"kind,omitempty"`
+	Range       *KeyRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	AfterTs     uint64    `protobuf:"varint,4,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	ClockOrigin int64     `protobuf:"varint,5,opt,name=clock_origin,json=clockOrigin,proto3" json:"clock_origin,omitempty"`
+	// Unless 0, the lock_digest of a read at after_ts. Those transactions can commit below after_ts, so a WATCH_CHANGE
+	// also fires if the digest differs when the watch is added.
+	LockDigest    uint64 `protobuf:"fixed64,6,opt,name=lock_digest,json=lockDigest,proto3" json:"lock_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,13 @@ func (x *Watch) GetAfterTs() uint64 {
 func (x *Watch) GetClockOrigin() int64 {
 	if x != nil {
 		return x.ClockOrigin
+	}
+	return 0
+}
+
+func (x *Watch) GetLockDigest() uint64 {
+	if x != nil {
+		return x.LockDigest
 	}
 	return 0
 }
@@ -320,13 +330,15 @@ const file_wire_watch_proto_rawDesc = "" +
 	"\x05added\x18\x04 \x03(\v2\x13.primakv.wire.WatchR\x05added\x12\x1f\n" +
 	"\vremoved_ids\x18\x05 \x03(\x04R\n" +
 	"removedIds\x12$\n" +
-	"\x0eids_to_confirm\x18\x06 \x03(\x04R\fidsToConfirm\"\xb0\x01\n" +
+	"\x0eids_to_confirm\x18\x06 \x03(\x04R\fidsToConfirm\"\xd1\x01\n" +
 	"\x05Watch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.primakv.wire.WatchKindR\x04kind\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x19\n" +
 	"\bafter_ts\x18\x04 \x01(\x04R\aafterTs\x12!\n" +
-	"\fclock_origin\x18\x05 \x01(\x03R\vclockOrigin\"r\n" +
+	"\fclock_origin\x18\x05 \x01(\x03R\vclockOrigin\x12\x1f\n" +
+	"\vlock_digest\x18\x06 \x01(\x06R\n" +
+	"lockDigest\"r\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfired_ids\x18\x01 \x03(\x04R\bfiredIds\x12\x1f\n" +
 	"\vrefused_ids\x18\x02 \x03(\x04R\n" +

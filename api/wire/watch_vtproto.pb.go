@@ -66,6 +66,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.Range = m.Range.CloneVT()
 	r.AfterTs = m.AfterTs
 	r.ClockOrigin = m.ClockOrigin
+	r.LockDigest = m.LockDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,6 +239,12 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LockDigest))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.ClockOrigin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOrigin))
@@ -425,6 +432,9 @@ func (m *Watch) SizeVT() (n int) {
 	}
 	if m.ClockOrigin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockOrigin))
+	}
+	if m.LockDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -887,6 +897,16 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockDigest", wireType)
+			}
+			m.LockDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1614,6 +1634,16 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockDigest", wireType)
+			}
+			m.LockDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

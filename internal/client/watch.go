@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 const (
@@ -100,22 +99,23 @@ func cancelAtClockStep(ctx context.Context, cancel context.CancelCauseFunc, read
 	return wallStart
 }
 
-// Watch implements primakv.Txn.Watch. Every commit in keyRange that is called after it returns satisfies its result.
+// Watch implements primakv.Txn.Watch. Every commit in keyRange that is called after it returns satisfies its result,
+// even if the transaction was prepared earlier.
 func (t *Txn) Watch(keyRange coordinator.KeyRange) coordinator.WatchCondition {
 	change := coordinator.WatchCondition{Range: keyRange, AfterTS: t.ID().StartTS}
 	if change.AfterTS == 0 {
 		return change
 	}
-	var shards []keyspace.GroupID
+	var bounds coordinator.CommitBounds
 	if err := t.client.fetch(cmp.Or(t.runContext, context.Background()), fetchFunc(func(done func(error)) {
-		t.client.chooseCoordinator().RaiseCommitBounds(keyRange, change.AfterTS, func(shardsWithoutBound []keyspace.GroupID) {
-			shards = shardsWithoutBound
+		t.client.chooseCoordinator().RaiseCommitBounds(keyRange, change.AfterTS, func(result coordinator.CommitBounds) {
+			bounds = result
 			done(nil)
 		})
 	})); err != nil {
 		return coordinator.WatchCondition{Range: keyRange, AfterTS: coordinator.MinAfterTS}
 	}
-	change.ShardsWithoutBound = shards
+	change.CommitBounds = bounds
 	return change
 }
 

@@ -11,32 +11,47 @@ import (
 // commitBoundTimeout is the longest time for which RaiseCommitBounds waits for a shard.
 const commitBoundTimeout = 2 * time.Second
 
+// CommitBounds describes the commits in a range that can still take a timestamp below that of RaiseCommitBounds. It is immutable.
+type CommitBounds struct {
+	// ShardsWithoutBound have not confirmed the bound. On those shards, a watch counts every commit.
+	ShardsWithoutBound []keyspace.GroupID
+	// LockDigests holds wire.ReadResponse.LockDigest for each other shard on which it is not 0.
+	LockDigests map[keyspace.GroupID]uint64
+}
+
 // RaiseCommitBounds makes each later prewrite in keyRange commit above ts, by a read of no key on each of its shards.
-// A commit on a shard that has served no read at ts may otherwise take a lower timestamp. done gets the shards that
-// have not confirmed the bound. A caller may stop waiting for done.
-func (c *Coordinator) RaiseCommitBounds(keyRange KeyRange, ts keyspace.Timestamp, done func(shardsWithoutBound []keyspace.GroupID)) {
+// A commit on a shard that has served no read at ts may otherwise take a lower timestamp.
+// A caller may stop waiting for done.
+func (c *Coordinator) RaiseCommitBounds(keyRange KeyRange, ts keyspace.Timestamp, done func(CommitBounds)) {
+	if keyRange.check() != nil { // Wait returns that error.
+		done(CommitBounds{})
+		return
+	}
+	read := &wire.ReadRequest{Ts: ts, WatchedRange: &wire.KeyRange{Start: keyRange.Start, End: keyRange.End}}
 	first, last := c.locateRange(keyRange)
 	c.loop.Post(func() {
-		var shardsWithoutBound []keyspace.GroupID
+		bounds := CommitBounds{LockDigests: map[keyspace.GroupID]uint64{}}
 		var requests []*wire.Request
 		for shard := first; shard <= last; shard++ {
 			if c.isClosed || c.router.IsUnreachable(shard) {
-				shardsWithoutBound = append(shardsWithoutBound, shard)
+				bounds.ShardsWithoutBound = append(bounds.ShardsWithoutBound, shard)
 			} else {
-				requests = append(requests, &wire.Request{Group: shard, Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: ts}}})
+				requests = append(requests, &wire.Request{Group: shard, Body: &wire.Request_Read{Read: read}})
 			}
 		}
 		if len(requests) == 0 {
-			done(shardsWithoutBound)
+			done(bounds)
 			return
 		}
 		for _, request := range requests {
 			c.call(request, func(response *wire.Response) {
 				if response.Error != nil {
-					shardsWithoutBound = append(shardsWithoutBound, request.Group)
+					bounds.ShardsWithoutBound = append(bounds.ShardsWithoutBound, request.Group)
+				} else if digest := response.GetRead().GetLockDigest(); digest != 0 {
+					bounds.LockDigests[request.Group] = digest
 				}
 				if requests = slices.DeleteFunc(requests, func(other *wire.Request) bool { return other == request }); len(requests) == 0 {
-					done(shardsWithoutBound)
+					done(bounds)
 				}
 			})
 		}

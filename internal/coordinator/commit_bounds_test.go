@@ -13,7 +13,7 @@ func TestEveryCommitCountsOnAShardWithoutBound(t *testing.T) {
 	h := newHarness(t)
 	h.unreachable[2] = true
 	condition := WatchCondition{AfterTS: keyspace.TimestampStep}
-	h.coordinator.RaiseCommitBounds(condition.Range, condition.AfterTS, func(shards []keyspace.GroupID) { condition.ShardsWithoutBound = shards })
+	h.coordinator.RaiseCommitBounds(condition.Range, condition.AfterTS, func(bounds CommitBounds) { condition.CommitBounds = bounds })
 	require.Equal(t, condition.AfterTS, h.expectSent("read@1", "read@3", "read@4")[0].GetRead().Ts)
 	h.answer(newValues(), "read@1")
 	h.answer(newFailure(wire.ErrorCode_OVERLOADED), "read@3")

@@ -16,8 +16,8 @@ type WatchCondition struct {
 	// AfterTS waits for a commit above that timestamp to write in Range. If it is 0, the condition is
 	// instead an entry that a SkipLocked scan would return. Such an entry satisfies one waiter at a time.
 	AfterTS keyspace.Timestamp
-	// ShardsWithoutBound is the result of RaiseCommitBounds for AfterTS. On those shards, every commit counts.
-	ShardsWithoutBound []keyspace.GroupID
+	// CommitBounds is the result of RaiseCommitBounds for Range and AfterTS, or zero.
+	CommitBounds
 	// Now, unless it is 0, is the caller's time in Unix nanoseconds, and counts only the entries that are
 	// due as it advances. Range is then that of a prefix, which each key follows with its time in 8
 	// big-endian bytes.
@@ -78,7 +78,7 @@ func (c *Coordinator) Wait(conditions []WatchCondition, done func(index int, err
 	copies := make([]WatchCondition, len(conditions))
 	for index, condition := range conditions {
 		err = cmp.Or(err, condition.check())
-		copies[index] = WatchCondition{condition.Range.clone(), condition.AfterTS, slices.Clone(condition.ShardsWithoutBound), condition.Now}
+		copies[index] = WatchCondition{condition.Range.clone(), condition.AfterTS, condition.CommitBounds, condition.Now}
 	}
 	if err != nil {
 		done(0, err)
@@ -107,7 +107,7 @@ func (t *watchTask) addCondition(index int, condition WatchCondition) {
 	keyRange := &wire.KeyRange{Start: condition.Range.Start, End: condition.Range.End}
 	for shard, last := t.locateRange(condition.Range); shard <= last; shard++ {
 		added := &shardWatch{
-			watch: wire.Watch{Kind: kind, Range: keyRange, AfterTs: condition.AfterTS, ClockOrigin: int64(clockOrigin)},
+			watch: wire.Watch{Kind: kind, Range: keyRange, AfterTs: condition.AfterTS, ClockOrigin: int64(clockOrigin), LockDigest: condition.LockDigests[shard]},
 			task:  t, index: index, session: t.getWatchSession(shard),
 		}
 		if slices.Contains(condition.ShardsWithoutBound, shard) {

@@ -67,13 +67,17 @@ func (t *intentTable) coversRange(ts keyspace.Timestamp, start, end []byte) bool
 		if command.OnePhaseCommitTs > ts {
 			break
 		}
-		mutations := command.Prewrite.Mutations
-		index, _ := slices.BinarySearchFunc(mutations, start, func(m *wire.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
-		if index < len(mutations) && (len(end) == 0 || bytes.Compare(mutations[index].Key, end) < 0) {
+		if hasMutationInRange(command.Prewrite.Mutations, start, end) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasMutationInRange reports whether mutations, which are in key order, have a key in [start, end). An empty end means no upper bound.
+func hasMutationInRange(mutations []*wire.Mutation, start, end []byte) bool {
+	index, _ := slices.BinarySearchFunc(mutations, start, func(m *wire.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
+	return index < len(mutations) && (len(end) == 0 || bytes.Compare(mutations[index].Key, end) < 0)
 }
 
 // coversKeys is like coversRange for single keys.

@@ -40,7 +40,11 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		for _, key := range read.Keys[:len(values)] {
 			l.includeKey(validity, key)
 		}
-		r.Reply(l.responses.buildRead(validity))
+		var lockDigest uint64
+		if read.WatchedRange != nil {
+			lockDigest = l.hashLockHolders(read.WatchedRange, ts)
+		}
+		r.Reply(l.responses.buildRead(validity, lockDigest))
 	}
 	l.responses.clearValues()
 }

@@ -41,8 +41,8 @@ func (b *responseBuffer) addValue() *wire.Value {
 }
 
 // buildRead returns a response with the values since the last clearValues.
-func (b *responseBuffer) buildRead(validity *wire.Validity) *wire.Response {
-	b.readBody.Read, b.read.Validity = &b.read, validity
+func (b *responseBuffer) buildRead(validity *wire.Validity, lockDigest uint64) *wire.Response {
+	b.readBody.Read, b.read.Validity, b.read.LockDigest = &b.read, validity, lockDigest
 	b.response.Error, b.response.Body, b.response.TimestampProof = nil, &b.readBody, nil
 	return &b.response
 }

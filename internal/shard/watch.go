@@ -114,8 +114,13 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	l.chargeWatchMemory(w.getSize())
 	if w.kind != wire.WatchKind_WATCH_CHANGE {
 		l.deferOffers(watched)
+		return
+	}
+	l.observeTimestamp(w.afterTS) // A later prewrite commits above it, even while the client replaces its session.
+	if added.LockDigest != 0 && added.LockDigest != l.hashLockHolders(added.Range, w.afterTS) {
+		l.fireWatch(w)
+		l.removeWatch(w)
 	} else {
-		l.observeTimestamp(w.afterTS) // A later prewrite commits above it, even while the client replaces its session.
 		l.fireIfChanged(w, added.Range.GetStart())
 	}
 }
