@@ -30,3 +30,16 @@ func TestUnconfirmedLeaderReturnsExpiredWatermarks(t *testing.T) {
 	h.group.StartLeading()
 	require.Zero(t, h.sendReport(1).WatermarksTtlNs)
 }
+
+// A later leader may be elected while the acknowledgements of a confirmation are in transit.
+func TestWatermarksTTLStartsWithTheConfirmation(t *testing.T) {
+	h := startHarness(t, 3, Settings{})
+	h.confirmationDelay = time.Second
+	h.scheduler.Advance(2 * h.confirmationDelay)
+	for range 20 {
+		ttl := time.Duration(h.sendReport(1).WatermarksTtlNs)
+		require.Positive(t, ttl)
+		require.LessOrEqual(t, ttl, h.group.leader.getFenceTimeout()-fenceClockMargin-h.confirmationDelay)
+		h.scheduler.Advance(100 * time.Millisecond)
+	}
+}

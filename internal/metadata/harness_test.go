@@ -28,6 +28,7 @@ type harness struct {
 	group     *Group
 
 	hasNoQuorum       bool
+	confirmationDelay time.Duration
 	clusterMap        *wire.ClusterMap
 	unresponsiveNodes map[uint32]bool
 	recordFloors      map[keyspace.GroupID]keyspace.Timestamp // Overrides the safe point.
@@ -88,7 +89,7 @@ func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1
 
 func (h *harness) ConfirmLeadership(done func()) {
 	if !h.hasNoQuorum {
-		h.scheduler.Post(done)
+		h.scheduler.After(h.confirmationDelay, done)
 	}
 }
 

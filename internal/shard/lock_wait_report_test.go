@@ -45,6 +45,27 @@ func TestPrewriteIsReportedOnlyBehindALastingLock(t *testing.T) {
 	}
 }
 
+// The lock is 1 s old, but its Finalize is only unapplied, so the validation waits for a commit in progress.
+func TestValidationBehindAReleasedLockIsNotReported(t *testing.T) {
+	h := newBudgetHarness(t)
+	prewrite := newPutPrewrite(holderStartTS, 1)
+	prewrite.Primary = []byte(remoteTag)
+	require.Contains(t, h.exchangeRequest("holder", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}})[0], "prepared")
+	h.loop.Advance(time.Second)
+	h.isPaused = true
+	finalize := newFinalize(prewrite, wire.TxnState_COMMITTED)
+	finalize.DecisionProof = h.signer.SignDecision(describeFinalize(finalize, prewrite.Participants))
+	h.exchangeRequest("finalize", &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}})
+	holder := h.leader.locks.getTxn(holderStartTS)
+	require.NotNil(t, holder.release)
+
+	validate := &wire.ValidateRequest{StartTs: holderStartTS - 1, CommitTs: finalize.CommitTs + 1, Keys: [][]byte{prewrite.Mutations[0].Key}}
+	require.Empty(t, h.exchangeRequest("waiter", &wire.Request{Body: &wire.Request_Validate{Validate: validate}}))
+	require.Len(t, holder.waiters, 1)
+	h.loop.Advance(4 * lockWaitReportDelay)
+	require.Empty(t, h.lockWaitLabels)
+}
+
 func TestDroppedWaiterIsReportedOnce(t *testing.T) {
 	h := newBudgetHarness(t)
 	require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
