@@ -153,3 +153,22 @@ func TestLockWhosePrimaryRecordIsLostEndsBeforeItsTTL(t *testing.T) {
 		})
 	}
 }
+
+// Shard 1 has committed the transaction, and shard 3 has lost its lock.
+func TestPartlyAppliedTxnHasNoPendingCleanup(t *testing.T) {
+	c := startOutcomeCluster(t)
+	id := c.createTxnID()
+	require.Nil(t, c.prewriteValue(1, id.StartTS, "first", 1, 3))
+	prepared := coordinator.PreparedTxn{ID: id, CommitTS: c.commitPrimary(id, 1, 3).CommitTs, Participants: []keyspace.GroupID{1, 3}}
+	c.forceElections()
+
+	require.NoError(t, c.awaitResult(func(done func(error)) {
+		c.coordinator.CommitPrepared(prepared, func(outcome coordinator.Outcome, err error) {
+			require.Equal(t, coordinator.Outcome{State: coordinator.Committed, CommitTS: prepared.CommitTS}, outcome)
+			done(err)
+		})
+	}))
+	err := c.abortByID(id)
+	require.ErrorIs(t, err, coordinator.ErrTxnCommitted)
+	require.NotErrorIs(t, err, coordinator.ErrCleanupPending)
+}

@@ -123,6 +123,9 @@ func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record t
 	case err.GetCode() != wire.ErrorCode_INVARIANT_VIOLATION:
 	case finalize != nil && finalize.StartTs < l.getRecoveryFence():
 		l.config.Logger.Warn("a forced election has left a transaction partly applied", "shard", l.config.Group, "error", err.Message)
+		if id := getDecisionID(command); finalize.State == wire.TxnState_COMMITTED && record.State != wire.TxnState_COMMITTED && !l.holdsKey(id.Primary) {
+			err = nil // The locks are lost, so none remains to be finalized.
+		}
 	default:
 		l.counters.InvariantViolations++
 		l.config.Logger.Error("invariant violation", "shard", l.config.Group, "error", err.Message)
