@@ -18,9 +18,9 @@ const (
 	watermarksRenewalInterval = 250 * time.Millisecond
 )
 
-// getWatermarksTTL returns the time after the start of a successful confirmation of the leadership within which
+// GetWatermarksTTL returns the time after the start of a successful confirmation of the leadership within which
 // no broadcast can end whose fence is neither in that leader's watermarks nor applied by all shards.
-func (s Settings) getWatermarksTTL() time.Duration { return s.ReportInterval + fenceReportDelay }
+func (s Settings) GetWatermarksTTL() time.Duration { return s.ReportInterval + fenceReportDelay }
 
 // renewWatermarks periodically extends watermarksDeadline. A successful confirmation proves that no later leader
 // had been elected at its start, so a deposed leader cannot extend the deadline past the end of a later leader's broadcast.
@@ -29,14 +29,14 @@ func (l *leader) renewWatermarks() {
 		return
 	}
 	l.config.Loop.After(watermarksRenewalInterval, l.renewWatermarks)
-	deadline := l.config.Loop.Now() + l.config.Settings.getWatermarksTTL()
+	deadline := l.config.Loop.Now() + l.config.Settings.GetWatermarksTTL()
 	l.ConfirmLeadership(func() { l.watermarksDeadline = deadline })
 }
 
 // getFenceTimeout returns how long a broadcast waits for a shard that does not apply the fence. By then, the watermarks
 // of its leader either contain the fence or have expired, which makes the leader assume a fence.
 func (l *leader) getFenceTimeout() time.Duration {
-	return l.config.Settings.getWatermarksTTL() + fenceClockMargin
+	return l.config.Settings.GetWatermarksTTL() + fenceClockMargin
 }
 
 // fenceBroadcast combines the recovery fences of any number of shards. One broadcast runs at a time: it replicates

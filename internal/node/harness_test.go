@@ -33,6 +33,8 @@ type cluster struct {
 	dropsRequest func(*wire.Request) bool
 	// isPartitioned may be nil. Frames between two nodes are lost if it returns true for their addresses in either order.
 	isPartitioned func(first, second string) bool
+	// extraDelay is added to networkDelay in each direction between two nodes.
+	extraDelay time.Duration
 }
 
 // process is one run of a node. It implements eventloop.Loop, and runs nothing once it is stopped.
@@ -46,16 +48,26 @@ type process struct {
 	failure   error
 	// resumeAt ends a pause, as by SIGSTOP, during which callbacks accumulate.
 	resumeAt time.Duration
+	// clockLag is the total duration of the pauses during which the process's clock has stopped.
+	clockLag time.Duration
 }
 
+func (p *process) Now() time.Duration { return p.Scheduler.Now() - p.clockLag }
+
 func (p *process) After(delay time.Duration, callback func()) {
+	lagAtStart := p.clockLag
 	p.Scheduler.After(delay, func() {
-		if remaining := p.resumeAt - p.Now(); remaining > 0 {
+		if remaining := max(p.resumeAt-p.Scheduler.Now(), p.clockLag-lagAtStart); remaining > 0 {
 			p.After(remaining, callback)
 		} else if !p.isStopped {
 			callback()
 		}
 	})
+}
+
+// pauseWithClock pauses p for duration and stops its monotonic clock meanwhile, as when a virtual machine is suspended.
+func (p *process) pauseWithClock(duration time.Duration) {
+	p.resumeAt, p.clockLag = p.Scheduler.Now()+duration, p.clockLag+duration
 }
 
 func (p *process) Post(callback func())     { p.After(0, callback) }
@@ -91,8 +103,16 @@ func (e endpoint) SendRaft(address string, message *wire.RaftMessage) {
 	e.sendFrame(address, &wire.Frame{RaftMessages: []*wire.RaftMessage{message.CloneVT()}})
 }
 
+// getDelay returns the one-way delay between e and the node at address.
+func (e endpoint) getDelay(address string) time.Duration {
+	if e.source == nil || e.source.config.Address == address {
+		return networkDelay
+	}
+	return networkDelay + e.extraDelay
+}
+
 func (e endpoint) sendFrame(address string, frame *wire.Frame) {
-	e.scheduler.After(networkDelay, func() {
+	e.scheduler.After(e.getDelay(address), func() {
 		switch target := e.processes[address]; {
 		case target == nil || target.isStopped:
 			e.reportDisconnect(address, errors.New("connection refused"))
@@ -121,7 +141,7 @@ type connection struct {
 
 func (c connection) Respond(response *wire.Response) {
 	responses := []*wire.Response{response.CloneVT()}
-	c.scheduler.After(networkDelay, func() {
+	c.scheduler.After(c.getDelay(c.address), func() {
 		if c.source == nil {
 			c.client.HandleResponses(c.address, responses)
 		} else {

@@ -42,6 +42,7 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
 		Caller: leaderCaller{shardCaller{w.router, loop}, n, w.router, group, replica},
 		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
+		WatermarksTTL: n.settings.GetWatermarksTTL(),
 	})}
 	w.shards = append(w.shards, s)
 	return s

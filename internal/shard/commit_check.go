@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -37,12 +38,25 @@ func (t *preparedTxn) getCommitBound(claimed proof.Prewrite) keyspace.Timestamp 
 	return math.MaxUint64
 }
 
+// lockCheck shows that all participants held their locks for commitTS, at some time after its start.
+type lockCheck struct {
+	commitTS keyspace.Timestamp
+	fence    keyspace.Timestamp // getReceivedFence at the start.
+	// deadline is the earliest end of the broadcast for a lock that was lost after the start, if it misses this shard.
+	deadline time.Duration
+}
+
+// isLockCheckValid reports whether check is for commitTS, and no shard can have ended a recovery since it confirmed its locks.
+func (l *leader) isLockCheckValid(check lockCheck, commitTS keyspace.Timestamp) bool {
+	return check.commitTS == commitTS && check.fence == l.getReceivedFence() && l.config.Loop.Now() < max(check.deadline, l.watermarksDeadline)
+}
+
 // needsLockCheck reports whether commit must wait for checkLocks.
 func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bool {
-	fence := l.getLockCheckFence()
-	if txn.checkedCommitTS == commit.CommitTs && txn.checkedFence == fence {
+	if l.isLockCheckValid(txn.lockCheck, commit.CommitTs) {
 		return false
 	}
+	fence := l.getLockCheckFence()
 	for index, shard := range txn.prewrite.Participants {
 		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
 		if shard == l.config.Group {
@@ -65,7 +79,8 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 	if txn.isCheckingLocks {
 		return
 	}
-	id, fence, participants := txn.getID(), l.getLockCheckFence(), txn.prewrite.Participants
+	id, participants := txn.getID(), txn.prewrite.Participants
+	check := lockCheck{commitTS: commit.CommitTs, fence: l.getReceivedFence(), deadline: l.config.Loop.Now() + l.config.WatermarksTTL}
 	pendingCount, confirmedCount := len(participants), 0
 	txn.isCheckingLocks = true
 	// status is nil if shard has not answered.
@@ -85,7 +100,7 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			l.decideLostCommit(txn, commitEvidence{commitTS: status.CommitTs, mayBeCommitted: true})
 		default:
 			if confirmedCount++; confirmedCount == len(participants) {
-				txn.checkedFence, txn.checkedCommitTS = fence, commit.CommitTs
+				txn.lockCheck = check
 				l.wakeWaiters(txn)
 			}
 		}

@@ -50,10 +50,11 @@ type leader struct {
 	// deciding has a key for each transaction that has no record but an unapplied Commit, Abort or
 	// Finalize. The value holds the later ones, which the first one's result answers.
 	deciding map[keyspace.Timestamp][]request
-	// unconfirmed holds the queries that wait for a confirmation of leadership.
-	unconfirmed   []request
-	waiterCount   int // The requests that wait for a lock, the lease, the oracle or a turn.
-	waiterAccount waiterAccount
+	// unconfirmed holds the queries that wait for a confirmation of leadership. It has started for the first confirmingCount.
+	unconfirmed     []request
+	confirmingCount int
+	waiterCount     int // The requests that wait for a lock, the lease, the oracle or a turn.
+	waiterAccount   waiterAccount
 	// activeWaiters are the requests that wait for a preload, the throttle or the primary of a lock.
 	activeWaiters     map[*request]struct{}
 	repeats           repeatQueue

@@ -56,9 +56,9 @@ type leaderTxnState struct {
 	searchCount int
 	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed minCommitTS.
 	isInherited bool
-	// The recovery fence at the start of the last successful checkLocks, and its commit timestamp.
-	checkedFence, checkedCommitTS keyspace.Timestamp
-	isCheckingLocks               bool
+	// lockCheck is the last successful checkLocks.
+	lockCheck       lockCheck
+	isCheckingLocks bool
 	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool

@@ -21,19 +21,22 @@ func (l *leader) handleQuery(r request) {
 		return
 	}
 	l.unconfirmed = append(l.unconfirmed, r)
-	if len(l.unconfirmed) == 1 {
+	// A lock check that waited for an earlier confirmation could end after its deadline in every attempt.
+	if l.confirmingCount == 0 || r.Request.GetInspectLock() != nil {
 		l.confirmQueries()
 	}
 }
 
-// confirmQueries answers the queries so far after one confirmation. Later ones need the next.
+// confirmQueries starts a confirmation for the queries that have none. Confirmations end in the order of their starts.
 func (l *leader) confirmQueries() {
-	count := len(l.unconfirmed)
+	count := len(l.unconfirmed) - l.confirmingCount
+	l.confirmingCount += count
 	l.config.Replica.ConfirmLeadership(func() {
 		for _, r := range l.unconfirmed[:count] {
 			l.answerQuery(r)
 		}
-		if l.unconfirmed = slices.Delete(l.unconfirmed, 0, count); len(l.unconfirmed) > 0 {
+		l.unconfirmed, l.confirmingCount = slices.Delete(l.unconfirmed, 0, count), l.confirmingCount-count
+		if len(l.unconfirmed) > l.confirmingCount {
 			l.confirmQueries()
 		}
 	})

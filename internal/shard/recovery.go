@@ -81,8 +81,13 @@ func (l *leader) setReportedFence(fence keyspace.Timestamp) {
 // After deadline, and before the first call, a leader checks the locks of every transaction.
 func (s *Shard) SetWatermarksDeadline(deadline time.Duration) { s.watermarksDeadline = deadline }
 
+// getReceivedFence omits the fences that l only assumes, which could hide the arrival of a new one.
+func (l *leader) getReceivedFence() keyspace.Timestamp {
+	return max(l.watermarks.RecoveryFence, l.announcement.reportedFence)
+}
+
 func (l *leader) getRecoveryFence() keyspace.Timestamp {
-	return max(l.watermarks.RecoveryFence, l.announcement.fence, l.announcement.reportedFence)
+	return max(l.getReceivedFence(), l.announcement.fence)
 }
 
 func (l *leader) getLockCheckFence() keyspace.Timestamp {

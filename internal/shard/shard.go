@@ -42,6 +42,8 @@ type Config struct {
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
+	// WatermarksTTL is the least time for which the broadcast of a recovery fence waits for a shard that it does not reach.
+	WatermarksTTL time.Duration
 }
 
 // Shard implements multiraft.StateMachine.
