@@ -30,7 +30,7 @@ func (q *Queue) renewAgedLeases(callerCtx context.Context, group workerGroup, cl
 			q.lateClaims.addJobs(group, claimed)
 			return nil
 		}
-		if claimed = q.expireOverdueJobs(callerCtx, group, claimed); len(claimed) == 0 {
+		if claimed = q.expireOverdueJobs(group, claimed); len(claimed) == 0 {
 			return nil
 		}
 		start := time.Now()
@@ -54,25 +54,33 @@ func withRenewalTimeout(ctx context.Context) (context.Context, context.CancelFun
 	}
 }
 
-// expireOverdueJobs makes the overdue jobs of claimed Dead, and returns the others. It has a transaction of its
-// own, so that its failure costs the others no attempt. RequeueStalled then expires the overdue ones.
-func (q *Queue) expireOverdueJobs(ctx context.Context, group workerGroup, claimed []ClaimedJob) (runnable []ClaimedJob) {
+// expireOverdueJobs returns the jobs of claimed that are not overdue. The others become Dead in the
+// background, so that their shards do not delay the batch.
+func (q *Queue) expireOverdueJobs(group workerGroup, claimed []ClaimedJob) (runnable []ClaimedJob) {
 	var overdue []ClaimedJob
-	var keys [][]byte
 	now := time.Now()
 	for _, c := range claimed {
 		if c.Job.isOverdueAt(now) {
-			overdue, keys = append(overdue, c), append(keys, q.appendRecordKey(nil, kindLease, c.Job.ID[:]))
+			overdue = append(overdue, c)
 		} else {
 			runnable = append(runnable, c)
 		}
 	}
-	if len(overdue) == 0 {
-		return runnable
+	if len(overdue) > 0 {
+		go q.commitExpiry(group.client, overdue, now)
 	}
-	ctx, cancel := withRenewalTimeout(ctx)
+	return runnable
+}
+
+// commitExpiry leaves the jobs to RequeueStalled if it fails.
+func (q *Queue) commitExpiry(client claimClient, overdue []ClaimedJob, now time.Time) {
+	ctx, cancel := withRenewalTimeout(context.Background())
 	defer cancel()
-	_ = group.client.Update(ctx, func(txn *primakv.Txn) error {
+	keys := make([][]byte, len(overdue))
+	for index, c := range overdue {
+		keys[index] = q.appendRecordKey(nil, kindLease, c.Job.ID[:])
+	}
+	_ = client.Update(ctx, func(txn *primakv.Txn) error {
 		q.claimAttemptCount.Add(1)
 		values, err := txn.BatchGet(ctx, keys)
 		for index := 0; index < len(overdue) && err == nil; index++ {
@@ -82,7 +90,6 @@ func (q *Queue) expireOverdueJobs(ctx context.Context, group workerGroup, claime
 		}
 		return err
 	})
-	return runnable
 }
 
 // commitRenewal omits the jobs whose leases are lost or need an unavailable shard. The others expire after commitAllowance plus LeaseDuration.

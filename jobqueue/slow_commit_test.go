@@ -116,13 +116,37 @@ func TestWaitingWorkersGetTheJobsOfAClaimThatCommittedLate(t *testing.T) {
 	require.ElementsMatch(t, [][]ClaimedJob{lateJobs[:1], lateJobs[1:]}, [][]ClaimedJob{<-results, <-results})
 }
 
+// requireDeadJob waits for the transaction of expireOverdueJobs. Nothing calls RequeueStalled.
 func requireDeadJob(t *testing.T, queue *Queue, client *primakv.Client, id ID) {
-	var job Job
-	require.NoError(t, client.View(t.Context(), func(txn *primakv.Txn) (err error) {
-		job, err = queue.GetJob(t.Context(), txn, id)
-		return err
-	}))
-	require.Equal(t, Dead, job.State)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*renewalTimeout)
+	defer cancel()
+	for job := (Job{}); job.State != Dead; time.Sleep(time.Millisecond) {
+		require.NoError(t, client.View(ctx, func(txn *primakv.Txn) (err error) {
+			job, err = queue.GetJob(ctx, txn, id)
+			return err
+		}), "the job is %v", job.State)
+	}
+}
+
+func TestBlockedExpiryDoesNotDelayTheOtherJobsOfItsBatch(t *testing.T) {
+	queue, client := startQueueWithJobs(t, time.Hour, 2)
+	ctx := t.Context()
+	claimed, err := queue.commitClaim(ctx, client, testTenant, 0, 2)
+	require.NoError(t, err)
+	require.Len(t, claimed, 2)
+	claimed[0].Job.Deadline = time.Now().Add(-time.Nanosecond)
+	queue.lateClaims.addJobs(workerGroup{client, testTenant}, claimed)
+	holder, err := client.Begin(ctx, primakv.WithLockTTL(time.Minute))
+	require.NoError(t, err)
+	require.NoError(t, holder.Delete(queue.appendRecordKey(nil, kindLease, claimed[0].Job.ID[:])))
+	_, err = holder.Prepare(ctx)
+	require.NoError(t, err)
+
+	returned, err := queue.WaitAndClaim(ctx, client, testTenant, 2)
+	require.NoError(t, err)
+	require.Equal(t, claimed[1:], returned)
+	require.NoError(t, holder.Rollback(ctx))
+	requireDeadJob(t, queue, client, claimed[0].Job.ID) // An expiry that had timed out first would leave it Running.
 }
 
 func TestRenewalExpiresAnOverdueJob(t *testing.T) {

@@ -40,7 +40,7 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 	err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err())
 	group := workerGroup{client, tenant}
 	for partition := anyPartition; err == nil; partition, err = q.waitForJob(ctx, client, tenant) {
-		claimed := q.expireOverdueJobs(ctx, group, q.lateClaims.takeJobs(group, limit)) // A late claim may be arbitrarily old.
+		claimed := q.expireOverdueJobs(group, q.lateClaims.takeJobs(group, limit)) // A late claim may be arbitrarily old.
 		if len(claimed) == 0 {
 			if claimed, err = q.commitClaim(ctx, client, tenant, partition, limit); err != nil {
 				return nil, err
