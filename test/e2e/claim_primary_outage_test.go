@@ -68,8 +68,9 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 		return errors.Is(err, context.DeadlineExceeded)
 	}
 	// A stall of this process lets the claim's locks expire, while it still waits for the counter. Another claim then replaces it.
-	const lockTimeout = 3 * time.Second
-	for isLocked := false; !isLocked; {
+	const lockTimeout, maxClaimCount = 3 * time.Second, 8
+	for claimCount, isLocked := 0, false; !isLocked; claimCount++ {
+		require.Less(t, claimCount, maxClaimCount, "the locks of a live claim keep expiring")
 		claimCtx, cancelClaim := context.WithCancel(ctx)
 		t.Cleanup(cancelClaim)
 		go func() {

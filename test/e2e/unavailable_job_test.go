@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -147,14 +148,21 @@ func TestDeleteOldestPassesAJobOnAnUnavailableShard(t *testing.T) {
 	})
 	idleClient, ctx := openDelegatingClient(t, cluster, outage.client), newContext(t)
 	var deleted jobqueue.Entry
-	require.NoError(t, idleClient.Update(ctx, func(txn *primakv.Txn) (err error) {
+	deleteOldest := func(txn *primakv.Txn) (err error) {
 		deleted, err = outage.DeleteOldest(ctx, txn, jobqueue.Finished, 0, time.Now())
 		for _, index := range nodeIndexes {
 			require.NoError(t, cluster.Pause(index)) // The client would notice closed connections, and not delegate.
 		}
 		nodeIndexes = nil
 		return err
-	}))
+	}
+	// An available shard is passed too while its ping is late, so ErrEmpty is allowed for up to a second after its answer.
+	err := idleClient.Update(ctx, deleteOldest)
+	for deadline := time.Now().Add(10 * time.Second); errors.Is(err, jobqueue.ErrEmpty) && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		err = idleClient.Update(ctx, deleteOldest)
+	}
+	require.NoError(t, err)
 	require.Equal(t, id, deleted.JobID)
 }
 
