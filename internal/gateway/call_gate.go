@@ -18,17 +18,21 @@ const (
 	uncheckedDivisor = 4
 	// uncheckedCallDivisor is that ratio for budgets.calls.
 	uncheckedCallDivisor = 2
+	// turnWaiterDivisor is the ratio of budgets.calls to callGate.turnWaiters.
+	turnWaiterDivisor = 4
 	// recheckInterval separates the checks of a call that waits without memory.
 	recheckInterval = 250 * time.Millisecond
 	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
 	repeatedPingTimeout = 250 * time.Millisecond
 )
 
-// callGate keeps the calls that wait for an unavailable shard or a lock from filling budgets.work or budgets.calls.
+// callGate keeps the calls that wait for an unavailable shard, a lock or a turn from filling budgets.work or budgets.calls.
+// A call either holds a slot in a bounded part of them, or has passed a check that it will not wait long.
 // It is safe for concurrent use.
 type callGate struct {
 	unchecked      tieredBudget        // Counts a part of budgets.work again. Nothing waits for it.
 	uncheckedCalls *semaphore.Weighted // Likewise for budgets.calls, in calls.
+	turnWaiters    *turnWaiters        // The calls that wait for a turn and do not fit into uncheckedCalls.
 
 	mutex sync.Mutex
 	pings map[keyspace.GroupID]*shardPing // The latest of each shard.
@@ -47,6 +51,7 @@ func newCallGate(b *budgets) *callGate {
 	return &callGate{
 		unchecked:      newTieredBudget(b.workSize / uncheckedDivisor),
 		uncheckedCalls: semaphore.NewWeighted(b.callsSize / callOverhead / uncheckedCallDivisor),
+		turnWaiters:    newTurnWaiters(b.callsSize / callOverhead / turnWaiterDivisor),
 		pings:          map[keyspace.GroupID]*shardPing{},
 	}
 }
@@ -64,7 +69,8 @@ type gatePermit struct {
 	cluster      checkedCluster
 	getNeeds     func() *callNeeds
 	isChecked    bool
-	isCounted    bool // In gate.uncheckedCalls.
+	isCounted    bool                     // In gate.uncheckedCalls.
+	turnQueues   []coordinator.RetryQueue // Those of its slot in gate.turnWaiters, or nil.
 	reservations []*bufferbudget.Reservation
 }
 
@@ -105,6 +111,18 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 	return p.checkLocks(ctx)
 }
 
+// admitTurnWait covers a wait in queues, and may be called once. No check shows how long that lasts, so it always needs a slot.
+func (p *gatePermit) admitTurnWait(queues []coordinator.RetryQueue) error {
+	if len(queues) == 0 || p.tryCountCall() {
+		return nil
+	}
+	if !p.gate.turnWaiters.tryAcquireSlot(queues) {
+		return errTooManyTurnWaiters
+	}
+	p.turnQueues = queues
+	return nil
+}
+
 // waitForAdmission repeats the check until it succeeds, for a call that holds none of budgets.work and may therefore wait if tryCountCall succeeds.
 // It waits for a lock until ctx ends if p can cover requestCost, and for anything else at most budgetTimeout.
 func (p *gatePermit) waitForAdmission(ctx context.Context, requestCost int64) error {
@@ -137,6 +155,10 @@ func (p *gatePermit) release() {
 	if p.releaseWork(); p.isCounted {
 		p.isCounted = false
 		p.gate.uncheckedCalls.Release(1)
+	}
+	if p.turnQueues != nil {
+		p.gate.turnWaiters.releaseSlot(p.turnQueues)
+		p.turnQueues = nil
 	}
 }
 

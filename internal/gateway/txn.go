@@ -52,6 +52,9 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 			needs.addTurns(state.retry) // The turns ahead of it last until their timeouts while a lock blocks their holders.
 		})
 		defer permit.release()
+		if err := permit.admitTurnWait(state.retry.Queues); err != nil {
+			return txnHandle{}, err
+		}
 		if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 			return txnHandle{}, err
 		}
