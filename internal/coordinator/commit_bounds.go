@@ -11,6 +11,9 @@ import (
 // commitBoundTimeout is the longest time for which RaiseCommitBounds waits for a shard.
 const commitBoundTimeout = 2 * time.Second
 
+// maxCommitBoundRetryDelay bounds the random delay after which a read that got OVERLOADED is sent again.
+const maxCommitBoundRetryDelay = commitBoundTimeout / 8
+
 // CommitBounds describes the commits in a range that can still take a timestamp below that of RaiseCommitBounds. It is immutable.
 type CommitBounds struct {
 	// ShardsWithoutBound have not confirmed the bound. On those shards, a watch counts every commit.
@@ -43,8 +46,9 @@ func (c *Coordinator) RaiseCommitBounds(keyRange KeyRange, ts keyspace.Timestamp
 			done(bounds)
 			return
 		}
+		deadline := c.loop.Now() + commitBoundTimeout
 		for _, request := range requests {
-			c.call(request, func(response *wire.Response) {
+			c.callUntilAccepted(request, deadline, func(response *wire.Response) {
 				if response.Error != nil {
 					bounds.ShardsWithoutBound = append(bounds.ShardsWithoutBound, request.Group)
 				} else if digest := response.GetRead().GetLockDigest(); digest != 0 {
@@ -59,6 +63,24 @@ func (c *Coordinator) RaiseCommitBounds(keyRange KeyRange, ts keyspace.Timestamp
 		c.loop.After(commitBoundTimeout, func() {
 			for _, request := range slices.Clone(requests) {
 				c.router.Cancel(request)
+			}
+		})
+	})
+}
+
+// callUntilAccepted is call, but repeats request after OVERLOADED. It sends nothing at or after deadline.
+func (c *Coordinator) callUntilAccepted(request *wire.Request, deadline time.Duration, done func(*wire.Response)) {
+	c.call(request, func(response *wire.Response) {
+		remainingTime := deadline - c.loop.Now()
+		if response.Error.GetCode() != wire.ErrorCode_OVERLOADED || remainingTime <= 0 {
+			done(response)
+			return
+		}
+		c.runAfterRandomDelay(min(maxCommitBoundRetryDelay, remainingTime), func() {
+			if c.isClosed || c.loop.Now() >= deadline {
+				done(response)
+			} else {
+				c.callUntilAccepted(request, deadline, done)
 			}
 		})
 	})

@@ -19,7 +19,8 @@ func TestEveryCommitCountsOnAShardWithoutBound(t *testing.T) {
 	h.answer(newFailure(wire.ErrorCode_OVERLOADED), "read@3")
 	require.Nil(t, condition.ShardsWithoutBound)
 	h.advance(commitBoundTimeout)
-	require.Equal(t, []keyspace.GroupID{2, 3, 4}, condition.ShardsWithoutBound)
+	require.ElementsMatch(t, []keyspace.GroupID{2, 3, 4}, condition.ShardsWithoutBound)
+	h.expectSent("read@3")
 
 	h.coordinator.Wait([]WatchCondition{condition}, func(int, error) {})
 	var timestamps []keyspace.Timestamp
@@ -38,5 +39,31 @@ func TestWatchIsAddedAgainWhileItsLeaderWaitsForTheOracle(t *testing.T) {
 		h.advance(maxReopenDelay)
 		h.answer(emptyResponse, "ping@1")
 		require.Len(t, h.expectSent("watch@1", "ping@1", "watch@1")[2].GetWatch().Added, 1)
+	}
+}
+
+func TestRefusedCommitBoundIsRequestedAgain(t *testing.T) {
+	for name, isAccepted := range map[string]bool{"accepted": true, "refused until the timeout": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			var bounds *CommitBounds
+			h.coordinator.RaiseCommitBounds(KeyRange{Start: key1, End: keyspace.Successor(key1)}, keyspace.TimestampStep, func(result CommitBounds) { bounds = &result })
+			for range 3 {
+				h.answer(newFailure(wire.ErrorCode_OVERLOADED), "read@1")
+				require.Nil(t, bounds)
+				h.advance(commitBoundTimeout / 4)
+			}
+			if isAccepted {
+				h.answer(newValues(), "read@1")
+				require.Empty(t, bounds.ShardsWithoutBound)
+				return
+			}
+			h.advance(commitBoundTimeout/4 - 1)
+			h.answer(newFailure(wire.ErrorCode_OVERLOADED), "read@1")
+			h.advance(1)
+			require.Equal(t, []keyspace.GroupID{1}, bounds.ShardsWithoutBound)
+			h.advance(commitBoundTimeout)
+			h.expectNoPending("read@1")
+		})
 	}
 }

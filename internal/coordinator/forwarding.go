@@ -145,9 +145,10 @@ func (f *forwardingRouter) scheduleCheck() {
 }
 
 // checkDelegateShard replaces a shard that has no leader, so that it delays no transaction on other shards.
+// It ignores the probes, which all fail while the delegate is unavailable.
 func (f *forwardingRouter) checkDelegateShard() {
 	for range f.shardCount {
-		if !f.IsUnreachable(f.delegateShard) {
+		if !f.Router.IsUnreachable(f.delegateShard) {
 			break
 		}
 		f.delegateShard = f.delegateShard%keyspace.GroupID(f.shardCount) + 1

@@ -15,6 +15,8 @@ const (
 	slowCallAge = time.Second
 	// slowCancelledCallAge is the same for a cancelled call, whose caller may have a timeout below slowCallAge.
 	slowCancelledCallAge = slowCallAge / 4
+	// probeRetryDelay is the time from a failed probe to the next one.
+	probeRetryDelay = 250 * time.Millisecond
 )
 
 // shardProbe is the state of the probes of one shard.
@@ -58,8 +60,18 @@ func (f *forwardingRouter) probeShard(shard keyspace.GroupID) {
 	f.forwardCall(request, RequestTimeout, func(response *wire.Response) {
 		if response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE {
 			f.probes[shard] = shardProbe{hasFailed: true}
+			f.loop.After(probeRetryDelay, func() { f.repeatFailedProbe(shard) })
 		} else {
 			delete(f.probes, shard)
 		}
 	})
+}
+
+// repeatFailedProbe lets IsUnreachable become false without a call to shard, which its callers may avoid.
+func (f *forwardingRouter) repeatFailedProbe(shard keyspace.GroupID) {
+	if f.hasFailedProbe(shard) {
+		f.probeShard(shard)
+	} else if !f.probes[shard].isPending {
+		delete(f.probes, shard) // A client that no longer forwards relies on the wrapped Router.
+	}
 }

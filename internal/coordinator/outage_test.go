@@ -151,3 +151,32 @@ func TestCancelledForwardedReadProbesItsShard(t *testing.T) {
 	h.answerForwardedProbe(2, unavailableResponse)
 	require.True(t, h.coordinator.router.IsUnreachable(2))
 }
+
+func TestDelegateShardIsReplacedByOneWhoseProbeHasFailed(t *testing.T) {
+	h := newHarness(t)
+	h.forwardToShard4()
+	for shard := keyspace.GroupID(1); shard <= testShardCount; shard++ {
+		h.coordinator.router.(*forwardingRouter).probeShard(shard)
+		h.answerForwardedProbe(shard, unavailableResponse)
+	}
+	h.unreachable[4] = true
+	h.coordinator.getTimestamp(func(keyspace.Timestamp, error) {})
+	h.advance(progressInterval)
+	h.expectNoPending("forward@4")
+	h.takePendingCallback("forward@1")
+}
+
+func TestFailedProbeIsRepeatedWithoutACall(t *testing.T) {
+	h := newHarness(t)
+	h.forwardToShard4()
+	h.coordinator.router.(*forwardingRouter).probeShard(2)
+	for range 3 {
+		h.answerForwardedProbe(2, unavailableResponse)
+		h.advance(time.Second)
+		require.True(t, h.coordinator.router.IsUnreachable(2))
+	}
+	h.answerForwardedProbe(2, newStatus(wire.TxnState_NONE, 0))
+	require.False(t, h.coordinator.router.IsUnreachable(2))
+	h.advance(time.Minute)
+	h.expectNoPending("forward@4")
+}
