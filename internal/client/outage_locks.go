@@ -40,7 +40,7 @@ func (t *Txn) fetchWithLockCheck(ctx context.Context, read fetcher) error {
 	}
 	fetchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer t.startLockCheck(cancel)()
+	defer t.startLockCheck(ctx, cancel)()
 	err := t.client.fetch(fetchCtx, read)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil && fetchCtx.Err() != nil {
 		t.txn.CancelFetch()
@@ -57,7 +57,7 @@ func (t *Txn) commitWithLockCheck(ctx context.Context) error {
 	var isCancelled atomic.Bool
 	w := t.client.newWaiter()
 	task := t.txn.Commit(w.done)
-	defer t.startLockCheck(func(cause error) {
+	defer t.startLockCheck(ctx, func(cause error) {
 		isCancelled.Store(true)
 		task.Cancel(cause)
 	})()
@@ -68,26 +68,14 @@ func (t *Txn) commitWithLockCheck(ctx context.Context) error {
 	return err
 }
 
-// startLockCheck examines t.lockCheckedKeys every outageTimeout, and calls onLocked at most once, possibly after stop. It requires t.mutex.
-func (t *Txn) startLockCheck(onLocked func(error)) (stop func()) {
+// startLockCheck examines t.lockCheckedKeys every outageTimeout, and calls onLocked at most once, possibly after stop. If callCtx has
+// ended at stop, it examines them once more in the background, so that calls with a shorter timeout also find a lock. It requires t.mutex.
+func (t *Txn) startLockCheck(callCtx context.Context, onLocked func(error)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	sequences, startTS := t.lockCheckedKeys, t.txn.ID().StartTS
 	timer := time.AfterFunc(outageTimeout, func() {
-		keysByShard := map[keyspace.GroupID][][]byte{}
-		for _, keys := range sequences {
-			for key := range keys {
-				shard := keyspace.LocateKey(key, t.client.ShardCount())
-				keysByShard[shard] = append(keysByShard[shard], key)
-			}
-		}
 		for ; ctx.Err() == nil; time.Sleep(outageTimeout) {
-			var cause error
-			for shard, keys := range keysByShard {
-				if holder, isFound := t.client.recordOutageLocks(ctx, shard, startTS, keys); isFound {
-					cause = fmt.Errorf("%w: the primary of txn %v, which holds a lock on shard %d, does not answer", coordinator.ErrUnavailable, holder, shard)
-				}
-			}
-			if cause != nil {
+			if cause := t.client.checkLocks(ctx, startTS, sequences); cause != nil {
 				onLocked(cause)
 				return
 			}
@@ -96,7 +84,27 @@ func (t *Txn) startLockCheck(onLocked func(error)) (stop func()) {
 	return func() {
 		timer.Stop()
 		cancel()
+		if callCtx.Err() != nil {
+			go func() { _ = t.client.checkLocks(t.client.lifetime, startTS, sequences) }() // IsLockedInOutage reports the result.
+		}
 	}
+}
+
+// checkLocks returns an error if it has recorded a key of sequences whose lock has an unavailable primary.
+func (c *Client) checkLocks(ctx context.Context, startTS keyspace.Timestamp, sequences []iter.Seq[[]byte]) (cause error) {
+	keysByShard := map[keyspace.GroupID][][]byte{}
+	for _, keys := range sequences {
+		for key := range keys {
+			shard := keyspace.LocateKey(key, c.ShardCount())
+			keysByShard[shard] = append(keysByShard[shard], key)
+		}
+	}
+	for shard, keys := range keysByShard {
+		if holder, isFound := c.recordOutageLocks(ctx, shard, startTS, keys); isFound {
+			cause = fmt.Errorf("%w: the primary of txn %v, which holds a lock on shard %d, does not answer", coordinator.ErrUnavailable, holder, shard)
+		}
+	}
+	return cause
 }
 
 // recordOutageLocks finds the oldest lock on keys, which belong to shard. If its primary is unavailable,

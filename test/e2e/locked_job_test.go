@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,10 +127,8 @@ func TestOperationsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1, jobqueue.Running: 8}, outage.getCounts())
 }
 
-// Each call ends before a ping of the shard of the lock's primary can time out.
-func TestShortClaimsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
-	slowtest.Require(t)
-	t.Parallel()
+// lockHeadJobsFromUnavailableShard returns a client that has not met the locks, and the jobs behind the locked ones.
+func lockHeadJobsFromUnavailableShard(t *testing.T) (queueOutage, *primakv.Client, []jobqueue.ID) {
 	cluster, nodeIndexes, outage, ids := startQueueBeforeOutage(t)
 	primary := "primary"
 	for index, kind := range []string{"j", "l"} {
@@ -139,8 +138,14 @@ func TestShortClaimsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 		prepareLockHolder(t, outage.client, primary, queuePrefix+kind+string(ids[index][:]))
 	}
 	killNodes(t, cluster, nodeIndexes)
+	return outage, openClient(t, cluster.Endpoints()), ids[2:]
+}
 
-	client := openClient(t, cluster.Endpoints())
+// Each call ends before a ping of the shard of the lock's primary can time out.
+func TestShortClaimsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	outage, client, freeIDs := lockHeadJobsFromUnavailableShard(t)
 	var claimed []jobqueue.ClaimedJob
 	waitUntil(t, "a job behind the locked ones is claimed", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -148,5 +153,25 @@ func TestShortClaimsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
 		claimed, _ = outage.WaitAndClaim(ctx, client, queueTenant, 1)
 		return len(claimed) > 0
 	})
-	require.Contains(t, ids[2:], claimed[0].Job.ID)
+	require.Contains(t, freeIDs, claimed[0].Job.ID)
+}
+
+// Each call ends before the periodic check of its locks starts.
+func TestClaimsWithSubsecondTimeoutsPassJobsLockedFromAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	outage, client, freeIDs := lockHeadJobsFromUnavailableShard(t)
+	var job jobqueue.Job
+	waitUntil(t, "a job behind the locked ones is claimed", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 450*time.Millisecond)
+		defer cancel()
+		job = jobqueue.Job{}
+		err := client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			job, _, err = outage.Claim(ctx, txn, queueTenant, 0, time.Now())
+			return err
+		})
+		// On an overloaded machine, the commit of a free job may also time out.
+		return err == nil || slices.Contains(freeIDs, job.ID)
+	})
+	require.Contains(t, freeIDs, job.ID)
 }
