@@ -46,6 +46,13 @@ func (b *backgroundTask) start(run func() error) taskAttempt {
 	return b.first
 }
 
+// isOverdue reports whether the first attempt started at least timeout ago, and none has succeeded.
+func (b *backgroundTask) isOverdue(timeout time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.hasSucceeded.Load() && b.first.ended != nil && time.Since(b.first.startedAt) >= timeout
+}
+
 // wait returns at the end of the attempt, at timeout after its start, or after half of the remaining time of ctx.
 func (a taskAttempt) wait(ctx context.Context, timeout time.Duration) {
 	select {

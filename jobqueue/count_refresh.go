@@ -40,16 +40,11 @@ func (q *Queue) refreshInBackground(ctx context.Context, cluster *primakv.Client
 }
 
 // refreshTenantCount starts a lookup per partitionRefreshInterval while the load of all counts is overdue. A lock on the
-// count of any other tenant blocks that load. It also blocks the discovery, for which one probe of the counters substitutes.
+// count of any other tenant blocks that load.
 func (q *Queue) refreshTenantCount(cluster *primakv.Client, tenant string) {
-	if q.areCountsCurrent(cluster) {
-		return
-	}
-	lookup := q.getCountLookup(cluster, tenant)
-	if !lookup.read.hasSucceededWithin(partitionRefreshInterval) {
+	q.startFirstVersionProbe(cluster, tenant)
+	if !q.areCountsCurrent(cluster) && !q.getCountLookup(cluster, tenant).read.hasSucceededWithin(partitionRefreshInterval) {
 		q.startCountLookup(cluster, tenant)
-	} else if !q.getClusterState(cluster).discovery.hasSucceeded.Load() {
-		lookup.firstVersionProbe.Do(func() { go q.probeCounters(context.Background(), cluster, tenant, lookup) })
 	}
 }
 

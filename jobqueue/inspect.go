@@ -43,6 +43,9 @@ func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant st
 	}
 	defer (*client.Txn)(txn).LockOperation()()
 	q.discoverPartitions(ctx, txn)
+	if err := q.discoverTenantPartitions(ctx, txn, tenant); err != nil {
+		return Counts{}, err
+	}
 	partitionCount, err := q.countUsedPartitions(ctx, txn, tenant)
 	if err != nil {
 		return Counts{}, err

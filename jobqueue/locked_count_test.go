@@ -24,6 +24,12 @@ func TestLockedPartitionCount(t *testing.T) {
 		"busy Claim":        testBusyClaim,
 		"busy WaitAndClaim": testBusyWaitAndClaim,
 		"first version":     testFirstVersionWithLockedCountOfAnotherTenant,
+		"locked counter":    testFirstVersionClaimWithLockedCounter,
+		"repeated probe":    testRepeatedFirstVersionProbe,
+		"counts, counter":   func(_ context.Context, f fixture) { testFirstVersionCounts(f, f.lockCounter) },
+		"counts, count": func(_ context.Context, f fixture) {
+			testFirstVersionCounts(f, func(name string) { f.lockPartitionCount(name) })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,9 +46,14 @@ func (f fixture) openPartitionedQueue(partitionCount int) fixture {
 
 // lockPartitionCount returns a prepared transaction that writes the count of lockedTenant.
 func (f fixture) lockPartitionCount(lockedTenant string) *primakv.Txn {
+	return f.lockKey("{p}" + lockedTenant)
+}
+
+// lockKey returns a prepared transaction that writes 8 to the queue's key with suffix.
+func (f fixture) lockKey(suffix string) *primakv.Txn {
 	holder, err := f.client.Begin(f.Context(), primakv.WithLockTTL(5*time.Minute))
 	require.NoError(f, err)
-	require.NoError(f, holder.Put([]byte(f.prefix+"{p}"+lockedTenant), []byte{0: 8, 7: 0}))
+	require.NoError(f, holder.Put([]byte(f.prefix+suffix), []byte{0: 8, 7: 0}))
 	_, err = holder.Prepare(f.Context())
 	require.NoError(f, err)
 	return holder
@@ -160,4 +171,40 @@ func testFirstVersionWithLockedCountOfAnotherTenant(ctx context.Context, f fixtu
 	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
 	require.NoError(f, err)
 	require.Contains(f, expectedIDs, claimed[0].Job.ID)
+}
+
+// lockCounter prepares a transaction that writes a counter of lockedTenant, which blocks the discovery.
+func (f fixture) lockCounter(lockedTenant string) {
+	f.lockKey("{c1:" + lockedTenant + "}r")
+}
+
+func testFirstVersionClaimWithLockedCounter(ctx context.Context, f fixture) {
+	expectedIDs := f.enqueueAsFirstVersion()
+	f.lockCounter("a")
+	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+	require.NoError(f, err)
+	require.Contains(f, expectedIDs, claimed[0].Job.ID)
+}
+
+func testRepeatedFirstVersionProbe(ctx context.Context, f fixture) {
+	expectedIDs := f.enqueueAsFirstVersion()
+	f.lockPartitionCount("a")
+	holders := []*primakv.Txn{f.lockKey("{c2:" + tenant + "}r"), f.lockKey("{c11:" + tenant + "}r")}
+	shortCtx, cancel := context.WithTimeout(ctx, 8*time.Second) // The first probe times out.
+	defer cancel()
+	_, err := f.queue.WaitAndClaim(shortCtx, f.client, tenant, 1)
+	require.Error(f, err)
+	for _, holder := range holders {
+		require.NoError(f, holder.Rollback(ctx))
+	}
+	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
+	require.NoError(f, err)
+	require.Contains(f, expectedIDs, claimed[0].Job.ID)
+}
+
+func testFirstVersionCounts(f fixture, lockKeyOf func(lockedTenant string)) {
+	f.openPartitionedQueue(1000).enqueue(jobqueue.Job{ID: sparseID})
+	expectedCount := int64(1 + len(f.enqueueAsFirstVersion()))
+	lockKeyOf("a")
+	require.Equal(f, jobqueue.Counts{jobqueue.Ready: expectedCount}, f.readCounts())
 }

@@ -96,7 +96,24 @@ func (c *Client) MayHaveOutage() bool { return c.outages.pingCount.Load() > 0 }
 // IsUnavailable reports whether the shard of key has not answered since a failure. See Txn.CheckShardsOnFailure.
 // It waits until outageTimeout after that failure.
 func (c *Client) IsUnavailable(key []byte) bool {
-	stored, isPending := c.outages.pings.Load(keyspace.LocateKey(key, c.ShardCount()))
+	return c.isShardUnavailable(keyspace.LocateKey(key, c.ShardCount()))
+}
+
+// IsAnyShardUnavailable pings every shard, and reports whether one has not answered within outageTimeout.
+func (c *Client) IsAnyShardUnavailable() bool {
+	for shard := keyspace.GroupID(1); int(shard) <= c.ShardCount(); shard++ {
+		c.startOutagePing(shard)
+	}
+	for shard := keyspace.GroupID(1); int(shard) <= c.ShardCount(); shard++ {
+		if c.isShardUnavailable(shard) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Client) isShardUnavailable(shard keyspace.GroupID) bool {
+	stored, isPending := c.outages.pings.Load(shard)
 	if !isPending {
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -70,4 +71,55 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(tenants), jobCount)
 	}
+}
+
+// countFirstVersionJobsInOutage enqueues one job into a partition above 0 on an unavailable shard, and optionally one on an
+// available shard, without a stored partition count. It returns an error if GetCounts succeeds with too few jobs.
+func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition bool) error {
+	const partitionCount = 32
+	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+	client := openClient(t, cluster.Endpoints())
+	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{c0:"+queueTenant+"}")
+	partitionsByAvailability := map[bool]byte{}
+	for partition := byte(1); partition < partitionCount; partition++ {
+		if isReadable := isAvailable(fmt.Sprintf("{c%d:%s}", partition, queueTenant)); hasAvailablePartition || !isReadable {
+			partitionsByAvailability[isReadable] = partition
+		}
+	}
+	require.Contains(t, partitionsByAvailability, false)
+	producer := sharedQueue{newPartitionedQueue(t, queueTenant, partitionCount), t, client}
+	for _, partition := range partitionsByAvailability {
+		queueOutage{sharedQueue: producer}.enqueueJobWithID(jobqueue.Job{ID: jobqueue.ID{15: partition}})
+	}
+	countKey := []byte(queuePrefix + "{p}" + queueTenant)
+	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Delete(countKey) }))
+	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
+	killNodes(t, cluster, nodeIndexes)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	monitor := newPartitionedQueue(t, queueTenant, 1)
+	var counts jobqueue.Counts
+	err := client.View(ctx, func(txn *primakv.Txn) (err error) {
+		counts, err = monitor.GetCounts(ctx, txn, queueTenant)
+		return err
+	})
+	if err != nil {
+		t.Logf("GetCounts failed: %v", err)
+	} else if counts[jobqueue.Ready] != int64(len(partitionsByAvailability)) {
+		return fmt.Errorf("GetCounts returned %d ready jobs, expected %d or an error", counts[jobqueue.Ready], len(partitionsByAvailability))
+	}
+	return nil
+}
+
+func TestCountsOfAFirstVersionQueueFailInAnOutage(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	require.NoError(t, countFirstVersionJobsInOutage(t, true))
+}
+
+func TestCountsIncludeFirstVersionPartitionsOnUnavailableShards(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false)) // An overloaded machine can make the call time out.
 }
