@@ -3,6 +3,7 @@ package jobqueue
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -11,11 +12,14 @@ import (
 
 // The first version stored no partition count, but left a counter in every partition that it used. Each
 // Queue scans the counters of the partitions above 0 once per cluster, and stores the counts that are missing.
+// It then stores a marker, from which a Queue that cannot scan in an outage learns that the stored counts are complete.
 
 const (
 	// discoveryWaitTimeout bounds the delay of a Queue's first claims. The scan needs every shard.
 	discoveryWaitTimeout = time.Second
 	discoveryTimeout     = time.Minute
+	// markerWriteTimeout bounds the delay of the discovery while the cluster accepts no writes.
+	markerWriteTimeout = 5 * time.Second
 )
 
 // discoverPartitions starts the scan unless it runs or has succeeded. The scan has transactions of its
@@ -65,7 +69,27 @@ func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
 			return err
 		}
 	}
+	// This Queue does not need the marker. After a failure, the discovery of the next Queue stores it.
+	_ = q.storeDiscoveryMarker(ctx, cluster)
 	return nil
+}
+
+func (q *Queue) storeDiscoveryMarker(ctx context.Context, cluster *primakv.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, markerWriteTimeout)
+	defer cancel()
+	return cluster.Update(ctx, func(txn *primakv.Txn) error {
+		if isStored, err := q.hasDiscoveryMarker(ctx, txn); err != nil || isStored {
+			return err
+		}
+		// listRecords of a queue with an overlapping prefix skips only values of integerSize bytes.
+		return txn.Put(q.encodeDiscoveryMarkerKey(), binary.LittleEndian.AppendUint64(nil, 1))
+	})
+}
+
+// hasDiscoveryMarker reports whether the partition counts in the snapshot of txn include those of a finished discovery.
+func (q *Queue) hasDiscoveryMarker(ctx context.Context, txn Txn) (bool, error) {
+	values, err := txn.BatchGet(ctx, [][]byte{q.encodeDiscoveryMarkerKey()})
+	return err == nil && values[0] != nil, err
 }
 
 // decodeCounterKey decodes PARTITION ":" TENANT "}" STATE. It returns false for another queue's key.

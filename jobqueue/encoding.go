@@ -22,12 +22,14 @@ import (
 //	{c PARTITION : TENANT} STATE              counter
 //	{c0: TENANT} e                            excess that the recount has removed
 //	{p} TENANT                                highest partition count so far
+//	v {p}                                     marker of a finished discovery
 //
 // A hash tag keeps each index partition on one shard, so a head scan is one request.
 const (
 	kindJob           = 'j'
 	kindLease         = 'l'
 	kindCounter       = 'c'
+	kindMarker        = 'v'
 	excessSuffix      = 'e'
 	partitionCountTag = "{p}"
 
@@ -116,6 +118,11 @@ func decodeCounter(key, value []byte) (int64, error) {
 
 func (q *Queue) encodePartitionCountKey(tenant string) []byte {
 	return []byte(q.config.Prefix + partitionCountTag + tenant)
+}
+
+// encodeDiscoveryMarkerKey returns a key on the shard of the partition counts, but outside the range of their scans.
+func (q *Queue) encodeDiscoveryMarkerKey() []byte {
+	return []byte(q.config.Prefix + string(kindMarker) + partitionCountTag)
 }
 
 // storedEntry is an index entry with its key.

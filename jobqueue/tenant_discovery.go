@@ -32,7 +32,8 @@ func (q *Queue) startFirstVersionProbe(cluster *primakv.Client, tenant string) {
 }
 
 // discoverTenantPartitions raises the cached count of tenant above all its counters. In an outage that is impossible: it
-// then returns primakv.ErrUnavailable if a readable counter shows that the configured and stored counts are too low.
+// then returns primakv.ErrUnavailable without the marker of a finished discovery, or if a readable counter shows that
+// the first version has added partitions since.
 func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant string) error {
 	cluster := getClient(txn)
 	if cluster == nil || q.isDiscovered(cluster, tenant) {
@@ -44,6 +45,11 @@ func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant st
 	}
 	knownCount, target := max(q.PartitionCount(tenant), storedCount), (*client.Client)(cluster)
 	if target.IsAnyShardUnavailable() {
+		if isStored, err := q.hasDiscoveryMarker(ctx, txn); err != nil {
+			return err
+		} else if !isStored {
+			return fmt.Errorf("partition count of tenant %q is %w: no scan of the counters has finished, and a shard has not answered", tenant, primakv.ErrUnavailable)
+		}
 		usedCount, err := q.findUsedCount(ctx, cluster, tenant, knownCount, counterProbeDistance, target.IsUnavailable)
 		if err == nil && usedCount > 0 {
 			err = fmt.Errorf("partition count of tenant %q is %w: it exceeds %d, and a shard has not answered", tenant, primakv.ErrUnavailable, knownCount)

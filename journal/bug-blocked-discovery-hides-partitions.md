@@ -7,4 +7,4 @@
 - Rejected: waiting for the discovery. Every new `Queue`, also without data of the first version, would depend on all tenants' locks and on all shards, against `TestCountsNeedOnlyTheShardsOfTheirCounters`.
 - Failed attempt: point reads in `View`, which retried until the caller's timeout if an outage started after the pings.
 - Tests: `TestLockedPartitionCount` (`locked counter`, `repeated probe`, `counts, counter`, `counts, count`) and `TestCountsOfAFirstVersionQueueFailInAnOutage`. All failed before the fix.
-- Still open: in an outage, `GetCounts` is too low if none of those 32 partitions has a readable counter (`TestCountsIncludeFirstVersionPartitionsOnUnavailableShards`). The readable keys then look like those of a current queue, so a fix needs a stored marker of a finished discovery. Claims keep their limit of 32 partitions without a readable counter.
+- The remaining outage case is in [its own entry](bug-outage-hides-first-version-partitions.md). Claims keep their limit of 32 partitions without a readable counter.

@@ -75,7 +75,8 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 
 // countFirstVersionJobsInOutage enqueues one job into a partition above 0 on an unavailable shard, and optionally one on an
 // available shard, without a stored partition count. It returns an error if GetCounts succeeds with too few jobs.
-func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition bool) error {
+// hasStaleMarker adds the marker of a discovery that preceded these jobs.
+func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition, hasStaleMarker bool) error {
 	const partitionCount = 32
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	client := openClient(t, cluster.Endpoints())
@@ -93,6 +94,10 @@ func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition bool) err
 	}
 	countKey := []byte(queuePrefix + "{p}" + queueTenant)
 	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Delete(countKey) }))
+	if hasStaleMarker {
+		markerKey := []byte(queuePrefix + "v{p}")
+		require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Add(markerKey, 1) }))
+	}
 	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
 	killNodes(t, cluster, nodeIndexes)
 
@@ -115,11 +120,23 @@ func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition bool) err
 func TestCountsOfAFirstVersionQueueFailInAnOutage(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	require.NoError(t, countFirstVersionJobsInOutage(t, true))
+	require.NoError(t, countFirstVersionJobsInOutage(t, true, false))
 }
 
 func TestCountsIncludeFirstVersionPartitionsOnUnavailableShards(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false)) // An overloaded machine can make the call time out.
+	require.NoError(t, countFirstVersionJobsInOutage(t, false, false))
+}
+
+func TestCountsFailIfAReadableCounterContradictsTheDiscoveryMarker(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	require.NoError(t, countFirstVersionJobsInOutage(t, true, true))
+}
+
+func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false, true)) // An overloaded machine can make the call time out.
 }
