@@ -36,7 +36,7 @@ func (t *Txn) Commit(done func(error)) Task {
 	case t.state == stateCommitted:
 		done(nil)
 	case t.state == stateInDoubt && t.prepared.CommitTS != 0:
-		return t.coordinator.CommitPrepared(t.prepared, func(outcome Outcome, err error) {
+		return t.coordinator.commitPrepared(t.prepared, 0, func(outcome Outcome, err error) {
 			if t.recordOutcome(outcome, err); outcome.State == Committed {
 				err = nil // The shards finish a pending cleanup.
 			}

@@ -32,13 +32,18 @@ type recovery struct {
 // CommitPrepared commits prepared and finalizes its participants. It repeats Commit until the
 // primary answers or the task is cancelled.
 func (c *Coordinator) CommitPrepared(prepared PreparedTxn, done func(Outcome, error)) Task {
+	return c.commitPrepared(prepared, prepared.CommitTS, done)
+}
+
+// commitPrepared is CommitPrepared with a check of uncheckedTS, which is 0 if c has prepared the transaction itself.
+func (c *Coordinator) commitPrepared(prepared PreparedTxn, uncheckedTS keyspace.Timestamp, done func(Outcome, error)) Task {
 	r := c.newRecovery(prepared.ID, prepared.Participants, done)
 	prepared.ID, prepared.Participants, r.isCommit = r.id, slices.Clone(r.shards), true
 	var err error
 	if prepared.CommitTS <= prepared.ID.StartTS || slices.ContainsFunc(r.shards, c.isUnknownShard) {
 		err = fmt.Errorf("%w: txn %v was not prepared on this cluster", ErrInvalidArgument, prepared.ID)
 	}
-	return r.start(err, prepared.CommitTS, func() {
+	return r.start(err, uncheckedTS, func() {
 		c.sendCommit(&prepared, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Committed) })
 	})
 }
@@ -140,15 +145,24 @@ func (r *recovery) start(argumentErr error, highestTS keyspace.Timestamp, firstS
 		}
 		r.isCounted = true
 		r.recoveryCount++
-		r.checkTimestamp(highestTS, func(err error) {
-			if err != nil {
-				r.fail(err)
-			} else if r.done != nil {
-				r.checkID(firstStep)
-			}
-		})
+		r.waitForOracle(highestTS, func() { r.checkID(firstStep) })
 	})
 	return r
+}
+
+// waitForOracle calls nextStep if the oracle has reached ts. CommitPrepared repeats that check as it does its Commit.
+func (r *recovery) waitForOracle(ts keyspace.Timestamp, nextStep func()) {
+	r.checkTimestamp(ts, func(err error) {
+		switch {
+		case r.done == nil:
+		case err == nil:
+			nextStep()
+		case r.isCommit && IsRetryable(err) && r.router.CheckReplacement() == nil:
+			r.runAfterRandomDelay(maxResendDelay, func() { r.waitForOracle(ts, nextStep) })
+		default:
+			r.fail(err)
+		}
+	})
 }
 
 // checkID calls nextStep unless r.id may be damaged, or may come from the source of a restore. Such an

@@ -4,7 +4,10 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 func TestRepeatedCommitNeedsOnlyItsPrimaryOnceDecided(t *testing.T) {
@@ -106,4 +109,42 @@ func TestRepeatedCommitOfItsOwnCoordinatorWaitsForNoWindow(t *testing.T) {
 	h.answer(committedResponse, "commit@1")
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "finalize(COMMITTED)@2")
 	repeated.expect()
+}
+
+func TestRepeatedCommitOfItsOwnCoordinatorNeedsNoOracle(t *testing.T) {
+	h := newHarness(t)
+	txn := h.put(h.begin(Options{}), key1, key2)
+	first, task := h.commit(txn)
+	aboveOracle := &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: h.oracleTS + 1}
+	h.answer(&wire.Response{Body: &wire.Response_Status{Status: aboveOracle}}, "prewrite@1", "prewrite@2")
+	task.Cancel(context.Canceled)
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "commit@1")
+	first.expect(ErrOutcomeUnknown)
+	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
+	repeated, _ := h.commit(txn)
+	h.answer(committedResponse, "commit@1")
+	h.answer(committedResponse, "finalize(COMMITTED)@2")
+	repeated.expect()
+}
+
+func TestCommitPreparedWaitsForTheOracle(t *testing.T) {
+	for _, code := range []wire.ErrorCode{wire.ErrorCode_UNAVAILABLE, wire.ErrorCode_OVERLOADED} {
+		h := newHarness(t)
+		h.oracleError = newFailure(code).Error
+		prepared := PreparedTxn{ID: testID, CommitTS: testID.StartTS + 1, Participants: []keyspace.GroupID{1}}
+		committed, cancelled := h.newResult(), h.newResult()
+		h.coordinator.CommitPrepared(prepared, committed.setOutcome)
+		task := h.coordinator.CommitPrepared(prepared, cancelled.setOutcome)
+		h.advance(3 * maxResendDelay)
+		require.False(t, committed.isDone)
+		task.Cancel(context.Canceled)
+		h.expectSent()
+		cancelled.expect(ErrOutcomeUnknown, context.Canceled)
+
+		h.oracleError = nil
+		h.advance(maxResendDelay)
+		h.expectSent("commit@1")
+		h.answer(committedResponse, "commit@1")
+		committed.expect()
+	}
 }
