@@ -151,12 +151,13 @@ func TestDeleteOldestPassesAJobOnAnUnavailableShard(t *testing.T) {
 	deleteOldest := func(txn *primakv.Txn) (err error) {
 		deleted, err = outage.DeleteOldest(ctx, txn, jobqueue.Finished, 0, time.Now())
 		for _, index := range nodeIndexes {
+			require.NoError(t, err, "the attempt before the outage")
 			require.NoError(t, cluster.Pause(index)) // The client would notice closed connections, and not delegate.
 		}
 		nodeIndexes = nil
 		return err
 	}
-	// An available shard is passed too while its ping is late, so ErrEmpty is allowed for up to a second after its answer.
+	// An available shard is passed too while its ping is late, which can take seconds on busy CPUs.
 	err := idleClient.Update(ctx, deleteOldest)
 	for deadline := time.Now().Add(10 * time.Second); errors.Is(err, jobqueue.ErrEmpty) && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
