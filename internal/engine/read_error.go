@@ -44,7 +44,7 @@ func wrapReadError(err error, path string, offset int64, size int) error {
 	return err
 }
 
-// Open returns a table whose failed reads are readErrors.
+// Open returns a table whose failed reads are readErrors, and whose reads verify the checksums of blocks.
 func (f checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(path, options...)
 	switch {
@@ -64,9 +64,9 @@ type readableTable struct {
 func (t readableTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := t.File.ReadAt(buffer, offset)
 	if err != nil {
-		err = wrapReadError(err, t.path, offset, len(buffer))
+		return count, wrapReadError(err, t.path, offset, len(buffer))
 	}
-	return count, err
+	return count, verifyBlockChecksum(buffer, t.path, offset)
 }
 
 // retryReadsAfterDamage sets no timer while no read error is pending.
