@@ -138,6 +138,11 @@ func (p *Pebble) open(ctx context.Context) error {
 		p.handleCorruption(info)
 		p.suspendCompaction(ctx, info)
 	}
+	var throttle statisticsThrottle
+	options.EventListener.BackgroundError = func(err error) {
+		p.handleBackgroundError(err)
+		throttle.pauseScan(ctx)
+	}
 	options.EnsureDefaults()
 	p.readerOptions = options.MakeReaderOptions()
 	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {

@@ -64,13 +64,18 @@ func (p *Pebble) hasDamage() bool {
 	})
 }
 
-// handleBackgroundError receives each failed flush or compaction, which Pebble retries without limit.
-func (p *Pebble) handleBackgroundError(err error, scheduler *compactionScheduler) {
-	switch {
-	case errors.Is(err, pebble.ErrCancelledCompaction): // An excision cancels the flushes that overlap it.
-	case pebble.IsCorruptionError(err):
-		scheduler.hasFailed.Store(true)
-	default:
+// handleBackgroundError receives each failed flush, compaction or read of table statistics, which Pebble retries without
+// limit. An excision cancels the flushes that overlap it, and handleCorruption has recorded any damage.
+func (p *Pebble) handleBackgroundError(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
 		p.check(err)
 	}
+}
+
+// handleCompactionEnd precedes the compaction's call of scheduler.Done. The caller holds the database's mutex.
+func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo, scheduler *compactionScheduler) {
+	if pebble.IsCorruptionError(info.Err) {
+		scheduler.hasFailed.Store(true)
+	}
+	signal(p.tableSignal)
 }

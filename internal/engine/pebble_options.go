@@ -62,11 +62,11 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 
 		Logger: pebbleLogger{p},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { p.handleBackgroundError(err, scheduler) },
+			BackgroundError: p.handleBackgroundError,
 			DataCorruption:  p.handleCorruption,
 			ManifestCreated: p.manifestEnd.handleManifestCreated,
 			FlushEnd:        func(pebble.FlushInfo) { signal(p.tableSignal) },
-			CompactionEnd:   func(pebble.CompactionInfo) { signal(p.tableSignal) },
+			CompactionEnd:   func(info pebble.CompactionInfo) { p.handleCompactionEnd(info, scheduler) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				p.config.Logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},

@@ -19,17 +19,19 @@ import (
 // compactionFunction is the function of Pebble that reads the inputs of a compaction, without the database's mutex.
 const compactionFunction = "pebble/v2.(*DB).compactAndWrite"
 
-// maxStackDepth exceeds the number of frames between compactionFunction and an event listener.
+// maxStackDepth exceeds the number of frames between an argument of isCalledBy and an event listener.
 const maxStackDepth = 64
 
-// isCalledByCompaction inspects the stack, because a pebble.DataCorruptionInfo does not identify the reader.
-func isCalledByCompaction() bool {
+func isCalledByCompaction() bool { return isCalledBy(compactionFunction) }
+
+// isCalledBy inspects the stack for function, because Pebble's events do not identify the reader of a table.
+func isCalledBy(function string) bool {
 	callers := make([]uintptr, maxStackDepth)
 	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers)])
 	for {
 		frame, hasMore := frames.Next()
-		if isCompaction := strings.HasSuffix(frame.Function, compactionFunction); isCompaction || !hasMore {
-			return isCompaction
+		if isCaller := strings.HasSuffix(frame.Function, function); isCaller || !hasMore {
+			return isCaller
 		}
 	}
 }
