@@ -13,6 +13,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // loseLock removes the lock of startTS from shard 2 and announces a recovery fence, as a lossy forced election does.
@@ -108,4 +109,59 @@ func TestConcurrentCommitsFinishAtARoundTripOfOneSecond(t *testing.T) {
 			t.Logf("median %v, maximum %v", durations[txnCount/2], durations[txnCount-1])
 		})
 	}
+}
+
+// The check ends after a Commit and its repetition have got BLOCKED, and is no longer valid when the next request arrives.
+func TestLockCheckDecidesWithoutAParkedCommit(t *testing.T) {
+	for _, sendsAbort := range []bool{false, true} {
+		t.Run(fmt.Sprint("sendsAbort=", sendsAbort), func(t *testing.T) {
+			var signer proof.Signer
+			c := startCluster(t, 9, 2, Config{ProofKey: signer.GetOrCreateKey()})
+			c.scheduler.Advance(5 * time.Second)
+			startTS := c.getTimestamp()
+			for _, shard := range []keyspace.GroupID{1, 2} {
+				require.Nil(t, c.prewriteValue(shard, startTS, "value", 1, 2))
+			}
+			commit := c.newProvenCommit(&signer, startTS, c.getTimestamp())
+			abort := &wire.Request{Group: 1, Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: c.findKey(1)}}}
+			c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
+			c.scheduler.Advance(3 * time.Second)
+			for _, nodeID := range c.getNode(1).ClusterMap().Groups[2].NodeIds {
+				c.getNode(int(nodeID)).resumeAt = c.scheduler.Now() + 1500*time.Millisecond
+			}
+			for range 2 {
+				require.Equal(t, wire.ErrorCode_BLOCKED, c.callNode(c.getLeaderID(1), commit.CloneVT()).Error.GetCode())
+			}
+			expectedState := wire.TxnState_COMMITTED
+			if sendsAbort {
+				expectedState = wire.TxnState_ABORTED
+				require.Equal(t, expectedState.String(), c.callLeader(abort.CloneVT()).GetStatus().GetState().String())
+			}
+			c.scheduler.Advance(3 * time.Second)
+			require.Equal(t, expectedState.String(), c.callLeader(abort).GetStatus().GetState().String())
+		})
+	}
+}
+
+// The two round trips of a lock check exceed the watermarks' TTL.
+func TestCommitOfTwoShardsFinishesAtARoundTripAboveHalfTheWatermarksTTL(t *testing.T) {
+	var signer proof.Signer
+	c := startCluster(t, 9, 2, Config{ProofKey: signer.GetOrCreateKey()})
+	for c.extraDelay < 650*time.Millisecond {
+		c.extraDelay += 25 * time.Millisecond
+		c.scheduler.Advance(3 * time.Second)
+	}
+	c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
+	runner := coordinator.New(coordinator.Config{Loop: c.scheduler, Router: c.client, ShardCount: 2, ClusterTag: coordinator.NewClusterTag("test")})
+	violation := fmt.Errorf("the commit does not end within a minute at a round trip of %v", 2*c.extraDelay)
+	var txn *coordinator.Txn
+	txn = runner.Begin(coordinator.Options{}, func(err error) {
+		require.NoError(t, err)
+		for _, shard := range []keyspace.GroupID{1, 2} {
+			require.NoError(t, txn.Put(c.findKey(shard), nil))
+		}
+		txn.Commit(func(err error) { violation = err })
+	})
+	c.scheduler.Advance(time.Minute)
+	knownbug.Expect(t, violation)
 }

@@ -73,10 +73,11 @@ func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bo
 
 // checkLocks parks r, whose body is commit, until all participants of txn have confirmed their locks, or txn is aborted because
 // one has none or a higher bound. If a participant does not answer, r expires, and its repetition asks again.
+// Once r has been repeated, a successful check commits txn even if no copy is parked, as a delayed duplicate would.
 func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequest) {
 	l.waiterCount++ // A full leader does not refuse a decision.
 	txn.waiters = append(txn.waiters, r)
-	if txn.isCheckingLocks {
+	if txn.checkedCommitCount++; txn.isCheckingLocks {
 		return
 	}
 	id, participants := txn.getID(), txn.prewrite.Participants
@@ -102,6 +103,10 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			if confirmedCount++; confirmedCount == len(participants) {
 				txn.lockCheck = check
 				l.wakeWaiters(txn)
+				// The check may expire between two repetitions of r. An Abort that was proposed meanwhile prevails.
+				if txn.checkedCommitCount > 1 && !txn.isDeciding && l.isLockCheckValid(check, check.commitTS) {
+					l.commitCheckedTxn(txn)
+				}
 			}
 		}
 	}
@@ -114,6 +119,12 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			l.inspectLock(shard, inspect, func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })
 		}
 	}
+}
+
+// commitCheckedTxn proposes the commit of txn at the timestamp of txn.lockCheck, which must be valid.
+func (l *leader) commitCheckedTxn(txn *preparedTxn) {
+	commit := &wire.CommitRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, CommitTs: txn.lockCheck.commitTS}
+	l.decide(newInternalRequest(&wire.Request{Body: &wire.Request_Commit{Commit: commit}}), &wire.ShardCommand{Commit: commit})
 }
 
 // proposeDecision omits the proofs of a Commit from the log.

@@ -86,7 +86,7 @@ func (s *Shard) StartLeading() {
 // StopLeading implements multiraft.StateMachine. It fails every unanswered request.
 func (s *Shard) StopLeading() {
 	l := s.leader
-	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys = nil, nil, nil
+	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys, s.locks.holderCache = nil, nil, nil, lockHolderCache{}
 	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed, l.watches.listPolls())
 	unanswered = slices.Concat(unanswered, l.repeats.deferred, l.repeats.due)
 	for _, entry := range l.proposals.entries {

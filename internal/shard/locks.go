@@ -59,6 +59,8 @@ type leaderTxnState struct {
 	// lockCheck is the last successful checkLocks.
 	lockCheck       lockCheck
 	isCheckingLocks bool
+	// checkedCommitCount is the number of times that checkLocks has parked a Commit.
+	checkedCommitCount int
 	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool
@@ -112,6 +114,8 @@ type lockTable struct {
 	// releasedPutKeys is the small subset that skip-locked scans need, and is nil until the first.
 	releasedPutKeys *btree.Set[string]
 	lockCount       int
+	// holderCache is emptied by every change of txns, or of the release of one.
+	holderCache lockHolderCache
 	// removed holds the transactions that the current Apply has decided, and freeList the cleared ones.
 	removed, freeList []*preparedTxn
 }
@@ -162,7 +166,7 @@ func (t *lockTable) add(txn *preparedTxn) {
 		t.link(added)
 	}
 	txn.index, txn.node.hash, txn.node.element = len(t.txns), hashStartTS(txn.prewrite.StartTs), txn
-	t.txns = append(t.txns, txn)
+	t.txns, t.holderCache = append(t.txns, txn), lockHolderCache{}
 	t.byStartTS.insert(&txn.node)
 }
 
@@ -181,7 +185,7 @@ func (t *lockTable) link(added *lock) {
 
 // release records the outcome of txn before its Finalize is applied.
 func (t *lockTable) release(txn *preparedTxn, finalize *wire.FinalizeRequest) {
-	txn.release = finalize
+	txn.release, t.holderCache = finalize, lockHolderCache{}
 	if t.releasedPutKeys != nil {
 		t.indexReleasedPuts(txn)
 	}
@@ -203,7 +207,7 @@ func (t *lockTable) remove(txn *preparedTxn) {
 	last := t.txns[lastIndex]
 	t.txns[txn.index], last.index = last, txn.index
 	t.txns[lastIndex] = nil
-	t.txns = t.txns[:lastIndex]
+	t.txns, t.holderCache = t.txns[:lastIndex], lockHolderCache{}
 	t.byStartTS.remove(&txn.node)
 	t.removed = append(t.removed, txn)
 }

@@ -135,9 +135,8 @@ func (l *leader) decideLostCommit(txn *preparedTxn, evidence commitEvidence) boo
 	switch {
 	case l.canCommitLock(txn, evidence.commitTS):
 		l.config.Logger.Warn("committing a transaction that a participant has committed", "shard", l.config.Group, "start_ts", id.StartTS)
-		commit := &wire.CommitRequest{StartTs: id.StartTS, Primary: id.Primary, CommitTs: evidence.commitTS}
-		txn.lockCheck = lockCheck{commitTS: commit.CommitTs, fence: l.getReceivedFence(), deadline: math.MaxInt64}
-		l.decide(newInternalRequest(&wire.Request{Body: &wire.Request_Commit{Commit: commit}}), &wire.ShardCommand{Commit: commit})
+		txn.lockCheck = lockCheck{commitTS: evidence.commitTS, fence: l.getReceivedFence(), deadline: math.MaxInt64}
+		l.commitCheckedTxn(txn)
 	case evidence.commitTS != 0, evidence.mayBeCommitted && evidence.failure == nil:
 		l.config.Logger.Warn("removing a primary lock whose outcome is no longer known; its transaction may be applied on other shards only",
 			"shard", l.config.Group, "start_ts", id.StartTS)

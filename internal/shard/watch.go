@@ -41,6 +41,8 @@ type watchTable struct {
 	// refers to no range, which it would keep in memory.
 	dueChecks  *btree.BTreeG[*watchedRange]
 	dueTimerAt time.Duration // The time of the earliest pending timer, or 0.
+
+	digestChecks digestCheckQueue
 }
 
 func newWatchTable() watchTable {
@@ -67,6 +69,7 @@ type watch struct {
 	order       uint64 // Lower for an older watch of the same leader.
 	kind        wire.WatchKind
 	afterTS     keyspace.Timestamp
+	lockDigest  uint64 // 0 unless its check is pending.
 	clockOrigin time.Duration
 	session     *watchSession
 	watched     *watchedRange
@@ -117,11 +120,11 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 		return
 	}
 	l.observeTimestamp(w.afterTS) // A later prewrite commits above it, even while the client replaces its session.
-	if added.LockDigest != 0 && added.LockDigest != l.hashLockHolders(added.Range, w.afterTS) {
-		l.fireWatch(w)
-		l.removeWatch(w)
-	} else {
-		l.fireIfChanged(w, added.Range.GetStart())
+	l.fireIfChanged(w, added.Range.GetStart())
+	if w.element != nil && added.LockDigest != 0 {
+		w.lockDigest = added.LockDigest
+		l.watches.digestChecks.pending.Set(w.order, w)
+		l.checkLockDigests()
 	}
 }
 
@@ -193,6 +196,7 @@ func (l *leader) fireWatch(w *watch) {
 func (t *watchTable) stopWaiting(w *watch) {
 	w.watched.waiting[w.kind].Remove(w.element)
 	w.element = nil
+	t.digestChecks.pending.Delete(w.order)
 	if w.watched.waitingCount--; w.watched.waitingCount == 0 {
 		_ = t.ranges.Delete(w.watched.start, w.watched.end) // Fails only as Insert does.
 		t.cancelDueCheck(w.watched)

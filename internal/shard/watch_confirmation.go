@@ -54,7 +54,7 @@ func (l *leader) confirmWatches(watches []*watch, requestedAt, delay time.Durati
 
 func (w *watch) isFirstScanComplete() bool {
 	if w.kind == wire.WatchKind_WATCH_CHANGE {
-		return w.isChangeScanComplete
+		return w.isChangeScanComplete && w.lockDigest == 0
 	}
 	return w.order <= w.watched.scannedOrder
 }
