@@ -1,6 +1,8 @@
 package jobqueue
 
 import (
+	"sync/atomic"
+
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
@@ -13,6 +15,9 @@ type clusterState struct {
 	refresher   partitionRefresher
 	discovery   backgroundTask
 	passedHeads passedHeadTable
+
+	counterListing    sharedRead
+	areCountersListed atomic.Bool
 }
 
 // getClusterState takes nil for the unknown cluster of a Txn that is not of the Go client.

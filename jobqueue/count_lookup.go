@@ -26,8 +26,6 @@ type countLookup struct {
 	// usedCount is 1 more than the highest partition with a committed counter, so all users find the partitions below it.
 	usedCount         atomic.Int64
 	firstVersionProbe sharedRead
-	// isDiscovered means that the cached count covers every partition that the first version used.
-	isDiscovered atomic.Bool
 }
 
 func (l *countLookup) getUsedCount() int { return max(1, int(l.usedCount.Load())) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/coordinator"
 )
 
 // The first version stored no partition count, but left a counter in every partition that it used. Each
@@ -40,14 +41,12 @@ func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
 	missingCounts := map[string]int{}
 	err := cluster.View(ctx, func(txn *primakv.Txn) error {
 		clear(missingCounts)
-		tag := q.config.Prefix + "{" + string(kindCounter)
-		for pair, err := range txn.Scan(ctx, []byte(tag+"1"), primakv.PrefixEnd([]byte(tag+"9")), primakv.ScanOptions{KeysOnly: true}) {
+		keyRange := q.getDiscoveryRange()
+		for pair, err := range txn.Scan(ctx, keyRange.Start, keyRange.End, primakv.ScanOptions{KeysOnly: true}) {
 			if err != nil {
 				return err
 			}
-			if tenant, partition, ok := decodeCounterKey(pair.Key[len(tag):]); ok {
-				missingCounts[tenant] = max(missingCounts[tenant], partition+1)
-			}
+			q.recordCounterKey(missingCounts, pair.Key)
 		}
 		if len(missingCounts) == 0 {
 			return nil
@@ -90,6 +89,21 @@ func (q *Queue) storeDiscoveryMarker(ctx context.Context, cluster *primakv.Clien
 func (q *Queue) hasDiscoveryMarker(ctx context.Context, txn Txn) (bool, error) {
 	values, err := txn.BatchGet(ctx, [][]byte{q.encodeDiscoveryMarkerKey()})
 	return err == nil && values[0] != nil, err
+}
+
+func (q *Queue) getCounterPrefix() string { return q.config.Prefix + "{" + string(kindCounter) }
+
+// getDiscoveryRange returns the range of the counters of the partitions above 0.
+func (q *Queue) getDiscoveryRange() coordinator.KeyRange {
+	prefix := q.getCounterPrefix()
+	return coordinator.KeyRange{Start: []byte(prefix + "1"), End: primakv.PrefixEnd([]byte(prefix + "9"))}
+}
+
+// recordCounterKey raises the entry of its tenant in usedCounts above the partition of key, which is in getDiscoveryRange.
+func (q *Queue) recordCounterKey(usedCounts map[string]int, key []byte) {
+	if tenant, partition, ok := decodeCounterKey(key[len(q.getCounterPrefix()):]); ok {
+		usedCounts[tenant] = max(usedCounts[tenant], partition+1)
+	}
 }
 
 // decodeCounterKey decodes PARTITION ":" TENANT "}" STATE. It returns false for another queue's key.
