@@ -171,6 +171,11 @@ func (c *Client) Abort(ctx context.Context, id coordinator.TxnID, keys [][]byte)
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Abort(id, keys, done) })
 }
 
+// AbortOnReachableShards implements coordinator.Coordinator.AbortOnReachableShards.
+func (c *Client) AbortOnReachableShards(ctx context.Context, id coordinator.TxnID) (coordinator.Outcome, error) {
+	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().AbortOnReachableShards(id, done) })
+}
+
 // Resolve implements primakv.Client.Resolve.
 func (c *Client) Resolve(ctx context.Context, id coordinator.TxnID, keys [][]byte) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Resolve(id, keys, done) })

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 )
+
+// reachabilityCheckInterval separates the checks of a secondary that has not answered AbortOnReachableShards.
+const reachabilityCheckInterval = 100 * time.Millisecond
 
 // recovery is a request about a transaction that any number of callers may repeat and race. It
 // always takes the outcome from the primary, and waits for the responses to its Finalize requests.
@@ -20,6 +24,7 @@ type recovery struct {
 	done   func(Outcome, error) // Nil once called.
 
 	hasAllParticipants bool // shards includes every participant of the commit.
+	skipsUnreachable   bool // A request to a secondary is cancelled once its shard is unreachable.
 
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
 	isCounted bool // By recoveryCount.
@@ -53,6 +58,14 @@ func (c *Coordinator) commitPrepared(prepared PreparedTxn, uncheckedTS keyspace.
 func (c *Coordinator) Abort(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
 	r := c.newRecovery(id, c.locateKeys(keys), done)
 	return r.start(checkKeys(keys), id.StartTS, func() { r.abort(Aborted) })
+}
+
+// AbortOnReachableShards is Abort without keys, but reports ErrCleanupPending for an unreachable secondary
+// without waiting for the request timeout.
+func (c *Coordinator) AbortOnReachableShards(id TxnID, done func(Outcome, error)) Task {
+	r := c.newRecovery(id, nil, done)
+	r.skipsUnreachable = true
+	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
 }
 
 func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
@@ -296,7 +309,7 @@ func (r *recovery) visitSecondaries(v visit) {
 				continue
 			}
 			pendingCount++
-			r.call(v.newRequest(shard), func(response *wire.Response) {
+			r.callSecondary(v.newRequest(shard), func(response *wire.Response) {
 				pendingCount--
 				if isStopped {
 					return
@@ -313,6 +326,26 @@ func (r *recovery) visitSecondaries(v visit) {
 		}
 	}
 	visitShards(r.shards)
+}
+
+// callSecondary is call, with the effect of skipsUnreachable.
+func (r *recovery) callSecondary(request *wire.Request, done func(*wire.Response)) {
+	isPending := true
+	r.call(request, func(response *wire.Response) {
+		isPending = false
+		done(response)
+	})
+	var checkShard func()
+	checkShard = func() {
+		if isPending && r.router.IsUnreachable(request.Group) {
+			r.router.Cancel(request)
+		} else if isPending {
+			r.loop.After(reachabilityCheckInterval, checkShard)
+		}
+	}
+	if r.skipsUnreachable {
+		checkShard()
+	}
 }
 
 // reportCleanup reports the outcome. cleanupErr tells why some shard may still hold locks, if any.

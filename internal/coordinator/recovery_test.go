@@ -29,6 +29,24 @@ func TestAbortFinalizesNamedAndListedShards(t *testing.T) {
 	require.Equal(t, Outcome{State: Aborted}, aborted.outcome)
 }
 
+func TestAbortOnReachableShardsCancelsOnlyRequestsToUnreachableShards(t *testing.T) {
+	h := newHarness(t)
+	h.unreachable[2] = true
+	aborted := h.newResult()
+	h.coordinator.AbortOnReachableShards(testID, aborted.setOutcome)
+	h.answer(newStatus(wire.TxnState_ABORTED, 0, 1, 2, 3, 4), "abort@1")
+	h.expectNoPending("finalize(ABORTED)@2")
+	h.advance(10 * reachabilityCheckInterval)
+	h.answer(abortedResponse, "finalize(ABORTED)@3")
+	require.False(t, aborted.isDone)
+
+	h.unreachable[4] = true
+	h.advance(reachabilityCheckInterval)
+	h.expectNoPending("finalize(ABORTED)@4")
+	aborted.expect(ErrCleanupPending)
+	require.Equal(t, Outcome{State: Aborted}, aborted.outcome)
+}
+
 func TestAbortOfCommittedTxnFinalizesParticipantsOnly(t *testing.T) {
 	h := newHarness(t)
 	aborted := h.newResult()

@@ -114,7 +114,7 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 		return nil, err
 	}
-	outcome, err := cluster.Abort(ctx, handle.id, nil)
+	outcome, err := cluster.AbortOnReachableShards(ctx, handle.id)
 	if outcome.State == coordinator.Aborted {
 		err = nil // The shards finish a pending cleanup.
 	}
