@@ -85,6 +85,8 @@ func (r *replica) tryForcedElection(message *wire.RaftMessage) {
 	}
 	if term := r.recovery.TryForcedElection(message, campaign); term != 0 {
 		r.logger.Warn("starting a forced election", "term", term, "last_index", r.store.lastIndex())
+		r.timer.isStarting = false // The next campaign would abandon this one before distant votes return.
+		r.resetElectionTimer()
 		// Raft adopts the term of this message, and requests the votes for the next without a pre-vote.
 		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_TIMEOUT_NOW, From: r.id, To: r.id, Term: term - 1}))
 	}

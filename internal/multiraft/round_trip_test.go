@@ -62,3 +62,28 @@ func TestElectionsConvergeAtALongRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 is the preferred leader, which campaigns every startupElectionTicks after its start.
+func TestForcedElectionOfARebootedNodeConvergesAtALongRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				c := startCluster(t, seed, Timing{}, 3, threeNodes)
+				c.write(0, 10)
+				c.setRoundTrip(roundTrip)
+				c.Advance(5 * time.Second)
+				c.crash(1, 3)
+				c.start(1)
+				c.requireNoLeader()
+				c.forceTrust(1)
+				c.waitUntil(time.Minute, func() bool { return c.findLeader(0) != 0 })
+				c.Advance(10 * time.Second)
+				response := c.call(c.findLeader(0), c.makeWrite(0, 0))
+				c.Advance(10 * time.Second)
+				require.NotNil(t, *response, "seed %d", seed)
+				require.Nil(t, (*response).Error, "seed %d", seed)
+			}
+		})
+	}
+}
