@@ -46,6 +46,12 @@ func (b *backgroundTask) start(run func() error) taskAttempt {
 	return b.first
 }
 
+func (b *backgroundTask) isRunning() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isStarted && !b.hasSucceeded.Load()
+}
+
 // isOverdue reports whether the first attempt started at least timeout ago, and none has succeeded.
 func (b *backgroundTask) isOverdue(timeout time.Duration) bool {
 	b.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -55,4 +56,28 @@ func TestCountsIncludeAFirstVersionPartitionWhoseCounterWasLocked(t *testing.T) 
 	require.NoError(t, f.callGetStoredCounts(t.Context(), "idle"))
 	require.NoError(t, holder.Rollback(t.Context()))
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: expectedCount}, f.readCounts())
+}
+
+func TestCountsDoNotWaitForTheListingOfManyLockedCounters(t *testing.T) {
+	const holderCount, lockCountPerHolder = 10, 5000 // Two scans per lock would far exceed wakeupTimeout.
+	f := startQueue(t)
+	expectedCount := int64(len(f.enqueueAsFirstVersion()))
+	for holderIndex := range holderCount {
+		holder, err := f.client.Begin(t.Context(), primakv.WithLockTTL(5*time.Minute))
+		require.NoError(t, err)
+		for index := range lockCountPerHolder {
+			require.NoError(t, holder.Put(fmt.Appendf(nil, "%s{c1:other%d-%d}r", f.prefix, holderIndex, index), make([]byte, 8)))
+		}
+		_, err = holder.Prepare(t.Context())
+		require.NoError(t, err)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), wakeupTimeout)
+	defer cancel()
+	var counts jobqueue.Counts
+	require.NoError(t, f.client.View(ctx, func(txn *primakv.Txn) (err error) {
+		counts, err = f.queue.GetCounts(ctx, txn, tenant)
+		return err
+	}))
+	require.Equal(t, jobqueue.Counts{jobqueue.Ready: expectedCount}, counts)
 }

@@ -3,6 +3,8 @@ package jobqueue
 import (
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
@@ -18,6 +20,8 @@ type clusterState struct {
 
 	counterListing    sharedRead
 	areCountersListed atomic.Bool
+	// counterReadLimiter keeps the readTenantCounters of many tenants from overloading the cluster.
+	counterReadLimiter *rate.Limiter
 }
 
 // getClusterState takes nil for the unknown cluster of a Txn that is not of the Go client.
@@ -28,7 +32,10 @@ func (q *Queue) getClusterState(cluster *primakv.Client) *clusterState {
 	}
 	stored, exists := q.clusterStates.Load(tag)
 	if !exists {
-		stored, _ = q.clusterStates.LoadOrStore(tag, &clusterState{refresher: partitionRefresher{waiterCounts: map[waiterGroup]int{}}})
+		stored, _ = q.clusterStates.LoadOrStore(tag, &clusterState{
+			refresher:          partitionRefresher{waiterCounts: map[waiterGroup]int{}},
+			counterReadLimiter: rate.NewLimiter(rate.Every(discoveryWaitTimeout), 1),
+		})
 	}
 	return stored.(*clusterState)
 }

@@ -26,6 +26,8 @@ type countLookup struct {
 	// usedCount is 1 more than the highest partition with a committed counter, so all users find the partitions below it.
 	usedCount         atomic.Int64
 	firstVersionProbe sharedRead
+	// counterRead runs readTenantCounters.
+	counterRead backgroundTask
 }
 
 func (l *countLookup) getUsedCount() int { return max(1, int(l.usedCount.Load())) }

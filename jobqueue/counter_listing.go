@@ -20,8 +20,6 @@ func (lockReporter) MayWaitForLock() bool { return false }
 
 // listCounters raises the cached count of every tenant above all its counters.
 func (q *Queue) listCounters(cluster *primakv.Client) error {
-	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
-	defer cancel()
 	usedCounts := map[string]int{}
 	for pending := []coordinator.KeyRange{q.getDiscoveryRange()}; len(pending) > 0; {
 		if q.isDiscovered(cluster) {
@@ -29,6 +27,7 @@ func (q *Queue) listCounters(cluster *primakv.Client) error {
 		}
 		remainder := pending[0]
 		pending = pending[1:]
+		ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 		err := cluster.View(ctx, func(txn *primakv.Txn) error {
 			getClientTxn(txn).LimitReads(lockReporter{})
 			for pair, err := range txn.Scan(ctx, remainder.Start, remainder.End, primakv.ScanOptions{KeysOnly: true}) {
@@ -40,6 +39,7 @@ func (q *Queue) listCounters(cluster *primakv.Client) error {
 			}
 			return nil
 		})
+		cancel()
 		if blocked, ok := errors.AsType[*coordinator.ScanBlockedError](err); ok {
 			q.recordCounterKey(usedCounts, blocked.Key)
 			pending = append(pending,

@@ -3,7 +3,6 @@ package jobqueue
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -12,6 +11,9 @@ import (
 
 // A lock of any tenant, or the outage of any shard, blocks the discovery. Until it has succeeded, claims look for the
 // first version's partitions of their own tenant with point reads, and GetCounts uses the counter listing.
+
+// discoveryBatchPartitionCount is the number of partitions whose counters one transaction of readTenantCounters reads.
+const discoveryBatchPartitionCount = 1000
 
 // isDiscovered reports whether the cached counts cover every partition that the first version used.
 func (q *Queue) isDiscovered(cluster *primakv.Client) bool {
@@ -36,10 +38,21 @@ func (q *Queue) startFirstVersionProbe(cluster *primakv.Client, tenant string) {
 // and it returns the result of checkCountInOutage.
 func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant string) error {
 	for cluster := getClient(txn); cluster != nil && !q.isDiscovered(cluster); {
+		lookup := q.getCountLookup(cluster, tenant)
+		if lookup.counterRead.hasSucceeded.Load() {
+			return nil
+		}
 		if (*client.Client)(cluster).IsAnyShardUnavailable() {
 			return q.checkCountInOutage(ctx, cluster, txn, tenant)
 		}
-		listing := q.getClusterState(cluster).counterListing.start(func() error { return q.listCounters(cluster) })
+		state := q.getClusterState(cluster)
+		listing := state.counterListing.start(func() error { return q.listCounters(cluster) })
+		// The listing's duration grows with the number of locks. That of the point reads does not.
+		isReading := lookup.counterRead.isRunning()
+		if time.Since(listing.startedAt) >= discoveryWaitTimeout && !isReading && state.counterReadLimiter.Allow() {
+			lookup.counterRead.start(func() error { return q.readTenantCounters(cluster, tenant) }).wait(ctx, discoveryWaitTimeout)
+			continue
+		}
 		select {
 		case <-listing.ended:
 			if !q.isDiscovered(cluster) {
@@ -49,6 +62,20 @@ func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant st
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// readTenantCounters raises the cached count of tenant above all its counters, with reads that meet no other tenant's lock.
+func (q *Queue) readTenantCounters(cluster *primakv.Client, tenant string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
+	defer cancel()
+	for first := q.PartitionCount(tenant); first < MaxPartitionCount; first += discoveryBatchPartitionCount {
+		usedCount, err := q.findUsedCount(ctx, cluster, tenant, first, discoveryBatchPartitionCount, func([]byte) bool { return false })
+		if err != nil {
+			return err
+		}
+		q.partitions.raiseCount(tenant, usedCount)
 	}
 	return nil
 }
@@ -66,29 +93,36 @@ func (q *Queue) checkCountInOutage(ctx context.Context, cluster *primakv.Client,
 		return fmt.Errorf("partition count of tenant %q is %w: no scan of the counters has finished, and a shard has not answered", tenant, primakv.ErrUnavailable)
 	}
 	knownCount := max(q.PartitionCount(tenant), storedCount)
-	isUsed, err := q.hasReadableCounter(ctx, cluster, tenant, knownCount)
-	if err == nil && isUsed {
+	usedCount, err := q.findUsedCount(ctx, cluster, tenant, knownCount, counterProbeDistance, (*client.Client)(cluster).IsUnavailable)
+	if err == nil && usedCount > 0 {
 		err = fmt.Errorf("partition count of tenant %q is %w: it exceeds %d, and a shard has not answered", tenant, primakv.ErrUnavailable, knownCount)
 	}
 	return err
 }
 
-// hasReadableCounter reports whether one of counterProbeDistance partitions from first on has a counter on an available shard.
-func (q *Queue) hasReadableCounter(ctx context.Context, cluster *primakv.Client, tenant string, first int) (bool, error) {
+// findUsedCount reads the counters of partitionCount partitions from first on, except those for which isSkipped
+// is true. It returns 1 more than the highest of these partitions that has a counter, or 0.
+func (q *Queue) findUsedCount(ctx context.Context, cluster *primakv.Client, tenant string, first, partitionCount int, isSkipped func(key []byte) bool) (usedCount int, err error) {
 	var keys [][]byte
-	for partition := first; partition < min(first+counterProbeDistance, MaxPartitionCount); partition++ {
+	var partitions []int
+	for partition := first; partition < min(first+partitionCount, MaxPartitionCount); partition++ {
 		for state := Ready; state <= Dead; state++ {
-			if key := q.appendCounterKey(nil, state, tenant, partition); !(*client.Client)(cluster).IsUnavailable(key) {
-				keys = append(keys, key)
+			if key := q.appendCounterKey(nil, state, tenant, partition); !isSkipped(key) {
+				keys, partitions = append(keys, key), append(partitions, partition)
 			}
 		}
 	}
 	// View would retry throughout an outage that starts now. The caller's retry skips the unavailable shards instead.
 	txn, err := cluster.Begin(ctx)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	defer func() { _ = txn.Rollback(ctx) }()
 	values, err := txn.BatchGet(ctx, keys)
-	return slices.ContainsFunc(values, func(value []byte) bool { return value != nil }), err
+	for index, value := range values {
+		if value != nil {
+			usedCount = max(usedCount, partitions[index]+1)
+		}
+	}
+	return usedCount, err
 }
