@@ -92,9 +92,15 @@ func TestFirstAbortOfAForwardingGatewayDoesNotWaitForAnUnavailableSecondary(t *t
 		}
 	}
 	killNodes(t, outage.cluster, outage.nodeIndexes)
+	time.Sleep(8 * time.Second) // The other shards elect leaders.
 
-	ctx, cancel := context.WithTimeout(t.Context(), coordinator.RequestTimeout-time.Second)
-	defer cancel()
-	_, err := outage.gateway.Abort(ctx, &api.AbortRequest{Txn: prepared.ID().String()})
+	start := time.Now()
+	outcome, err := outage.gateway.Abort(newContext(t), &api.AbortRequest{Txn: prepared.ID().String()})
+	if err == nil {
+		require.Equal(t, api.State_ABORTED, outcome.State)
+		if elapsed := time.Since(start); elapsed > coordinator.RequestTimeout/2 {
+			err = fmt.Errorf("the first Abort took %v", elapsed)
+		}
+	}
 	knownbug.ExpectRace(t, err)
 }
