@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"syscall"
@@ -63,6 +65,9 @@ type readableTable struct {
 
 func (t readableTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := t.File.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) { // Pebble reads only within the size that the table had when it was opened.
+		return count, fmt.Errorf("%w: %s ends before offset %d", pebble.ErrCorruption, filepath.Base(t.path), offset+int64(len(buffer)))
+	}
 	if err != nil {
 		return count, wrapReadError(err, t.path, offset, len(buffer))
 	}
