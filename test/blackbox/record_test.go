@@ -84,6 +84,10 @@ type txnRecord struct {
 	Errors       []string // Replies that the documentation rules out.
 
 	mutex sync.Mutex // Guards CannotCommit, Reports, Mismatches and Errors while calls race.
+
+	// InterruptedCommitInvoked is the start of a Commit with an unknown outcome, or 0. A repeated Commit reports
+	// the failed condition of that call.
+	InterruptedCommitInvoked time.Duration
 }
 
 var processStart = time.Now()
@@ -111,6 +115,9 @@ func (r *txnRecord) setCannotCommit(reason string) {
 func (r *txnRecord) addMismatch(key []byte, invoked time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.InterruptedCommitInvoked != 0 {
+		invoked = r.InterruptedCommitInvoked
+	}
 	r.CannotCommit, r.Mismatches = "a condition or add failed", append(r.Mismatches, mismatch{string(key), invoked, getElapsedTime()})
 }
 

@@ -12,6 +12,9 @@ import (
 
 // recordCommit records the result of a call with the contract of Txn.Commit.
 func (r *txnRecord) recordCommit(call string, invoked time.Duration, err error) {
+	if errors.Is(err, primakv.ErrOutcomeUnknown) && call == "Commit" {
+		r.InterruptedCommitInvoked = invoked
+	}
 	switch failure, isMismatch := errors.AsType[*primakv.ConditionFailedError](err); {
 	case isMismatch:
 		r.addMismatch(failure.Key, invoked)
