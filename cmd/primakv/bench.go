@@ -150,16 +150,21 @@ func newMergeCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-// checkClusterServesReads fails before a run on an unavailable cluster, for which the workloads would wait for minutes.
+// checkClusterServesReads fails before a run if any shard is unavailable, for which the workloads would wait for minutes.
 func checkClusterServesReads(ctx context.Context, client *primakv.Client, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := client.View(ctx, func(txn *primakv.Txn) error {
-		_, err := txn.BatchGet(ctx, [][]byte{[]byte("bench/")})
-		return err
+		prefix := []byte("bench/availability/") // It has no hash tag, so the scan reads every shard.
+		for _, err := range txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{KeysOnly: true}) {
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the cluster served no read within %v; check 'primakv status': %w", timeout, err)
+		return fmt.Errorf("the cluster served no read of all shards within %v; check 'primakv status': %w", timeout, err)
 	}
 	return err
 }

@@ -14,6 +14,10 @@ func TestBenchFailsWithoutAMetadataLeader(t *testing.T) {
 	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 4})
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, cluster.Kill(2))
+	requireEachWorkloadFails(t, cli)
+}
+
+func requireEachWorkloadFails(t *testing.T, cli cli) {
 	runs := []*process{cli.start("bench", "load", "--keys", "1000")}
 	for _, workload := range []string{"jobqueue", "claim", "wakeup", "batch", "headscan"} {
 		runs = append(runs, cli.start("bench", workload, "--duration", "3s"))
@@ -23,4 +27,12 @@ func TestBenchFailsWithoutAMetadataLeader(t *testing.T) {
 		require.Equal(t, exitUnavailable, result.exitCode, result)
 		require.Contains(t, result.stderr, "check 'primakv status'")
 	}
+}
+
+func TestBenchFailsWithAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 16})
+	require.NoError(t, cluster.Kill(3))
+	require.NoError(t, cluster.Kill(4))
+	requireEachWorkloadFails(t, cli)
 }
