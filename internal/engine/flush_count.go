@@ -55,7 +55,7 @@ func (p *Pebble) writeFlushCountFile() error {
 }
 
 // verifyManifest opens the database read-only, so that a damaged one keeps all of its files.
-func (p *Pebble) verifyManifest() error {
+func (p *Pebble) verifyManifest(checkFlushCount func(*pebble.DB) error) error {
 	options := p.buildOptions(newCompactionScheduler())
 	options.ReadOnly = true
 	options.DisableTableStats = true
@@ -65,7 +65,7 @@ func (p *Pebble) verifyManifest() error {
 		return err
 	}
 	p.missingTables, err = p.findMissingTables(db)
-	return errors.Join(err, p.verifyFlushCount(db), db.Close())
+	return errors.Join(err, checkFlushCount(db), db.Close())
 }
 
 func (p *Pebble) verifyFlushCount(db *pebble.DB) error {
@@ -77,6 +77,23 @@ func (p *Pebble) verifyFlushCount(db *pebble.DB) error {
 		return fmt.Errorf("%w: the manifest ends at flush %d of %d", ErrCorrupt, storedCount, p.flushCount)
 	}
 	return err
+}
+
+// restoreFlushCount takes the count from the database, after reading the file has failed with readErr. Each Flush
+// also stores the manifest's end, so a manifest that is intact up to that end lacks no completed Flush.
+func (p *Pebble) restoreFlushCount(readErr error) error {
+	isComplete, err := p.hasManifestAllDeletions()
+	if err != nil {
+		return err
+	}
+	if !isComplete {
+		return fmt.Errorf("%s is unusable, and no %s marker shows that the manifest is complete: %w", flushCountFileName, manifestEndMarker, readErr)
+	}
+	p.config.Logger.Warn("rewriting a damaged or missing file", "path", p.getFlushCountPath(), "error", readErr)
+	return p.verifyManifest(func(db *pebble.DB) error {
+		p.flushCount, _ = getStoredFlushCount(db) // It is 0 after an error, which verifyFlushCount classifies.
+		return p.verifyFlushCount(db)
+	})
 }
 
 // resetFlushCount deletes the tables that hold the count, which then starts again from 0.

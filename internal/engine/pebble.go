@@ -123,11 +123,14 @@ func (p *Pebble) open(ctx context.Context) error {
 	}
 	p.flushCount, err = p.readFlushCountFile()
 	isNew := errors.Is(err, fs.ErrNotExist) && !p.config.MustExist
+	isFlushCountLost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO)
 	switch {
 	case isNew:
 		err = durable.MakeDirectory(p.config.fileSystem, p.config.Directory)
+	case isFlushCountLost:
+		err = p.restoreFlushCount(err)
 	case err == nil:
-		err = p.verifyManifest()
+		err = p.verifyManifest(p.verifyFlushCount)
 	}
 	if err != nil {
 		return classifyOpenError(err)
@@ -148,9 +151,10 @@ func (p *Pebble) open(ctx context.Context) error {
 	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {
 		return classifyOpenError(err)
 	}
-	if isNew {
+	if isFlushCountLost {
 		err = p.writeFlushCountFile()
-	} else {
+	}
+	if err == nil && !isNew {
 		err = p.restoreRedundancy()
 	}
 	if err == nil {

@@ -95,8 +95,6 @@ func TestOpenReportsDamage(t *testing.T) {
 		"truncated manifest":      {"MANIFEST-*", truncate},
 		"damaged manifest record": {"MANIFEST-*", damageEnd},
 		"missing manifest marker": {"marker.manifest.*", remove},
-		"missing flush count":     {flushCountFileName, remove},
-		"damaged flush count":     {flushCountFileName, damageEnd},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := createFlushedEngine(t)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +54,7 @@ func (d *dataDirectory) open(path string) error {
 	if d.path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
 	}
-	version, err := d.readFormatVersion()
+	version, err := d.readFormatVersion(vfs.Default)
 	if err != nil {
 		return err
 	}
@@ -82,19 +83,21 @@ func (d *dataDirectory) upgradeFormat(version int) error {
 	return durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion))
 }
 
-// readFormatVersion returns 0 for a new directory. A store whose FORMAT file is damaged or missing counts as
+// readFormatVersion returns 0 for a new directory. A store whose FORMAT file is damaged, unreadable or missing counts as
 // version 1, so that the upgrade rewrites that file. The log and the engine check their own versions.
-func (d *dataDirectory) readFormatVersion() (int, error) {
-	content, err := os.ReadFile(d.getPath(formatFileName))
+func (d *dataDirectory) readFormatVersion(fileSystem vfs.FS) (int, error) {
+	content, err := durable.ReadFile(fileSystem, d.getPath(formatFileName))
 	isMissing := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !isMissing {
+	isUnreadable := errors.Is(err, syscall.EIO) && d.hasStore()
+	if err != nil && !isMissing && !isUnreadable {
 		return 0, err
 	}
 	var version int
 	_, err = fmt.Sscanf(string(content), formatTemplate, &version)
 	switch isValid := err == nil && version >= 1; {
 	case isValid && version > formatVersion:
-		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv", version, formatVersion)
+		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv; "+
+			"if no newer build has used this directory, its %s file is damaged: delete that file", version, formatVersion, formatFileName)
 	case isValid:
 		return version, nil
 	case d.hasStore():

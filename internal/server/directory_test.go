@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,4 +23,16 @@ func TestDirectoryOfAnEarlierFormatIsUpgraded(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "primakv data format 3\n", string(content))
 	}
+}
+
+func TestUnreadableFormatFileCountsAsDamagedOnlyBesideAStore(t *testing.T) {
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
+	directory := &dataDirectory{path: createStoppedNode(t, 1).DataDirectory}
+	version, err := directory.readFormatVersion(fileSystem)
+	require.NoError(t, err)
+	require.Equal(t, 1, version)
+
+	directory.path = t.TempDir()
+	_, err = directory.readFormatVersion(fileSystem)
+	require.ErrorIs(t, err, syscall.EIO)
 }
