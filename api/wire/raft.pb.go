@@ -383,6 +383,8 @@ type RaftMessage struct {
 	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If not 0: an operator has forced the sender, and the election must start this epoch or a later one.
 	MinForcedEpoch uint64 `protobuf:"varint,51,opt,name=min_forced_epoch,json=minForcedEpoch,proto3" json:"min_forced_epoch,omitempty"`
+	// The sender is recovering only because of a forced election in which it has voted. See package recovery.
+	IsIntactElector bool `protobuf:"varint,53,opt,name=is_intact_elector,json=isIntactElector,proto3" json:"is_intact_elector,omitempty"`
 	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
 	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
@@ -623,6 +625,13 @@ func (x *RaftMessage) GetMinForcedEpoch() uint64 {
 		return x.MinForcedEpoch
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetIsIntactElector() bool {
+	if x != nil {
+		return x.IsIntactElector
+	}
+	return false
 }
 
 func (x *RaftMessage) GetProbe() *HealthProbe {
@@ -1817,7 +1826,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xdd\v\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x89\f\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1852,7 +1861,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
 	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
-	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
+	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12*\n" +
+	"\x11is_intact_elector\x185 \x01(\bR\x0fisIntactElector\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +

@@ -49,6 +49,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RunId = m.RunId
 	r.Epoch = m.Epoch
 	r.MinForcedEpoch = m.MinForcedEpoch
+	r.IsIntactElector = m.IsIntactElector
 	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
@@ -531,6 +532,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsIntactElector {
+		i--
+		if m.IsIntactElector {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsCatchUp {
 		i--
@@ -1937,6 +1950,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsCatchUp {
 		n += 3
 	}
+	if m.IsIntactElector {
+		n += 3
+	}
 	if m.RecipientAcknowledgedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientAcknowledgedIndex))
 	}
@@ -3173,6 +3189,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCatchUp = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIntactElector", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIntactElector = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecipientAcknowledgedIndex", wireType)
@@ -6964,6 +7000,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCatchUp = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIntactElector", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIntactElector = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecipientAcknowledgedIndex", wireType)

@@ -75,6 +75,10 @@ func (s *State) GetFence() Fence { return Fence{s.record.fence, s.epoch, s.nodeF
 // RaiseFence merges a stored or received fence. It may end the replica's trust.
 func (s *State) RaiseFence(fence Fence) {
 	s.setNodeFences(s.GetFence().Merge(fence))
+	if s.electorTerm != 0 && max(fence.Epoch, s.epoch) > GetEpoch(s.electorTerm) {
+		s.electorTerm = 0
+		s.updateMarker()
+	}
 	if fence.Epoch > s.epoch {
 		if s.epoch = fence.Epoch; s.isSuperseded() {
 			s.rejoin = rejoin{}

@@ -73,14 +73,14 @@ func (s *State) TryForcedElection(message *wire.RaftMessage, c Campaign) (term u
 }
 
 // hasForcedMajority reports whether votes include the candidate's and a forced one, and are a majority without
-// the recovering voters that no operator has forced.
+// the recovering voters that no operator has forced and that are no intact electors.
 func (s *State) hasForcedMajority(votes messageList) bool {
 	isForced := func(vote *wire.RaftMessage) bool { return vote.MinForcedEpoch != 0 }
 	if !votes.hasSender(s.replica.ID) || !slices.ContainsFunc(votes, isForced) {
 		return false
 	}
 	return s.hasQuorum(slices.DeleteFunc(slices.Clone(votes), func(vote *wire.RaftMessage) bool {
-		return !isForced(vote) && !s.isSenderIntact(vote) && vote.Trust != wire.ReplicaTrust_TRUST_EMPTY
+		return !isForced(vote) && !s.isSenderIntact(vote) && !s.isSenderIntactElector(vote) && vote.Trust != wire.ReplicaTrust_TRUST_EMPTY
 	}), tally.hasMajority)
 }
 

@@ -21,7 +21,7 @@ type MarkerSlot struct {
 	acknowledgements markerAcknowledgements
 }
 
-// markerRecord bounds what the disk of a replica can hold after a crash.
+// markerRecord bounds what the disk of a replica can hold after a crash. elector.go reserves some values of its fields.
 type markerRecord struct {
 	durable DiskState // Covers every vote and acknowledgement that the replica has sent.
 	written Position  // At or after each entry that may have reached the disk.
@@ -51,6 +51,6 @@ func (s *MarkerSlot) store(record markerRecord) {
 // matches reports whether disk has all that the record's process promised. A log that ends after written
 // comes from a later process on another host, whose promises the record lacks.
 func (r markerRecord) matches(disk DiskState) bool {
-	hasVote := disk.Term > r.durable.Term || disk.Term == r.durable.Term && (r.durable.Vote == 0 || disk.Vote == r.durable.Vote)
+	hasVote := disk.Term > r.durable.Term || disk.Term == r.durable.Term && (r.durable.Vote == 0 || disk.Vote|inheritedVoteFlag == r.durable.Vote|inheritedVoteFlag)
 	return disk.ReplicaID == r.durable.ReplicaID && hasVote && !disk.Last.IsBefore(r.durable.Last) && !r.written.IsBefore(disk.Last)
 }

@@ -107,7 +107,7 @@ func (s *State) stampAcknowledgements(message *wire.RaftMessage) {
 func (s *State) CheckRollback(message *wire.RaftMessage) error {
 	s.mergeAcknowledgements(message.AcknowledgedTerm, message.Acknowledgements...)
 	last, acknowledged := s.record.written, Position{message.AcknowledgedTerm, message.RecipientAcknowledgedIndex}
-	if s.trust == wire.ReplicaTrust_TRUST_RECOVERING || acknowledged.Index == 0 || !last.IsBefore(acknowledged) {
+	if !s.hasValidMarker() || acknowledged.Index == 0 || !last.IsBefore(acknowledged) {
 		return nil
 	}
 	return fmt.Errorf("the log ends at index %d in term %d, but this node has acknowledged index %d in term %d", last.Index, last.Term, acknowledged.Index, acknowledged.Term)
@@ -115,6 +115,6 @@ func (s *State) CheckRollback(message *wire.RaftMessage) error {
 
 // Distrust starts a new recovery, as a restart without a marker does. The caller must end a leadership.
 func (s *State) Distrust() {
-	s.runID, s.rejoin, s.election, s.minForcedEpoch = s.drawID(), rejoin{}, election{}, 0
+	s.runID, s.rejoin, s.election, s.minForcedEpoch, s.electorTerm = s.drawID(), rejoin{}, election{}, 0, 0
 	s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
 }

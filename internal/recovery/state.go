@@ -17,6 +17,10 @@ type State struct {
 	epoch uint64 // See Fence.
 	// wonForcedTerm is the term of the last forced election that this process has won, or 0.
 	wonForcedTerm uint64
+	// electorTerm is the term of the forced election of which the replica is an intact elector, or 0. See elector.go.
+	electorTerm uint64
+	// inheritedVoteTerm is 0, or a forced term whose vote was on the disk but not in the marker. It may be another host's.
+	inheritedVoteTerm uint64
 	// nodeFences is Fence.NodeFences for record.fence.
 	nodeFences []*wire.NodeFence
 
@@ -24,7 +28,7 @@ type State struct {
 	inquiry        inquiry
 	objection      string // Why the last inquiry prevented a forced election, or "".
 
-	// Invariant: slot holds record, with reached as its written, unless trust is TRUST_RECOVERING, and otherwise zeros.
+	// Invariant: slot holds record, with reached as its written, if hasValidMarker, and otherwise zeros.
 	slot   *MarkerSlot
 	record markerRecord
 	// reached is the highest position that this process, or one whose marker it has resumed, has written or is known
@@ -57,6 +61,7 @@ func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState, storedFence Posi
 	}
 	if previous.matches(disk) {
 		s.acknowledgements = slot.acknowledgements.load()
+		s.resumeElector(previous, disk)
 	} else {
 		// The disks of all nodes may have been restored, and the group then continues in earlier terms.
 		slot.acknowledgements.store(acknowledgements{}, 0)
@@ -122,18 +127,28 @@ func (s *State) RecordSync(disk DiskState) {
 }
 
 func (s *State) updateMarker() {
-	if s.trust == wire.ReplicaTrust_TRUST_RECOVERING {
-		s.slot.store(markerRecord{})
-	} else {
-		s.slot.store(markerRecord{durable: s.record.durable, written: s.reached, fence: s.record.fence})
+	if s.IsTrusted() && s.HasSyncedEpoch(s.electorTerm) {
+		s.electorTerm = 0
 	}
+	if !s.hasValidMarker() {
+		s.slot.store(markerRecord{})
+		return
+	}
+	record := markerRecord{durable: s.record.durable, written: s.reached, fence: s.record.fence}
+	if s.electorTerm != 0 {
+		record.fence = Position{electorFenceTerm, s.electorTerm}
+	}
+	if record.durable.Vote != 0 && record.durable.Term == s.inheritedVoteTerm {
+		record.durable.Vote |= inheritedVoteFlag
+	}
+	s.slot.store(record)
 }
 
 // Stamp adds the replica's trust, run ID, fence, force and acknowledgements to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex, message.NodeFences = s.record.fence.Term, s.record.fence.Index, s.nodeFences
-	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
+	message.Epoch, message.MinForcedEpoch, message.IsIntactElector = s.epoch, s.minForcedEpoch, s.electorTerm != 0
 	s.stampAcknowledgements(message)
 	if s.record.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
@@ -151,6 +166,7 @@ func (s *State) raiseFence(fence Position) {
 	if !s.record.fence.IsBefore(fence) {
 		return
 	}
+	s.updateElectorTerm(fence)
 	s.record.fence = fence
 	if s.trust == wire.ReplicaTrust_TRUST_RESUMED && s.reached.IsBefore(fence) {
 		s.trust = wire.ReplicaTrust_TRUST_RECOVERING
