@@ -77,6 +77,8 @@ type Coordinator struct {
 	clusterTag ClusterTag
 	loadShare  *LoadShare
 
+	directRouter Router // Config.Router, which forwards nothing to a delegate.
+
 	// The other fields belong to the loop.
 
 	requestTimeout time.Duration
@@ -103,13 +105,14 @@ type Coordinator struct {
 
 // New returns a coordinator. It sends nothing until it is used.
 func New(config Config) *Coordinator {
+	directRouter := config.Router
 	if config.LoadShare != nil {
 		config.Router = &forwardingRouter{Router: config.Router, loop: config.Loop, shardCount: config.ShardCount, loadShare: config.LoadShare}
 	}
 	c := &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
-		turnLeases: cmp.Or(config.TurnLeases, new(TurnLeases)),
+		turnLeases: cmp.Or(config.TurnLeases, new(TurnLeases)), directRouter: directRouter,
 	}
 	c.clientWindow.SetReadCounter(c.countWaitingReads)
 	return c

@@ -328,6 +328,20 @@ func (r *recovery) visitSecondaries(v visit) {
 	visitShards(r.shards)
 }
 
+// getRouter bypasses the delegate if skipsUnreachable is set. The outage of a shard whose requests are
+// forwarded is detected only after RequestTimeout.
+func (r *recovery) getRouter() Router {
+	if r.skipsUnreachable {
+		return r.directRouter
+	}
+	return r.router
+}
+
+// call is Coordinator.call on the result of getRouter.
+func (r *recovery) call(request *wire.Request, done func(*wire.Response)) {
+	r.getRouter().Call(request, r.requestTimeout, done)
+}
+
 // callSecondary is call, with the effect of skipsUnreachable.
 func (r *recovery) callSecondary(request *wire.Request, done func(*wire.Response)) {
 	isPending := true
@@ -337,8 +351,8 @@ func (r *recovery) callSecondary(request *wire.Request, done func(*wire.Response
 	})
 	var checkShard func()
 	checkShard = func() {
-		if isPending && r.router.IsUnreachable(request.Group) {
-			r.router.Cancel(request)
+		if isPending && r.getRouter().IsUnreachable(request.Group) {
+			r.getRouter().Cancel(request)
 		} else if isPending {
 			r.loop.After(reachabilityCheckInterval, checkShard)
 		}

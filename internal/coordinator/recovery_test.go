@@ -47,6 +47,24 @@ func TestAbortOnReachableShardsCancelsOnlyRequestsToUnreachableShards(t *testing
 	require.Equal(t, Outcome{State: Aborted}, aborted.outcome)
 }
 
+func TestAbortOnReachableShardsBypassesTheDelegate(t *testing.T) {
+	h := newHarness(t)
+	h.coordinator.recordTimestamp(testID.StartTS)
+	h.forwardToShard4()
+	aborted := h.newResult()
+	h.coordinator.AbortOnReachableShards(testID, aborted.setOutcome)
+	h.answer(newStatus(wire.TxnState_ABORTED, 0, 1, 2, 3), "abort@1")
+	h.expectSent("abort@1", "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+	h.unreachable[2] = true
+	h.advance(reachabilityCheckInterval)
+	require.False(t, aborted.isDone)
+	h.answer(abortedResponse, "finalize(ABORTED)@3")
+	aborted.expect(ErrCleanupPending)
+
+	h.coordinator.Abort(testID, nil, h.newResult().setOutcome)
+	h.expectSent("forward@4")
+}
+
 func TestAbortOfCommittedTxnFinalizesParticipantsOnly(t *testing.T) {
 	h := newHarness(t)
 	aborted := h.newResult()

@@ -16,7 +16,6 @@ import (
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/localcluster"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -96,11 +95,7 @@ func TestFirstAbortOfAForwardingGatewayDoesNotWaitForAnUnavailableSecondary(t *t
 
 	start := time.Now()
 	outcome, err := outage.gateway.Abort(newContext(t), &api.AbortRequest{Txn: prepared.ID().String()})
-	if err == nil {
-		require.Equal(t, api.State_ABORTED, outcome.State)
-		if elapsed := time.Since(start); elapsed > coordinator.RequestTimeout/2 {
-			err = fmt.Errorf("the first Abort took %v", elapsed)
-		}
-	}
-	knownbug.ExpectRace(t, err)
+	require.NoError(t, err)
+	require.Equal(t, api.State_ABORTED, outcome.State)
+	require.LessOrEqual(t, time.Since(start), coordinator.RequestTimeout/2)
 }
