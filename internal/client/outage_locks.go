@@ -15,6 +15,10 @@ import (
 // A lock on an available shard cannot be resolved while the shard of its primary is unavailable.
 // This file tells a caller that can choose its keys which ones have such a lock.
 
+// maxBackgroundCheckCount bounds the lock checks of one shard that outlast their calls. The limit is per shard,
+// so that the checks of an unavailable shard exclude none of another.
+const maxBackgroundCheckCount = 16
+
 // FailIfLockedInOutage makes the further reads and the Commit of t fail with a retryable error, instead of waiting, once one of keys
 // is found to have a lock whose primary is unavailable. IsLockedInOutage then reports that key. keys must be safe for concurrent use.
 func (t *Txn) FailIfLockedInOutage(keys iter.Seq[[]byte]) {
@@ -85,13 +89,29 @@ func (t *Txn) startLockCheck(callCtx context.Context, onLocked func(error)) (sto
 		timer.Stop()
 		cancel()
 		if callCtx.Err() != nil {
-			go func() { _ = t.client.checkLocks(t.client.lifetime, startTS, sequences) }() // IsLockedInOutage reports the result.
+			t.client.startBackgroundChecks(startTS, sequences)
 		}
 	}
 }
 
-// checkLocks returns an error if it has recorded a key of sequences whose lock has an unavailable primary.
-func (c *Client) checkLocks(ctx context.Context, startTS keyspace.Timestamp, sequences []iter.Seq[[]byte]) (cause error) {
+// startBackgroundChecks examines the keys of sequences, and IsLockedInOutage reports the result. It skips a shard at
+// maxBackgroundCheckCount: a lock that remains makes a later call time out, which starts another check.
+func (c *Client) startBackgroundChecks(startTS keyspace.Timestamp, sequences []iter.Seq[[]byte]) {
+	for shard, keys := range c.groupKeysByShard(sequences) {
+		stored, _ := c.outages.checkSemaphores.LoadOrStore(shard, make(chan struct{}, maxBackgroundCheckCount))
+		semaphore := stored.(chan struct{})
+		select {
+		case semaphore <- struct{}{}:
+			go func() {
+				c.recordOutageLocks(c.lifetime, shard, startTS, keys)
+				<-semaphore
+			}()
+		default:
+		}
+	}
+}
+
+func (c *Client) groupKeysByShard(sequences []iter.Seq[[]byte]) map[keyspace.GroupID][][]byte {
 	keysByShard := map[keyspace.GroupID][][]byte{}
 	for _, keys := range sequences {
 		for key := range keys {
@@ -99,7 +119,12 @@ func (c *Client) checkLocks(ctx context.Context, startTS keyspace.Timestamp, seq
 			keysByShard[shard] = append(keysByShard[shard], key)
 		}
 	}
-	for shard, keys := range keysByShard {
+	return keysByShard
+}
+
+// checkLocks returns an error if it has recorded a key of sequences whose lock has an unavailable primary.
+func (c *Client) checkLocks(ctx context.Context, startTS keyspace.Timestamp, sequences []iter.Seq[[]byte]) (cause error) {
+	for shard, keys := range c.groupKeysByShard(sequences) {
 		if holder, isFound := c.recordOutageLocks(ctx, shard, startTS, keys); isFound {
 			cause = fmt.Errorf("%w: the primary of txn %v, which holds a lock on shard %d, does not answer", coordinator.ErrUnavailable, holder, shard)
 		}

@@ -21,6 +21,8 @@ const outageTimeout = 500 * time.Millisecond
 type outageTable struct {
 	pings     sync.Map // From a keyspace.GroupID to an *outagePing.
 	pingCount atomic.Int64
+
+	checkSemaphores sync.Map // From a keyspace.GroupID to a chan struct{}. See startBackgroundChecks.
 }
 
 type outagePing struct {
