@@ -73,6 +73,9 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		r.step(decodeMessage(vote))
 		r.startCatchUpIfBehind(vote)
 	} else if isCandidate && (!campaign.IsPreVote || !r.timer.hasWithdrawn) {
+		if r.isElectionOverdue() {
+			r.timer.restart() // The confirmation of the votes may take another round trip.
+		}
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
 		r.stepVotes(winningVotes)
@@ -116,6 +119,8 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	case request.Term <= r.store.term:
 		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
 		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true})
+		return
+	case r.isSyncingVote():
 		return
 	case isCandidateBehind && !r.isVoter(r.id):
 		r.adoptCommit(request)

@@ -32,9 +32,12 @@ type electionTimer struct {
 	// A campaign after rankedTicks has no random delay, and may coincide with another. The candidate with the higher ID
 	// then withdraws, which avoids a split vote. Later campaigns never do, because the other may be unable to win.
 	mayWithdraw, hasWithdrawn bool
+	overdue                   overdueElection
 }
 
-func (t *electionTimer) restart() { t.elapsedTicks, t.rankedTicks, t.deferredPreVote = 0, 0, nil }
+func (t *electionTimer) restart() {
+	t.elapsedTicks, t.rankedTicks, t.deferredPreVote, t.overdue = 0, 0, nil, overdueElection{}
+}
 
 func (r *replica) resetElectionTimer() {
 	minimum := r.worker.host.electionTicks
@@ -51,13 +54,20 @@ func (r *replica) recordLeaderContact(leaderID uint64) {
 
 func (r *replica) tickElectionTimer() {
 	timer := &r.timer
+	if r.isSyncingVote() {
+		return
+	}
 	timer.elapsedTicks++
 	r.expireLeader()
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
-		isRanked := timer.rankedTicks != 0
-		r.campaign()
-		timer.mayWithdraw = isRanked
+		if isRanked := timer.rankedTicks != 0; !r.extendElection() {
+			r.campaign()
+			timer.mayWithdraw = isRanked
+		}
 		r.checkRemoval()
+	}
+	if !r.isClosed && r.isElectionOverdue() {
+		r.probeVoters()
 	}
 	// The followers time out at different ticks, and the first to campaign does not repeat its request.
 	if request := timer.deferredPreVote; request != nil && r.leaderID == 0 {
@@ -65,6 +75,10 @@ func (r *replica) tickElectionTimer() {
 		r.receive(request)
 	}
 }
+
+// isSyncingVote reports whether the current election may wait for this replica's disk. The replica then neither starts
+// another nor grants a pre-vote, which would take effect together with its vote and depose the winner.
+func (r *replica) isSyncingVote() bool { return r.leaderID == 0 && r.voteWrite.isPending() }
 
 // expireLeader forgets a leader that has timed out. The first follower in rank campaigns a tick later,
 // when the others have forgotten it too.

@@ -39,6 +39,9 @@ type leadership struct {
 	snapshotCount  uint64
 	sendTurn       *sendTurn // nil unless a follower needs a large entry from the disk.
 
+	// commitWaitTicks counts the ticks with uncommitted entries since the commit index rose. lastCommitWaitTicks is its value before that.
+	commitWaitTicks, lastCommitWaitTicks int
+
 	nextReadCallbacks []func() // They wait for a round that has not started.
 	readRounds        []readRound
 }
@@ -155,6 +158,9 @@ func (r *replica) tickLeader() {
 		r.stepDown() // A fence of a later term has ended the trust.
 		return
 	}
+	if !r.recovery.HasSyncedEpoch(r.store.term) {
+		return // It has sent nothing yet, so it would fail the quorum check.
+	}
 	l := r.leadership
 	r.tickSendTurn()
 	r.deferQuorumCheck()
@@ -182,6 +188,7 @@ func (r *replica) tickLeader() {
 	if !slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stableTicks == 0 }) {
 		r.recovery.RecordReplication(recovery.Position{Term: r.store.termAt(l.lastTickCommit), Index: l.lastTickCommit})
 	}
+	r.tickCommitWait()
 	l.lastTickCommit = r.store.commit
 	if !r.transferIfSlow() {
 		r.reconcile()

@@ -28,18 +28,21 @@ func (r *replica) process() {
 }
 
 func (r *replica) handleReady(ready raft.Ready) {
-	mustSync := len(ready.Entries) > 0
+	changesVote := false
 	if state := ready.HardState; state != nil {
-		mustSync = mustSync || state.GetTerm() != r.store.term || state.GetVote() != r.store.vote
+		changesVote = state.GetTerm() != r.store.term || state.GetVote() != r.store.vote
 		if state.GetTerm() != r.store.term {
 			r.electionDeadline = r.worker.loop.Now() + r.worker.config.Timing.HeartbeatInterval
 		}
 		r.store.term, r.store.vote, r.store.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	// A change of the commit index alone is saved with the next record.
-	if mustSync {
+	if changesVote || len(ready.Entries) > 0 {
 		r.store.append(ready.Entries, r.writeRecord(ready.Entries))
 		r.sampleLastEntry()
+	}
+	if changesVote {
+		r.voteWrite = r.lastWrite
 	}
 	if ready.SoftState != nil {
 		r.changeRole(ready.RaftState, ready.Lead)

@@ -149,6 +149,7 @@ func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 		r.stepVotes(r.recovery.ConfirmVotes(response, campaign))
 		r.tryForcedElection(response)
 		r.startCatchUpIfBehind(response)
+		r.campaignIfAnswered(response)
 	}
 	if r.leadership != nil {
 		for _, p := range r.leadership.peers {

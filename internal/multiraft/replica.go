@@ -45,6 +45,8 @@ type replica struct {
 	isLagging   bool // As assessed by a leader.
 	// lastWrite is the batch of the replica's last log record.
 	lastWrite *syncBatch
+	// voteWrite is the batch of the last record that changed the term or the vote.
+	voteWrite *syncBatch
 
 	role       raft.StateType // As of the last Ready.
 	leaderID   uint64         // The presumed leader, or 0.

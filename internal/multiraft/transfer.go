@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,8 +35,27 @@ func (r *replica) isSettled(p *peer) bool {
 	return p.readyTicks >= timing.countTicks(timing.LeaderTransferDelay)
 }
 
-// transferToPreferred returns the leadership to the node preferredNodeID.
+func (r *replica) tickCommitWait() {
+	if l := r.leadership; r.store.commit > l.lastTickCommit {
+		l.commitWaitTicks, l.lastCommitWaitTicks = 0, l.commitWaitTicks
+	} else if r.store.commit < r.store.lastIndex() {
+		l.commitWaitTicks++
+	}
+}
+
+// needsSlowVoter reports whether a voter is down and the others took an election timeout for the last commit. Health
+// cannot identify the slow one then, because the leader's wait for it raises the reference.
+func (r *replica) needsSlowVoter() bool {
+	l := r.leadership
+	return l.lastCommitWaitTicks >= max(r.worker.host.electionTicks, r.countElectionStepTicks()) &&
+		slices.ContainsFunc(l.peers, func(p *peer) bool { return r.isVoter(p.id) && !p.isResponsive() })
+}
+
+// transferToPreferred returns the leadership to the node preferredNodeID, unless the election would stop the group for several slow syncs.
 func (r *replica) transferToPreferred(preferredNodeID uint32) {
+	if r.needsSlowVoter() {
+		return
+	}
 	r.transferToBest(func(p *peer) bool {
 		return keyspace.GetNodeID(p.id) == preferredNodeID && r.isSettled(p) && r.getCondition(p.id) == wire.HealthCondition_HEALTH_NORMAL &&
 			!r.worker.host.health.LacksOracle(preferredNodeID) // A restarted node is settled before it is blocked.

@@ -118,6 +118,14 @@ func (s *State) isWon(votes messageList, c Campaign) bool {
 	return s.hasIntactMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
 }
 
+// CanWinWith reports whether the senders of responses and this replica would be a quorum in a new campaign.
+func (s *State) CanWinWith(responses []*wire.RaftMessage) bool {
+	own := &wire.RaftMessage{From: s.replica.ID}
+	s.Stamp(own)
+	votes := append(messageList{own}, responses...)
+	return s.hasQuorum(votes, tally.isWon) || s.hasForcedMajority(votes)
+}
+
 // hasIntactMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
 func (s *State) hasIntactMajority(votes messageList) bool {
 	return slices.ContainsFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == s.replica.ID && s.isSenderIntact(vote) }) &&
