@@ -18,9 +18,10 @@ type clusterState struct {
 	discovery   backgroundTask
 	passedHeads passedHeadTable
 
-	counterListing    sharedRead
-	areCountersListed atomic.Bool
-	// counterReadLimiter keeps the readTenantCounters of many tenants from overloading the cluster.
+	counterListing sharedRead
+	// unlistedPartitions holds those that counterListing has skipped. It is nil until that has succeeded.
+	unlistedPartitions atomic.Pointer[[]int]
+	// counterReadLimiter keeps the readAllTenantCounters of many tenants from overloading the cluster.
 	counterReadLimiter *rate.Limiter
 }
 

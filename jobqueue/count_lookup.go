@@ -26,8 +26,10 @@ type countLookup struct {
 	// usedCount is 1 more than the highest partition with a committed counter, so all users find the partitions below it.
 	usedCount         atomic.Int64
 	firstVersionProbe sharedRead
-	// counterRead runs readTenantCounters.
+	// counterRead runs readAllTenantCounters.
 	counterRead backgroundTask
+	// areCountersRead is true once readTenantCounters has succeeded.
+	areCountersRead atomic.Bool
 }
 
 func (l *countLookup) getUsedCount() int { return max(1, int(l.usedCount.Load())) }

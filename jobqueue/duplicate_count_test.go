@@ -1,7 +1,10 @@
 package jobqueue_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -78,4 +81,56 @@ func TestRecountCausesNoConflictOfItsCaller(t *testing.T) {
 	_, err = f.queue.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant})
 	require.NoError(t, err)
 	require.NoError(t, txn.Commit(t.Context()))
+}
+
+func TestDuplicateIsCountedOnceWhileALockBlocksTheDiscovery(t *testing.T) {
+	f := startQueue(t)
+	expected := jobqueue.Counts{jobqueue.Ready: int64(len(f.enqueueAsFirstVersion()))}
+	f.countDuplicate("11")
+	f.lockCounter("a")
+	counts, err := f.getCorrectedCounts()
+	require.NoError(t, err)
+	require.Equal(t, expected, counts)
+}
+
+func TestDuplicatesOfConsecutiveTenantsAreCountedOnce(t *testing.T) {
+	const tenantCount = 20
+	f := startQueue(t)
+	for index := range tenantCount {
+		name := fmt.Sprint("tenant", index)
+		require.NoError(t, f.update(func(txn *primakv.Txn) error {
+			if _, err := f.queue.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.NewID(), Tenant: name}); err != nil {
+				return err
+			}
+			return txn.Add([]byte(f.prefix+"{c0:"+name+"}r"), 1)
+		}))
+	}
+	require.NoError(t, f.client.View(t.Context(), func(txn *primakv.Txn) error {
+		for index := range tenantCount {
+			counts, err := f.queue.GetCounts(t.Context(), txn, fmt.Sprint("tenant", index))
+			if err != nil {
+				return err
+			}
+			require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, counts, "tenant %d", index)
+		}
+		return nil
+	}))
+}
+
+func TestCountsFailUntilTheRecountEnds(t *testing.T) {
+	f := startQueue(t)
+	f.enqueue(jobqueue.Job{})
+	f.countDuplicate("0")
+	holder := f.lockKey("{r0:" + tenant + "}")
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.client.View(ctx, func(txn *primakv.Txn) error {
+		_, err := f.queue.GetCounts(ctx, txn, tenant)
+		return err
+	}), context.DeadlineExceeded)
+
+	require.NoError(t, holder.Rollback(t.Context()))
+	counts, err := f.getCorrectedCounts()
+	require.NoError(t, err)
+	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, counts)
 }

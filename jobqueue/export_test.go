@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"context"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -23,4 +24,14 @@ func (q *Queue) CountWaitingWorkers() int {
 // SetRefreshTime makes the cached partition counts of cluster valid until refreshAt.
 func (q *Queue) SetRefreshTime(cluster *primakv.Client, refreshAt time.Time) {
 	q.getClusterState(cluster).schedule.finishRefresh(refreshAt)
+}
+
+// FailListingAfterCounterRead starts a counter listing that fails once the read of the counters of tenant has succeeded.
+func (q *Queue) FailListingAfterCounterRead(ctx context.Context, cluster *primakv.Client, tenant string) {
+	q.getClusterState(cluster).counterListing.start(func() error {
+		for ctx.Err() == nil && !q.getCountLookup(cluster, tenant).counterRead.hasSucceeded.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		return context.DeadlineExceeded
+	})
 }

@@ -21,7 +21,7 @@ func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error
 }
 
 // GetCounts returns the number of jobs of tenant in each state. The first call for a tenant with ready jobs
-// also recounts those, in transactions of its own, and waits up to 5 s for that. See docs/jobqueue.md.
+// also recounts those, in transactions of its own, and waits for that except in an outage. See docs/jobqueue.md.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
 	counts, err := q.GetStoredCounts(ctx, txn, tenant)
 	if err != nil || counts[Ready] <= 0 {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
 )
 
 // The first version counted a job twice if it was enqueued twice with one ReadyAt. Only the difference between
@@ -14,40 +17,81 @@ import (
 // tenant removes it. The recount stores the excess, which keeps it from being applied twice.
 
 const (
-	// recountWaitTimeout bounds the delay of GetCounts while a backlog is long, or a shard is unavailable.
+	// recountWaitTimeout bounds the delay of GetCounts while the cluster accepts no writes.
 	recountWaitTimeout = 5 * time.Second
 	recountTimeout     = time.Hour
 )
 
 type readyRecount struct {
-	task   backgroundTask
-	excess int64 // Valid once task has succeeded.
+	comparison sharedRead
+	excess     atomic.Pointer[readyExcess] // Nil until comparison has succeeded.
+	removal    backgroundTask
+}
+
+// readyExcess is the result of compareReadyCounters, or the total that an earlier recount has stored.
+type readyExcess struct {
+	total       int64
+	differences []int64
+	isStored    bool
 }
 
 // findReadyExcess returns by how much the ready counters of tenant exceed its entries in the snapshot of txn. It
-// returns 0 while that is unknown.
+// returns 0 if an outage prevents the recount. It must follow discoverTenantPartitions.
 func (q *Queue) findReadyExcess(ctx context.Context, txn *primakv.Txn, tenant string) (int64, error) {
+	cluster := getClient(txn)
+	// Only an outage leaves the tenant undiscovered. A recount that omits a partition could corrupt the counters.
+	if !q.isTenantDiscovered(cluster, tenant) {
+		return 0, nil
+	}
 	stored, _ := q.recounts.LoadOrStore(locateCount(txn, tenant), new(readyRecount))
-	recount, cluster := stored.(*readyRecount), (*primakv.Client)(getClientTxn(txn).GetClient())
-	if !recount.task.hasSucceeded.Load() {
-		q.recountWaits.runWaits(ctx, func(ctx context.Context) {
-			// The tenant may have further partitions until the discovery has succeeded.
-			if q.startDiscovery(cluster).wait(ctx, recountWaitTimeout); q.getClusterState(cluster).discovery.hasSucceeded.Load() {
-				recount.task.start(func() (err error) {
-					recount.excess, err = q.removeReadyExcess(cluster, tenant)
-					return err
-				}).wait(ctx, recountWaitTimeout)
-			}
-		})
+	recount := stored.(*readyRecount)
+	excess, err := q.waitForExcess(ctx, cluster, tenant, recount)
+	if excess == nil {
+		return 0, err
+	}
+	if !excess.isStored && !recount.removal.hasSucceeded.Load() {
+		removal := recount.removal.start(func() error { return q.removeReadyExcess(cluster, tenant, excess) })
+		q.recountWaits.runWaits(ctx, func(ctx context.Context) { removal.wait(ctx, recountWaitTimeout) })
 	}
 	// Without an excess, txn must not read the key that the recount has written, or it could not commit.
-	if !recount.task.hasSucceeded.Load() || recount.excess == 0 {
+	if excess.total == 0 {
 		return 0, nil
 	}
 	if _, isRemoved, err := q.readExcess(ctx, txn, tenant); err != nil || isRemoved {
 		return 0, err
 	}
-	return recount.excess, nil
+	return excess.total, nil
+}
+
+// waitForExcess returns the result of recount.comparison, or nil while a shard of the ready index of tenant is unavailable.
+func (q *Queue) waitForExcess(ctx context.Context, cluster *primakv.Client, tenant string, recount *readyRecount) (*readyExcess, error) {
+	for mayHaveOutage := (*client.Client)(cluster).MayHaveOutage(); recount.excess.Load() == nil; mayHaveOutage = true {
+		if mayHaveOutage && q.isReadyIndexUnavailable(cluster, tenant) {
+			break
+		}
+		comparison := recount.comparison.start(func() error { return q.loadReadyExcess(cluster, tenant, recount) })
+		select {
+		case <-comparison.ended:
+			if comparison.err != nil {
+				return nil, fmt.Errorf("recount of tenant %q: %w", tenant, comparison.err)
+			}
+		case <-time.After(countWaitTimeout):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return recount.excess.Load(), nil
+}
+
+func (q *Queue) isReadyIndexUnavailable(cluster *primakv.Client, tenant string) bool {
+	if target := (*client.Client)(cluster); target.IsAnyShardUnavailable() {
+		for partition := range max(q.PartitionCount(tenant), q.partitions.getCount(tenant)) {
+			if target.IsUnavailable(q.appendIndexPrefix(nil, Ready, tenant, partition)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (q *Queue) readExcess(ctx context.Context, txn Txn, tenant string) (excess int64, isStored bool, err error) {
@@ -59,25 +103,31 @@ func (q *Queue) readExcess(ctx context.Context, txn Txn, tenant string) (excess 
 	return excess, true, err
 }
 
-// removeReadyExcess corrects the ready counters of tenant unless another call has, and returns the removed excess.
-func (q *Queue) removeReadyExcess(cluster *primakv.Client, tenant string) (excess int64, err error) {
+// loadReadyExcess sets recount.excess.
+func (q *Queue) loadReadyExcess(cluster *primakv.Client, tenant string, recount *readyRecount) error {
 	ctx, cancel := context.WithTimeout(context.Background(), recountTimeout)
 	defer cancel()
-	var differences []int64
-	var isStored bool
-	err = cluster.View(ctx, func(txn *primakv.Txn) (err error) {
-		if excess, isStored, err = q.readExcess(ctx, txn, tenant); err == nil && !isStored {
-			differences, excess, err = q.compareReadyCounters(ctx, txn, tenant)
+	var excess readyExcess
+	err := cluster.View(ctx, func(txn *primakv.Txn) (err error) {
+		if excess.total, excess.isStored, err = q.readExcess(ctx, txn, tenant); err == nil && !excess.isStored {
+			excess.differences, excess.total, err = q.compareReadyCounters(ctx, txn, tenant)
 		}
 		return err
 	})
-	if err != nil || isStored {
-		return excess, err
+	if err == nil {
+		recount.excess.Store(&excess)
 	}
-	// This transaction reads nothing, so it conflicts with no operation since the snapshot above.
-	err = cluster.Update(ctx, func(txn *primakv.Txn) error {
-		err := txn.PutIf(q.encodeExcessKey(tenant), binary.LittleEndian.AppendUint64(nil, uint64(excess)), nil)
-		for partition, difference := range differences {
+	return err
+}
+
+// removeReadyExcess corrects the ready counters of tenant unless another call has.
+func (q *Queue) removeReadyExcess(cluster *primakv.Client, tenant string, excess *readyExcess) error {
+	ctx, cancel := context.WithTimeout(context.Background(), recountTimeout)
+	defer cancel()
+	// This transaction reads nothing, so it conflicts with no operation since the snapshot of excess.
+	err := cluster.Update(ctx, func(txn *primakv.Txn) error {
+		err := txn.PutIf(q.encodeExcessKey(tenant), binary.LittleEndian.AppendUint64(nil, uint64(excess.total)), nil)
+		for partition, difference := range excess.differences {
 			if err == nil && difference != 0 {
 				err = txn.Add(q.appendCounterKey(nil, Ready, tenant, partition), -difference)
 			}
@@ -85,9 +135,9 @@ func (q *Queue) removeReadyExcess(cluster *primakv.Client, tenant string) (exces
 		return err
 	})
 	if errors.Is(err, primakv.ErrConditionFailed) {
-		return excess, nil // Another recount has found the same excess.
+		return nil // Another recount has found the same excess.
 	}
-	return excess, err
+	return err
 }
 
 // compareReadyCounters returns each partition's ready counter minus its entries, and their sum. Both are zero

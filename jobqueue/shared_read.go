@@ -19,6 +19,7 @@ type sharedRead struct {
 type readAttempt struct {
 	taskAttempt
 	hasSucceeded atomic.Bool
+	err          error // Valid once ended is closed.
 }
 
 // start returns the attempt that runs or has just ended, or else calls read in a new goroutine.
@@ -32,7 +33,8 @@ func (s *sharedRead) start(read func() error) *readAttempt {
 	s.latest, s.endedAt = attempt, time.Time{}
 	go func() {
 		defer close(attempt.ended)
-		attempt.hasSucceeded.Store(read() == nil)
+		attempt.err = read()
+		attempt.hasSucceeded.Store(attempt.err == nil)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.endedAt = time.Now()

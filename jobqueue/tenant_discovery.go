@@ -3,6 +3,7 @@ package jobqueue
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv"
@@ -18,7 +19,13 @@ const discoveryBatchPartitionCount = 1000
 // isDiscovered reports whether the cached counts cover every partition that the first version used.
 func (q *Queue) isDiscovered(cluster *primakv.Client) bool {
 	state := q.getClusterState(cluster)
-	return state.discovery.hasSucceeded.Load() || state.areCountersListed.Load()
+	unlisted := state.unlistedPartitions.Load()
+	return state.discovery.hasSucceeded.Load() || unlisted != nil && len(*unlisted) == 0
+}
+
+// isTenantDiscovered is like isDiscovered for the cached count of tenant.
+func (q *Queue) isTenantDiscovered(cluster *primakv.Client, tenant string) bool {
+	return q.isDiscovered(cluster) || q.getCountLookup(cluster, tenant).areCountersRead.Load()
 }
 
 // startFirstVersionProbe starts a probe of the counters per partitionRefreshInterval while the discovery is overdue.
@@ -37,25 +44,24 @@ func (q *Queue) startFirstVersionProbe(cluster *primakv.Client, tenant string) {
 // discoverTenantPartitions raises the cached count of tenant above all its counters. In an outage that is impossible,
 // and it returns the result of checkCountInOutage.
 func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant string) error {
-	for cluster := getClient(txn); cluster != nil && !q.isDiscovered(cluster); {
-		lookup := q.getCountLookup(cluster, tenant)
-		if lookup.counterRead.hasSucceeded.Load() {
-			return nil
-		}
+	for cluster := getClient(txn); cluster != nil && !q.isTenantDiscovered(cluster, tenant); {
 		if (*client.Client)(cluster).IsAnyShardUnavailable() {
 			return q.checkCountInOutage(ctx, cluster, txn, tenant)
 		}
-		state := q.getClusterState(cluster)
+		state, lookup := q.getClusterState(cluster), q.getCountLookup(cluster, tenant)
+		if unlisted := state.unlistedPartitions.Load(); unlisted != nil {
+			return q.readTenantCounters(ctx, cluster, tenant, *unlisted)
+		}
 		listing := state.counterListing.start(func() error { return q.listCounters(cluster) })
 		// The listing's duration grows with the number of locks. That of the point reads does not.
 		isReading := lookup.counterRead.isRunning()
 		if time.Since(listing.startedAt) >= discoveryWaitTimeout && !isReading && state.counterReadLimiter.Allow() {
-			lookup.counterRead.start(func() error { return q.readTenantCounters(cluster, tenant) }).wait(ctx, discoveryWaitTimeout)
+			lookup.counterRead.start(func() error { return q.readAllTenantCounters(cluster, tenant) }).wait(ctx, discoveryWaitTimeout)
 			continue
 		}
 		select {
 		case <-listing.ended:
-			if !q.isDiscovered(cluster) {
+			if listing.err != nil && !q.isTenantDiscovered(cluster, tenant) {
 				return fmt.Errorf("partition count of tenant %q is %w: the scan of the counters has failed", tenant, primakv.ErrUnavailable)
 			}
 		case <-time.After(discoveryWaitTimeout): // An outage may have started.
@@ -66,18 +72,32 @@ func (q *Queue) discoverTenantPartitions(ctx context.Context, txn Txn, tenant st
 	return nil
 }
 
-// readTenantCounters raises the cached count of tenant above all its counters, with reads that meet no other tenant's lock.
-func (q *Queue) readTenantCounters(cluster *primakv.Client, tenant string) error {
+func (q *Queue) readAllTenantCounters(cluster *primakv.Client, tenant string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 	defer cancel()
-	for first := q.PartitionCount(tenant); first < MaxPartitionCount; first += discoveryBatchPartitionCount {
-		usedCount, err := q.findUsedCount(ctx, cluster, tenant, first, discoveryBatchPartitionCount, func([]byte) bool { return false })
+	return q.readTenantCounters(ctx, cluster, tenant, listPartitions(q.PartitionCount(tenant), MaxPartitionCount))
+}
+
+// readTenantCounters raises the cached count of tenant above all its counters, with reads that meet no other tenant's lock.
+// partitions must include all in which tenant can have a counter above its configured and cached counts.
+func (q *Queue) readTenantCounters(ctx context.Context, cluster *primakv.Client, tenant string, partitions []int) error {
+	for batch := range slices.Chunk(partitions, discoveryBatchPartitionCount) {
+		usedCount, err := q.findUsedCount(ctx, cluster, tenant, batch, func([]byte) bool { return false })
 		if err != nil {
 			return err
 		}
 		q.partitions.raiseCount(tenant, usedCount)
 	}
+	q.getCountLookup(cluster, tenant).areCountersRead.Store(true)
 	return nil
+}
+
+// listPartitions returns up to partitionCount consecutive partitions from first on, all below MaxPartitionCount.
+func listPartitions(first, partitionCount int) (partitions []int) {
+	for partition := first; partition < min(first+partitionCount, MaxPartitionCount); partition++ {
+		partitions = append(partitions, partition)
+	}
+	return partitions
 }
 
 // checkCountInOutage returns primakv.ErrUnavailable without the marker of a finished discovery, or if a readable counter
@@ -93,22 +113,22 @@ func (q *Queue) checkCountInOutage(ctx context.Context, cluster *primakv.Client,
 		return fmt.Errorf("partition count of tenant %q is %w: no scan of the counters has finished, and a shard has not answered", tenant, primakv.ErrUnavailable)
 	}
 	knownCount := max(q.PartitionCount(tenant), storedCount)
-	usedCount, err := q.findUsedCount(ctx, cluster, tenant, knownCount, counterProbeDistance, (*client.Client)(cluster).IsUnavailable)
+	usedCount, err := q.findUsedCount(ctx, cluster, tenant, listPartitions(knownCount, counterProbeDistance), (*client.Client)(cluster).IsUnavailable)
 	if err == nil && usedCount > 0 {
 		err = fmt.Errorf("partition count of tenant %q is %w: it exceeds %d, and a shard has not answered", tenant, primakv.ErrUnavailable, knownCount)
 	}
 	return err
 }
 
-// findUsedCount reads the counters of partitionCount partitions from first on, except those for which isSkipped
+// findUsedCount reads the counters of tenant in partitions, except those for which isSkipped
 // is true. It returns 1 more than the highest of these partitions that has a counter, or 0.
-func (q *Queue) findUsedCount(ctx context.Context, cluster *primakv.Client, tenant string, first, partitionCount int, isSkipped func(key []byte) bool) (usedCount int, err error) {
+func (q *Queue) findUsedCount(ctx context.Context, cluster *primakv.Client, tenant string, partitions []int, isSkipped func(key []byte) bool) (usedCount int, err error) {
 	var keys [][]byte
-	var partitions []int
-	for partition := first; partition < min(first+partitionCount, MaxPartitionCount); partition++ {
+	var keyPartitions []int
+	for _, partition := range partitions {
 		for state := Ready; state <= Dead; state++ {
 			if key := q.appendCounterKey(nil, state, tenant, partition); !isSkipped(key) {
-				keys, partitions = append(keys, key), append(partitions, partition)
+				keys, keyPartitions = append(keys, key), append(keyPartitions, partition)
 			}
 		}
 	}
@@ -121,7 +141,7 @@ func (q *Queue) findUsedCount(ctx context.Context, cluster *primakv.Client, tena
 	values, err := txn.BatchGet(ctx, keys)
 	for index, value := range values {
 		if value != nil {
-			usedCount = max(usedCount, partitions[index]+1)
+			usedCount = max(usedCount, keyPartitions[index]+1)
 		}
 	}
 	return usedCount, err

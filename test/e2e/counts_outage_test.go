@@ -140,3 +140,42 @@ func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T)
 	t.Parallel()
 	knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false, true)) // An overloaded machine can make the call time out.
 }
+
+func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+	client := openClient(t, cluster.Endpoints())
+	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}")
+	tenant := "tenant"
+	for index := 0; !isAvailable("{c0:"+tenant+"}") || isAvailable("{r0:"+tenant+"}"); index++ {
+		tenant = fmt.Sprint("tenant", index)
+	}
+	queue := newPartitionedQueue(t, tenant, 1)
+	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error {
+		if _, err := queue.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant}); err != nil {
+			return err
+		}
+		return txn.Add([]byte(queuePrefix+"{c0:"+tenant+"}r"), 1)
+	}))
+	require.NoError(t, client.View(newContext(t), func(txn *primakv.Txn) error {
+		_, err := queue.GetStoredCounts(t.Context(), txn, tenant) // Runs the discovery, but no recount.
+		return err
+	}))
+	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
+	killNodes(t, cluster, nodeIndexes)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	var violation error
+	if err := client.View(ctx, func(txn *primakv.Txn) error {
+		counts, err := queue.GetCounts(ctx, txn, tenant)
+		if err == nil && counts[jobqueue.Ready] != 1 {
+			violation = fmt.Errorf("GetCounts returned %d ready jobs, expected 1 or an error", counts[jobqueue.Ready])
+		}
+		return err
+	}); err != nil {
+		t.Logf("GetCounts failed: %v", err)
+	}
+	knownbug.ExpectRace(t, violation) // An overloaded machine can make the call time out.
+}
