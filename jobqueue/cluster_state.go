@@ -2,6 +2,7 @@ package jobqueue
 
 import (
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -17,6 +18,10 @@ type clusterState struct {
 	refresher   partitionRefresher
 	discovery   backgroundTask
 	passedHeads passedHeadTable
+
+	discoveredAt           atomic.Pointer[time.Time] // The start of the latest discovery that has succeeded, or nil.
+	repeatedDiscovery      sharedRead
+	repeatedDiscoveryWaits waitLimiter
 
 	counterListing sharedRead
 	// unlistedPartitions holds those that counterListing has skipped. It is nil until that has succeeded.

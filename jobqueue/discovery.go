@@ -12,7 +12,7 @@ import (
 )
 
 // The first version stored no partition count, but left a counter in every partition that it used. Each
-// Queue scans the counters of the partitions above 0 once per cluster, and stores the counts that are missing.
+// Queue scans the counters of the partitions above 0 at its first use of a cluster, and stores the counts that are missing.
 // It then stores a marker, from which a Queue that cannot scan in an outage learns that the stored counts are complete.
 
 const (
@@ -35,7 +35,18 @@ func (q *Queue) startDiscovery(cluster *primakv.Client) taskAttempt {
 	return q.getClusterState(cluster).discovery.start(func() error { return q.storeMissingCounts(cluster) })
 }
 
+// repeatDiscovery starts another scan if the last successful one is older than partitionRefreshInterval. A gateway
+// program with the first version's layout may have used further partitions since.
+func (q *Queue) repeatDiscovery(ctx context.Context, cluster *primakv.Client) {
+	state := q.getClusterState(cluster)
+	if discoveredAt := state.discoveredAt.Load(); discoveredAt != nil && time.Since(*discoveredAt) >= partitionRefreshInterval {
+		attempt := state.repeatedDiscovery.start(func() error { return q.storeMissingCounts(cluster) })
+		state.repeatedDiscoveryWaits.runWaits(ctx, func(ctx context.Context) { attempt.wait(ctx, discoveryWaitTimeout) })
+	}
+}
+
 func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
+	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 	defer cancel()
 	missingCounts := map[string]int{}
@@ -70,6 +81,7 @@ func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
 	}
 	// This Queue does not need the marker. After a failure, the discovery of the next Queue stores it.
 	_ = q.storeDiscoveryMarker(ctx, cluster)
+	q.getClusterState(cluster).discoveredAt.Store(&startedAt)
 	return nil
 }
 

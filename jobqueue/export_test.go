@@ -35,3 +35,10 @@ func (q *Queue) FailListingAfterCounterRead(ctx context.Context, cluster *primak
 		return context.DeadlineExceeded
 	})
 }
+
+// ExpireDiscovery makes the latest discovery of cluster partitionRefreshInterval old. It returns false if none has succeeded.
+func (q *Queue) ExpireDiscovery(cluster *primakv.Client) bool {
+	discoveredAt := &q.getClusterState(cluster).discoveredAt
+	previous := discoveredAt.Load()
+	return previous != nil && discoveredAt.CompareAndSwap(previous, new(time.Now().Add(-partitionRefreshInterval)))
+}

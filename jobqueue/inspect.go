@@ -43,6 +43,7 @@ func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant st
 	}
 	defer (*client.Txn)(txn).LockOperation()()
 	q.discoverPartitions(ctx, txn)
+	q.repeatDiscovery(ctx, getClient(txn))
 	if err := q.discoverTenantPartitions(ctx, txn, tenant); err != nil {
 		return Counts{}, err
 	}

@@ -101,7 +101,7 @@ func listPartitions(first, partitionCount int) (partitions []int) {
 }
 
 // checkCountInOutage returns primakv.ErrUnavailable without the marker of a finished discovery, or if a readable counter
-// shows that the first version has added partitions since.
+// or ready entry shows that the first version has added partitions since.
 func (q *Queue) checkCountInOutage(ctx context.Context, cluster *primakv.Client, txn Txn, tenant string) error {
 	storedCount, err := q.readPartitionCount(ctx, txn, tenant)
 	if err != nil {
@@ -113,11 +113,35 @@ func (q *Queue) checkCountInOutage(ctx context.Context, cluster *primakv.Client,
 		return fmt.Errorf("partition count of tenant %q is %w: no scan of the counters has finished, and a shard has not answered", tenant, primakv.ErrUnavailable)
 	}
 	knownCount := max(q.PartitionCount(tenant), storedCount)
-	usedCount, err := q.findUsedCount(ctx, cluster, tenant, listPartitions(knownCount, counterProbeDistance), (*client.Client)(cluster).IsUnavailable)
-	if err == nil && usedCount > 0 {
+	partitions := listPartitions(knownCount, counterProbeDistance)
+	usedCount, err := q.findUsedCount(ctx, cluster, tenant, partitions, (*client.Client)(cluster).IsUnavailable)
+	isExceeded := usedCount > 0
+	if err == nil && !isExceeded {
+		isExceeded, err = q.hasEntryWithUnavailableCounter(ctx, cluster, tenant, partitions)
+	}
+	if err == nil && isExceeded {
 		err = fmt.Errorf("partition count of tenant %q is %w: it exceeds %d, and a shard has not answered", tenant, primakv.ErrUnavailable, knownCount)
 	}
 	return err
+}
+
+// hasEntryWithUnavailableCounter reports whether one of partitions has unavailable counters and a readable ready entry of tenant.
+func (q *Queue) hasEntryWithUnavailableCounter(ctx context.Context, cluster *primakv.Client, tenant string, partitions []int) (bool, error) {
+	txn, err := cluster.Begin(ctx) // Not View, as in findUsedCount.
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = txn.Rollback(ctx) }()
+	isUnavailable := (*client.Client)(cluster).IsUnavailable
+	for _, partition := range partitions {
+		prefix := q.appendIndexPrefix(nil, Ready, tenant, partition)
+		if isUnavailable(q.appendCounterKey(nil, Ready, tenant, partition)) && !isUnavailable(prefix) {
+			for _, err := range txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{KeysOnly: true, Limit: 1}) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // findUsedCount reads the counters of tenant in partitions, except those for which isSkipped

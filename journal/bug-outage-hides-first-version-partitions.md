@@ -6,4 +6,4 @@
 - Cost: one key per queue, and one read per `Queue`. If no Go `Queue` has claimed or counted before an outage, `GetCounts` is unavailable until its end, also for a queue without data of the first version.
 - Rejected: the recount's key as evidence. It exists only for tenants that were counted while they had ready jobs, so `TestCountsNeedOnlyTheShardsOfTheirCounters` would fail. Also rejected: a marker of one byte, which `ListJobs` of a queue with an overlapping prefix could report as corrupt.
 - Tests: `TestCountsIncludeFirstVersionPartitionsOnUnavailableShards`, which failed before the fix, and `TestCountsFailIfAReadableCounterContradictsTheDiscoveryMarker`.
-- Still open (`TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery`): a gateway program that keeps writing the first version's layout can use a new partition after the marker, without a count. The next `Queue`'s discovery stores that count, but an outage before then can hide the partition. No readable key records such a write, so only a failure in every outage would exclude it. Go programs of the first version cannot connect to upgraded nodes.
+- Still open (`TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery`): a gateway program that keeps writing the first version's layout can use a new partition after the marker, without a count. The next `Queue`'s discovery stores that count, but an outage before then can hide the partition. No readable key records such a write, so only a failure in every outage would exclude it. Go programs of the first version cannot connect to upgraded nodes. [A later entry](bug-counts-omit-a-late-first-version-partition.md) narrows this.

@@ -135,47 +135,76 @@ func TestCountsFailIfAReadableCounterContradictsTheDiscoveryMarker(t *testing.T)
 	require.NoError(t, countFirstVersionJobsInOutage(t, true, true))
 }
 
-func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T) {
-	slowtest.Require(t)
-	t.Parallel()
-	knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false, true)) // An overloaded machine can make the call time out.
-}
-
-func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
-	slowtest.Require(t)
-	t.Parallel()
+// countOneJobInOutage runs a discovery, enqueues one job into partition of a tenant that satisfies isSuitable, and calls
+// alterLayout in the same transaction. It returns an error if GetCounts of a new Queue succeeds with another count in an outage.
+func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant string, isAvailable func(key string) bool) bool, alterLayout func(txn *primakv.Txn, tenant string) error) error {
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	client := openClient(t, cluster.Endpoints())
 	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}")
 	tenant := "tenant"
-	for index := 0; !isAvailable("{c0:"+tenant+"}") || isAvailable("{r0:"+tenant+"}"); index++ {
+	for index := 0; !isAvailable("{c0:"+tenant+"}") || !isSuitable(tenant, isAvailable); index++ {
+		require.Less(t, index, 100_000, "no tenant satisfies isSuitable")
 		tenant = fmt.Sprint("tenant", index)
 	}
-	queue := newPartitionedQueue(t, tenant, 1)
+	getCounts := func(ctx context.Context) (counts jobqueue.Counts, err error) {
+		monitor := newPartitionedQueue(t, tenant, 1)
+		err = client.View(ctx, func(txn *primakv.Txn) (err error) {
+			counts, err = monitor.GetCounts(ctx, txn, tenant)
+			return err
+		})
+		return counts, err
+	}
+	waitUntil(t, "a discovery has stored its marker", func() bool {
+		_, err := getCounts(newContext(t))
+		require.NoError(t, err)
+		return client.View(newContext(t), func(txn *primakv.Txn) error {
+			_, err := txn.Get(t.Context(), []byte(queuePrefix+"v{p}"))
+			return err
+		}) == nil
+	})
+	producer := newPartitionedQueue(t, tenant, int(partition)+1)
 	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error {
-		if _, err := queue.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant}); err != nil {
+		if _, err := producer.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.ID{1, 15: partition}, Tenant: tenant}); err != nil {
 			return err
 		}
-		return txn.Add([]byte(queuePrefix+"{c0:"+tenant+"}r"), 1)
-	}))
-	require.NoError(t, client.View(newContext(t), func(txn *primakv.Txn) error {
-		_, err := queue.GetStoredCounts(t.Context(), txn, tenant) // Runs the discovery, but no recount.
-		return err
+		return alterLayout(txn, tenant)
 	}))
 	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
 	killNodes(t, cluster, nodeIndexes)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	var violation error
-	if err := client.View(ctx, func(txn *primakv.Txn) error {
-		counts, err := queue.GetCounts(ctx, txn, tenant)
-		if err == nil && counts[jobqueue.Ready] != 1 {
-			violation = fmt.Errorf("GetCounts returned %d ready jobs, expected 1 or an error", counts[jobqueue.Ready])
-		}
-		return err
-	}); err != nil {
+	if counts, err := getCounts(ctx); err != nil {
 		t.Logf("GetCounts failed: %v", err)
+	} else if counts[jobqueue.Ready] != 1 {
+		return fmt.Errorf("GetCounts returned %d ready jobs, expected 1 or an error", counts[jobqueue.Ready])
 	}
+	return nil
+}
+
+func countLatePartitionInOutage(t *testing.T, isIndexAvailable bool) error {
+	return countOneJobInOutage(t, 1, func(tenant string, isAvailable func(string) bool) bool {
+		return !isAvailable("{c1:"+tenant+"}") && isAvailable("{r1:"+tenant+"}") == isIndexAvailable
+	}, func(txn *primakv.Txn, tenant string) error { return txn.Delete([]byte(queuePrefix + "{p}" + tenant)) })
+}
+
+func TestCountsFailIfAReadableEntryContradictsTheDiscoveryMarker(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	require.NoError(t, countLatePartitionInOutage(t, true))
+}
+
+func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	knownbug.ExpectRace(t, countLatePartitionInOutage(t, false)) // An overloaded machine can make the call time out.
+}
+
+func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	violation := countOneJobInOutage(t, 0, func(tenant string, isAvailable func(string) bool) bool {
+		return !isAvailable("{r0:" + tenant + "}")
+	}, func(txn *primakv.Txn, tenant string) error { return txn.Add([]byte(queuePrefix+"{c0:"+tenant+"}r"), 1) })
 	knownbug.ExpectRace(t, violation) // An overloaded machine can make the call time out.
 }
