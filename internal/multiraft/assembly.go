@@ -12,7 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/recovery"
 )
 
-// A damaged leader that finds no successor assembles a checkpoint from the readable records of all members. Its target is
+// A damaged leader that finds no successor assembles a checkpoint from the readable records of all replicas. Its target is
 // their latest checkpoint. A member with an earlier one first advances it, and if it cannot, supplies only the ranges that
 // have not changed since. See journal/bug-damage-beside-lost-disk.md.
 
@@ -39,6 +39,7 @@ type assembly struct {
 
 	sourceIDs    []uint64 // The replicas that may yet supply cursor, starting with the current one.
 	lastSourceID uint64   // The last peer that has supplied records.
+	nonmemberIDs []uint64 // The replicas outside the configuration that have responded.
 	download     *pageDownload
 }
 
@@ -66,6 +67,7 @@ func (r *replica) tickAssembly() {
 		a.delayTicks--
 	case a.delayTicks == 1 && a.isProbing:
 		a.delayTicks = 0
+		r.searchNonmemberSources()
 		r.requestFromAllSources()
 	case a.delayTicks == 1:
 		r.startCopy()
@@ -98,20 +100,26 @@ func (r *replica) startCopy() {
 	r.incoming = &incomingSnapshot{space: w.host.allocateSpace()}
 	a.transfer, a.importer = r.incoming, r.getRecordFormat().NewImporter(w.config.Engine.Space(r.incoming.space))
 	a.cursor, a.delayTicks = []byte(recordsStart), 0
+	r.searchNonmemberSources()
 	r.requestFromAllSources()
 }
 
-// requestFromAllSources asks for the page at the cursor: first this replica, then the peer that was last useful.
-func (r *replica) requestFromAllSources() {
-	a := r.damage.assembly
-	a.sourceIDs = []uint64{r.id}
+// listSources returns this replica, the peer that was last useful, the other peers, and then the nonmembers.
+func (r *replica) listSources() []uint64 {
+	a, sourceIDs := r.damage.assembly, []uint64{r.id}
 	for _, p := range r.leadership.peers {
 		if p.id == a.lastSourceID {
-			a.sourceIDs = slices.Insert(a.sourceIDs, 1, p.id)
+			sourceIDs = slices.Insert(sourceIDs, 1, p.id)
 		} else {
-			a.sourceIDs = append(a.sourceIDs, p.id)
+			sourceIDs = append(sourceIDs, p.id)
 		}
 	}
+	return append(sourceIDs, a.nonmemberIDs...)
+}
+
+// requestFromAllSources asks each source in turn for the page at the cursor.
+func (r *replica) requestFromAllSources() {
+	r.damage.assembly.sourceIDs = r.listSources()
 	r.startDownload()
 }
 

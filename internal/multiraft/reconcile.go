@@ -40,8 +40,9 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 			return raftpb.ConfChangeRemoveNode, p.id
 		}
 	}
+	// A damaged leader can send no snapshot to a learner, which would delete the checkpoint of its node's earlier replica.
 	for _, nodeID := range desired {
-		if nodeID != keyspace.GetNodeID(r.id) && !slices.ContainsFunc(peers, func(p *peer) bool { return keyspace.GetNodeID(p.id) == nodeID }) {
+		if r.getRepairIndex() == 0 && nodeID != keyspace.GetNodeID(r.id) && !slices.ContainsFunc(peers, func(p *peer) bool { return keyspace.GetNodeID(p.id) == nodeID }) {
 			return raftpb.ConfChangeAddLearnerNode, keyspace.MakeReplicaID(r.store.lastIndex()+1, nodeID)
 		}
 	}

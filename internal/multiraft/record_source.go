@@ -36,6 +36,7 @@ func (r *replica) receiveRecordMessage(message *wire.RaftMessage) {
 	case message.Type == wire.RaftMessageType_RAFT_RECORD_REQUEST:
 		r.serveRecords(message)
 	default:
+		r.addNonmemberSource(message.From)
 		r.receiveRecords(message.RecordResponse)
 	}
 }

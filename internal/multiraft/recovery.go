@@ -156,6 +156,7 @@ func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 			r.recovery.ConfirmLeader(response, &p.recovery)
 		}
 	}
+	r.recordPeerDamage(response)
 	// A forced election may have discarded a removal in an earlier epoch.
 	if response.IsRecipientRemoved && recovery.GetEpoch(response.CommitTerm) >= r.getIncarnation().epoch {
 		r.recordRemovalApplied(keyspace.GetNodeID(response.From))

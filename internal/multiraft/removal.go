@@ -10,7 +10,8 @@ import (
 
 // A voter that has not learned that a removal is committed still counts the removed replica in its
 // quorums. The removed replica therefore keeps its log and votes until every desired node has
-// applied the removal, or one lost disk could leave the group without a majority.
+// applied the removal, or one lost disk could leave the group without a majority. It also stays while a
+// desired node reports damage, because an assembly may need its checkpoint.
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
@@ -44,9 +45,19 @@ func (r *replica) recordRemovalApplied(nodeID uint32) {
 	}
 }
 
+func (r *replica) recordPeerDamage(probeResponse *wire.RaftMessage) {
+	senderNodeID := keyspace.GetNodeID(probeResponse.From)
+	r.damagedNodeIDs = slices.DeleteFunc(r.damagedNodeIDs, func(nodeID uint32) bool { return nodeID == senderNodeID })
+	if probeResponse.RepairIndex != 0 {
+		r.damagedNodeIDs = append(r.damagedNodeIDs, senderNodeID)
+	}
+}
+
 // destroyIfUnneeded reports whether it destroyed the replica.
 func (r *replica) destroyIfUnneeded() bool {
-	mayNeedReplica := func(nodeID uint32) bool { return !slices.Contains(r.removalAppliedNodeIDs, nodeID) }
+	mayNeedReplica := func(nodeID uint32) bool {
+		return !slices.Contains(r.removalAppliedNodeIDs, nodeID) || slices.Contains(r.damagedNodeIDs, nodeID)
+	}
 	switch {
 	case r.isDesired(r.id):
 	case r.store.isEmpty():

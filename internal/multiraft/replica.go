@@ -64,8 +64,10 @@ type replica struct {
 	catchUpPeer *peer
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
-	isRemoved             bool   // It is closed, and needs a tombstone.
-	addressedEpoch        uint64 // The latest epoch in which a leader or a candidate has used id.
+	// damagedNodeIDs holds the nodes whose last probe response has asked for a repair.
+	damagedNodeIDs []uint32
+	isRemoved      bool   // It is closed, and needs a tombstone.
+	addressedEpoch uint64 // The latest epoch in which a leader or a candidate has used id.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/test/diskfault"
 	"github.com/primakv/primakv/test/slowtest"
 )
@@ -33,6 +35,40 @@ func TestShardDamagedOnEveryNodeIsRepaired(t *testing.T) {
 			return err != nil
 		})
 	}
+	require.NoError(t, cluster.WaitUntilReady(newContext(t)))
+	require.Equal(t, expectedHash, hashAllEntries(t, cluster.Endpoints()))
+}
+
+// Node 3 is drained while it is down, and returns after all data keys have become unreadable on the remaining replicas.
+func TestShardIsRepairedFromARemovedReplica(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	const removedIndex, dataPrefix, maxSpace = 2, 'd', 10
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 1, ServerArguments: []string{"--memory-limit", "256MiB"}})
+	cli.requireSuccess("bench", "load", "--keys", "300000")
+	expectedHash := hashAllEntries(t, cluster.Endpoints())
+	require.NoError(t, cluster.StopNode(removedIndex))
+	addedIndex, err := cluster.AddNode()
+	require.NoError(t, err)
+	waitUntil(t, "node 3 is drained", func() bool { return cli.run("node", "drain", "3").stdout == "node 3 is drained\n" })
+
+	memberIndexes := []int{0, 1, addedIndex}
+	for _, index := range memberIndexes {
+		require.NoError(t, cluster.StopNode(index))
+	}
+	for _, index := range memberIndexes {
+		for space := uint32(maxSpace); diskfault.CorruptSSTableFooters(cluster.NodeDirectory(index), space, dataPrefix) != nil; space-- {
+			require.NotZero(t, space, "node %d has no table of data keys", index+1)
+		}
+		require.NoError(t, cluster.Restart(index))
+	}
+	for _, index := range memberIndexes {
+		waitUntil(t, cluster.LogPath(index)+" reports the damage", func() bool {
+			log, _ := os.ReadFile(cluster.LogPath(index))
+			return bytes.Contains(log, []byte("replica is damaged"))
+		})
+	}
+	require.NoError(t, cluster.Restart(removedIndex))
 	require.NoError(t, cluster.WaitUntilReady(newContext(t)))
 	require.Equal(t, expectedHash, hashAllEntries(t, cluster.Endpoints()))
 }
