@@ -16,9 +16,11 @@ func makeDeferredBlockKey(checkpointNumber, index uint64) engine.DuplicatedKey {
 	}
 }
 
+// deleteDeferredBlocks deletes the blocks of all checkpoints up to checkpointNumber. Pebble merges adjacent range deletions, and
+// drops only the tables that precede the oldest of them, so one range per checkpoint would leave obsolete tables in its last level.
 func deleteDeferredBlocks(batch engine.Batch, checkpointNumber uint64) {
 	for _, prefix := range []byte{deferredCopyPrefix, deferredPrefix, deferredCountPrefix} {
-		batch.DeleteRange(makeKey(prefix, checkpointNumber), makeKey(prefix, checkpointNumber+1))
+		batch.DeleteRange(makeKey(prefix, 0), makeKey(prefix, checkpointNumber+1))
 	}
 }
 

@@ -60,6 +60,22 @@ func TestDamagedObsoleteDeferredBlockLosesNoKey(t *testing.T) {
 	}
 }
 
+// The added keys stand for obsolete tables, which Pebble drops only if the latest range deletion covers them.
+func TestCheckpointDeletesTheDeferredBlocksOfAllEarlierCheckpoints(t *testing.T) {
+	storage, _ := storeDeferredItems(t)
+	store, _ := Open(storage.Space(1), NewBudget(ampleLimit))
+	obsoleteKey := makeDeferredBlockKey(store.checkpointCount, 0)
+	runCheckpoint(store)
+	batch := store.space.NewBatch()
+	obsoleteKey.Set(batch, []byte("obsolete"))
+	batch.Commit()
+	runCheckpoint(store)
+	for _, key := range [][]byte{obsoleteKey.Primary, obsoleteKey.Copy} {
+		_, found := store.space.Get(key, nil)
+		require.False(t, found, "key %q", key)
+	}
+}
+
 func TestDamagedDeferredBlockOfAnEarlierVersionInterruptsOpen(t *testing.T) {
 	storage, blockKeys := storeDeferredItems(t)
 	batch := storage.Space(1).NewBatch()

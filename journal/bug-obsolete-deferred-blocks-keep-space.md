@@ -1,0 +1,24 @@
+# Obsolete deferred blocks kept their disk space (fixed in part)
+
+**Found by** an earlier observation of 735 MiB of tables for 100 MiB of data, and reproduced on one node with one shard and `--memory-limit 512MiB`:
+10,000 random values of 10 KiB, overwritten at up to 1,500 per second.
+
+**Symptom.** 120 MiB of blocks of checkpoints 41 to 48 were still in level 6 after 9 more minutes of writes, and after 150 s without any.
+
+**Cause.** Each checkpoint deleted only the range of its predecessor. Pebble merges adjacent range deletions for its deletion hints, and a hint drops only tables
+that precede the oldest of them. The other tables waited for a compaction of level 5, which stayed below its target size.
+
+**Fix.** Each checkpoint deletes the blocks of all earlier ones with one range, as it does for the undo log. The format is unchanged.
+
+| one run each, on an overloaded machine | writes | peak of the tables, MiB | idle, MiB | of which deferred blocks (41 are live) |
+| --- | --- | --- | --- | --- |
+| before, 600 s | 765,975 | 983 | 539 | 160 |
+| after, 360 s | 404,385 | 720 | 313 | 61 |
+
+Neither run grew with time. The rest is the data, in up to three levels, and about 140 MiB of undo records, which the next checkpoint deletes.
+
+**Test.** `TestCheckpointDeletesTheDeferredBlocksOfAllEarlierCheckpoints` checks the range.
+
+**Still open.** While a damaged table of deferred blocks stays in level 0, which needs a replica that no peer repairs, obsolete blocks accumulate above its suspended compaction.
+After 200 s the engine had 2,622 MiB before the fix (158,256 writes) and 1,857 MiB after it (199,936 writes), and level 0 was still growing in both.
+Deletion hints apply only to lower levels, and the compactions within level 0 omit many of those tables. No fix was attempted.
