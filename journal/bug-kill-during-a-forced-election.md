@@ -14,7 +14,12 @@ It keeps a marker that resumes nothing, and counts toward a forced majority. B i
 **Safety.** No replica becomes trusted or resumed that was not before. Only `hasForcedMajority` accepts more, and it still needs a forced voter, the evidence and a new epoch.
 The marker still covers each vote and acknowledgement, so a stale disk does not match. A later process on another host raises another fence or epoch, which ends the state,
 as does a peer's evidence of a rollback. The argument assumes that the vote request of one term, which Raft sends once, does not reach processes on two hosts.
-The model does not cover this state.
+
+**Model.** `model_elector_test.go` adds the state, also on a former host. In each state, every majority that a second forced election would accept must hold
+all entries that were committed after the first. With 3 voters and one campaign, five searches with a lost disk pass 153 million states: 4 million as a slow test, the rest with `-large-model`.
+Three mutants fail: an elector that ignores later fences, a vote that is only on the disk, and a fence that a reboot loses.
+The second election is one atomic step without empty voters. The model assumes that the operator forces no lost disk and uses no former host that `docs/operations.md` forbids.
+It does not check progress here. Other configurations were not searched, and a search with two campaigns exceeded `maxModelIndex`.
 
 **Rejected**, by reasoning.
 

@@ -34,7 +34,7 @@
 //  8. Epoch (epoch.go). A forced election takes the first term of a new epoch, which no earlier leader can have had.
 //     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced. The winner
 //     stores the epoch with its first entry, and a leader sends nothing until it has synced an entry of its epoch.
-//     Its intact voters still count in another forced election (elector.go), which the model does not cover.
+//     Its intact voters still count in another forced election (elector.go), which the model checks as one step.
 //
 // A node that is restored together with its marker is outside the model. Its trust ends with the first message from a
 // peer that knows of a later acknowledgement (rollback.go).

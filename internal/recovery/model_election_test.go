@@ -80,9 +80,10 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	r.term, r.vote, r.role = campaign.term, number, modelCandidate
 	r.raiseFence(campaign.fence)
 	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), fence: r.fence, isCandidate: true}
-	if campaign.isForced {
+	if campaign.isForced && !m.tracksElectors {
 		r.grants[number].kind = trustedGrant
 	}
+	m.recordForcedVote(r, campaign)
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
 }
 
@@ -146,6 +147,7 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 		if kind != emptyGrant || m.mutant != emptyVoteLeavesTheTerm {
 			r.enterTerm(campaign.term)
 			r.vote = number
+			m.recordForcedVote(r, campaign)
 		}
 		if !campaign.isProbing {
 			r.grants[number] = modelGrant{kind: kind, fence: r.fence}
@@ -163,6 +165,9 @@ func (m *modelSearch) countVotes(s *modelState, id int) {
 	campaign := s.campaigns[number]
 	if campaign.isProbing || !m.hasWon(s, campaign, func(voterID int) grantKind { return s.replicas[voterID].grants[number].kind }) {
 		return
+	}
+	if m.tracksElectors && campaign.isForced && slices.ContainsFunc(s.replicas[:], func(r modelReplica) bool { return r.grants[number].kind == recoveringGrant }) {
+		return // A majority and one more voter are a recovery quorum, so their pre-votes start an ordinary election.
 	}
 	next := *s
 	next.campaigns[number].isProbing = true
@@ -209,6 +214,9 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 	t := &s.terms[campaign.term]
 	if t.lastIndex != 0 {
 		return "the term has had a leader"
+	}
+	if m.tracksElectors && campaign.isForced {
+		candidate.raiseFence(modelForcedFence)
 	}
 	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied, isForced: campaign.isForced}
 	copy(t.entries[:], s.terms[candidate.last.term].entries[:t.lastIndex+1])

@@ -4,9 +4,12 @@ package recovery
 func (r *modelReplica) isSuperseded() bool { return r.hasEpoch && r.last.term < modelForcedTerm }
 
 // storeEpoch restates State.RaiseFence. An elector keeps its rejoin, since it requests that only afterward.
-func (r *modelReplica) storeEpoch() {
+func (m *modelSearch) storeEpoch(r *modelReplica) {
 	if r.hasEpoch {
 		return
+	}
+	if m.tracksElectors {
+		r.raiseFence(modelForcedFence)
 	}
 	if r.hasEpoch = true; r.isSuperseded() {
 		r.isRecovering, r.isResumed, r.reached = true, false, logPosition{}
@@ -21,7 +24,7 @@ func (r *modelReplica) storeEpoch() {
 func (m *modelSearch) deliverEpoch(s *modelState, id int) {
 	if m.tracksEpoch && s.terms[modelForcedTerm].isForced && !s.replicas[id].hasEpoch {
 		next := *s
-		next.replicas[id].storeEpoch()
+		m.storeEpoch(&next.replicas[id])
 		m.visit(&next, modelStep{"replica %d stores the epoch of term %d", id, modelForcedTerm})
 	}
 }

@@ -14,6 +14,7 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 	}
 	r.modelDisk, r.role, r.isRecovering, r.targetIndexes = disk, modelFollower, true, [maxModelTerm + 1]uint8{}
 	r.isResumed, r.fence, r.pendingFence, r.reached = false, logPosition{}, logPosition{}, logPosition{}
+	r.modelElector = modelElector{}
 	for number := range r.grants {
 		r.grants[number].hasRestarted = number > 0 && number <= int(s.used.campaigns)
 	}
@@ -24,8 +25,10 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 func (m *modelSearch) resume(s modelState, id int, host modelHost) modelState {
 	s = m.restart(s, id, host.disk)
 	s.used.resumes++
-	s.replicas[id].isResumed, s.replicas[id].reached = true, host.reached
-	s.replicas[id].raiseFence(host.fence)
+	r := &s.replicas[id]
+	r.isResumed, r.reached = !host.elector.isIntactElector, host.reached
+	r.raiseFence(host.fence)
+	r.modelElector, r.hasEpoch = host.elector, host.hasEpoch
 	return s
 }
 
@@ -37,6 +40,9 @@ func (m *modelSearch) restartReplica(s *modelState, id int) {
 		if s.used.restarts < m.limits.restarts {
 			next := m.restart(*s, id, disk)
 			next.used.restarts++
+			if m.tracksElectors && m.mutant != restartLosesTheFence {
+				next.replicas[id].fence = r.fence
+			}
 			m.visit(&next, modelStep{"replica %d restarts with last index %d", id, disk.last.index})
 		}
 		if s.used.resumes < m.limits.resumes && (r.hasMarker() || !r.isEmpty && m.mutant == recoveringReplicaHasAMarker) {
@@ -62,7 +68,7 @@ func (m *modelSearch) returnToOtherHost(s *modelState, id int) {
 	if host == (modelHost{}) || s.used.resumes >= m.limits.resumes || !m.mayLoseDisk(s, id) {
 		return
 	}
-	for _, bound := range host.listBounds() {
+	for _, bound := range m.listReturns(s, host) {
 		next := m.resume(*s, id, bound)
 		next.used.losses++
 		r := &next.replicas[id]
@@ -74,7 +80,11 @@ func (m *modelSearch) returnToOtherHost(s *modelState, id int) {
 }
 
 // listBounds returns h with the lowest and with the highest position that its marker may have reached.
-func (h modelHost) listBounds() [2]modelHost { return [2]modelHost{{disk: h.disk, fence: h.fence}, h} }
+func (h modelHost) listBounds() []modelHost {
+	lowest := h
+	lowest.reached = logPosition{}
+	return []modelHost{lowest, h}
+}
 
 // loseDisk restarts the replica id on an empty disk or a stale copy, unless another loss has not ended.
 // A stale copy may hold any log that has existed, with no vote or with any that the replica has granted.
@@ -86,7 +96,7 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 	startOn := func(disk modelDisk, step modelStep) {
 		next := m.restart(*s, id, disk)
 		next.used.losses++
-		next.replicas[id].isLost = true
+		next.replicas[id].isLost, next.replicas[id].hasEpoch = true, r.hasEpoch && disk.last.term >= modelForcedTerm
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})

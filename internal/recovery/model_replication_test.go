@@ -137,7 +137,7 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 				follower.raiseFence(logPosition{term, uint8(bits.Len8(raised)) + 1})
 			}
 			if m.tracksEpoch && t.isForced {
-				follower.storeEpoch()
+				m.storeEpoch(follower)
 			}
 			if follower.raiseFence(t.entries[index].fence); !follower.mayFollow(term) {
 				break

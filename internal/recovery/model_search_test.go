@@ -34,8 +34,10 @@ type modelSearch struct {
 	hasOnlyReturns bool
 	// hasForce lets an operator force one election.
 	hasForce bool
-	// tracksEpoch lets the epoch of the forced election supersede replicas. It requires limits without losses.
+	// tracksEpoch lets the epoch of the forced election supersede replicas. With losses, it requires tracksElectors.
 	tracksEpoch bool
+	// tracksElectors adds the intact electors, and replaces findDeadlock with findStaleForcedMajority. It requires tracksEpoch.
+	tracksElectors bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -97,6 +99,7 @@ func (m *modelSearch) expand(s *modelState) {
 		case modelCandidate:
 			m.castVotes(s, id)
 			m.countVotes(s, id)
+			m.raiseForcedFence(s, id)
 		case modelLeader:
 			m.proposeEntries(s, id)
 			m.applyChange(s, id)
@@ -105,6 +108,7 @@ func (m *modelSearch) expand(s *modelState) {
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
 		m.deliverEpoch(s, id)
+		m.forceVoter(s, id)
 		m.restartReplica(s, id)
 		m.loseDisk(s, id)
 		m.returnToOtherHost(s, id)
@@ -133,7 +137,11 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 	}
 	m.fingerprints[fingerprint] = struct{}{}
 	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
-	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
+	if m.tracksElectors {
+		m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findStaleForcedMajority(s)))
+	} else {
+		m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
+	}
 }
 
 // findLostEntry requires each committed entry in the log of the leader of each later term of its epoch.

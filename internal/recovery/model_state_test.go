@@ -88,6 +88,7 @@ type modelDisk struct {
 
 type modelReplica struct {
 	modelDisk
+	modelElector
 	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
 	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
 	role                       modelRole
@@ -112,6 +113,10 @@ type modelReplica struct {
 type modelHost struct {
 	disk           modelDisk
 	fence, reached logPosition
+	elector        modelElector
+	hasEpoch       bool
+	// precedesForce means that the replica has since counted in the forced election as a forced or empty voter.
+	precedesForce bool
 }
 
 type modelGrant struct {
@@ -141,11 +146,12 @@ func (r *modelReplica) mayFollow(term uint8) bool {
 	return r.term <= term && (!r.hasEpoch || term >= modelForcedTerm) && (!r.isRecovering || r.isResumed || r.targetIndexes[term] != 0)
 }
 
-func (r *modelReplica) hasMarker() bool { return !r.isRecovering || r.isResumed }
+func (r *modelReplica) hasMarker() bool { return !r.isRecovering || r.isResumed || r.isIntactElector }
 
 // raiseFence restates State.raiseFence.
 func (r *modelReplica) raiseFence(fence logPosition) {
 	if r.fence.isBehind(fence) {
+		r.updateElector(fence)
 		r.fence = fence
 	}
 	r.isResumed = r.isResumed && r.hasReached(r.fence)
@@ -160,7 +166,7 @@ func (r *modelReplica) hasReached(fence logPosition) bool {
 
 // makeHost returns the host that r leaves behind with disk. A trusted replica may have outlived every entry that exists.
 func (s *modelState) makeHost(r *modelReplica, disk modelDisk) modelHost {
-	host := modelHost{disk, r.fence, r.reached}
+	host := modelHost{disk: disk, fence: r.fence, reached: r.reached, elector: r.modelElector, hasEpoch: r.hasEpoch}
 	if host.reached.isBehind(r.last) {
 		host.reached = r.last
 	}
@@ -179,7 +185,7 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.pendingFence, r.reached = logPosition{}, logPosition{}
+	r.pendingFence, r.reached, r.modelElector = logPosition{}, logPosition{}, modelElector{}
 	r.isRecovering, r.isResumed, r.isLost, r.targetIndexes = false, false, false, [maxModelTerm + 1]uint8{}
 }
 
@@ -302,7 +308,7 @@ func (s *modelState) normalize() {
 }
 
 // normalizeMarkers clears the former hosts once limits allow no return to one, and the fences once no replica or
-// vote is resumed or can become so. No later step reads them.
+// vote is resumed or can become so, and no replica is an intact elector. No later step reads them.
 func (s *modelState) normalizeMarkers(limits modelBudget) {
 	mayResume := s.used.resumes < limits.resumes
 	needsFences := mayResume
@@ -311,7 +317,7 @@ func (s *modelState) normalizeMarkers(limits modelBudget) {
 		if !mayResume || s.used.losses == limits.losses {
 			r.otherHost = modelHost{}
 		}
-		needsFences = needsFences || r.isResumed || slices.ContainsFunc(r.grants[:], func(grant modelGrant) bool { return grant.kind == resumedGrant })
+		needsFences = needsFences || r.isResumed || r.isIntactElector || slices.ContainsFunc(r.grants[:], func(grant modelGrant) bool { return grant.kind == resumedGrant })
 	}
 	if needsFences {
 		return

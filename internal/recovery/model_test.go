@@ -57,6 +57,10 @@ const (
 	// These two are safe, but let an epoch supersede every log.
 	epochPrecedesItsFirstEntry modelMutant = "a leader sends before it has synced an entry of its epoch"
 	onlyAForcedLeaderSyncs     modelMutant = "only a forced leader waits for the sync of its first entry"
+
+	electorIgnoresLaterFences   modelMutant = "an intact elector ignores later fences"
+	inheritedVoteMakesAnElector modelMutant = "a vote that is only on the disk makes an intact elector"
+	restartLosesTheFence        modelMutant = "a restart without a marker loses the fence"
 )
 
 // modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
@@ -122,6 +126,13 @@ var largeModelCases = []modelCase{
 	{"12 12&123 123", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123 123&12 12", modelBudget{1, 0, 0, 1, 1}, nil},
 	{"123&1234 1234", modelBudget{1, 0, 0, 1, 1}, nil},
+}
+
+var largeElectorModelCases = []modelCase{
+	{"123", modelBudget{1, 1, 1, 1, 1}, nil},
+	{"123", modelBudget{1, 0, 2, 1, 1}, []modelMutant{restartLosesTheFence}},
+	{"123", modelBudget{1, 0, 1, 1, 2}, nil},
+	{"123", modelBudget{1, 0, 0, 2, 1}, nil},
 }
 
 // extendedModelCases are too large for a routine run. See journal/election-model.md.
@@ -211,6 +222,36 @@ func TestModelWithACrashAfterAForcedElection(t *testing.T) {
 				t.Logf("%d states\n%s", stateCount, violation)
 				require.Equal(t, mutant == noMutant, violation == "")
 				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, deadlockViolation))
+			})
+		}
+	}
+}
+
+// A second forced election must keep each entry that was committed after the first.
+func TestModelWithIntactElectors(t *testing.T) {
+	checkElectorModelCases(t, []modelCase{{"123", modelBudget{1, 0, 1, 0, 1}, nil}})
+}
+
+func TestModelWithIntactElectorsAndALostDisk(t *testing.T) {
+	cases := []modelCase{{"123", modelBudget{1, 0, 1, 1, 1}, []modelMutant{electorIgnoresLaterFences, inheritedVoteMakesAnElector}}}
+	if *isModelLarge {
+		cases = append(cases, largeElectorModelCases...)
+	} else {
+		slowtest.Require(t)
+	}
+	checkElectorModelCases(t, cases)
+}
+
+func checkElectorModelCases(t *testing.T, cases []modelCase) {
+	for _, test := range cases {
+		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
+			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
+				t.Parallel()
+				search := modelSearch{configurations: []string{test.configurations}, limits: test.limits, mutant: mutant, hasForce: true, tracksEpoch: true, tracksElectors: true}
+				stateCount, violation := search.run()
+				t.Logf("%d states\n%s", stateCount, violation)
+				require.Equal(t, mutant == noMutant, violation == "")
+				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, staleForcedMajorityViolation))
 			})
 		}
 	}
