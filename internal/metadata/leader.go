@@ -29,6 +29,7 @@ type leader struct {
 	broadcast  fenceBroadcast
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
+	uncommittedPins []rpc.Call   // They wait for the entry that replicates them.
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
 	// watermarksDeadline ends the TTL of the watermarks in responses to reports. See renewWatermarks.
 	watermarksDeadline time.Duration
@@ -61,7 +62,7 @@ func (l *leader) start() {
 func (l *leader) stop() {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
 	l.oracle.Stop(failure)
-	for _, call := range slices.Concat(l.unconfirmedPins, l.restore.calls, l.broadcast.calls) {
+	for _, call := range slices.Concat(l.unconfirmedPins, l.uncommittedPins, l.restore.calls, l.broadcast.calls) {
 		call.Fail(failure)
 	}
 	for _, waiter := range l.mapWaiters {
@@ -77,10 +78,14 @@ func (l *leader) tick() {
 		return
 	}
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
-	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
+	l.proposeRetention()
 	l.editProposal().Downtimes = l.listDowntimes()
 	l.probeUnresponsiveNodes()
 	l.rebalance()
+}
+
+func (l *leader) proposeRetention() {
+	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
 }
 
 // editProposal returns the next entry, which the caller changes.
@@ -108,6 +113,7 @@ func (l *leader) GetTerm() *wire.ReplicaTerm { return l.config.Replica.GetTerm()
 func (l *leader) handleApplied() {
 	l.oracle.SetDurableLimit(l.state.OracleLimit)
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
+	l.uncommittedPins = slices.DeleteFunc(l.uncommittedPins, l.answerPinIfCommitted)
 	l.applyRestoreState()
 	l.answerFenceCalls()
 	l.sendCommittedFence()
@@ -152,8 +158,13 @@ func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
 // handlePin acknowledges only as a confirmed leader. Otherwise a client could keep renewing its pin
 // at a deposed leader until the new leader's hold on the safe point had ended.
 func (l *leader) handlePin(call rpc.Call, request *wire.PinRequest) {
-	if len(l.unconfirmedPins) >= maxWaitingCalls || !l.retention.setPin(request, l.config.Loop.Now()) {
+	if len(l.unconfirmedPins)+len(l.uncommittedPins) >= maxWaitingCalls || !l.retention.setPin(request, l.config.Loop.Now()) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the metadata leader has too many pins"))
+		return
+	}
+	if l.isPinUncommitted(request) {
+		l.uncommittedPins = append(l.uncommittedPins, call)
+		l.proposeRetention()
 		return
 	}
 	l.unconfirmedPins = append(l.unconfirmedPins, call)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // maxReplicatedPinCount bounds the size of RetentionState, which each tick replicates.
@@ -19,7 +20,26 @@ func (p replicatedPins) remove(isRemoved func(*wire.ReplicatedPin) bool) replica
 	return slices.DeleteFunc(slices.Clone(p), isRemoved)
 }
 
-// setReplicatedPin replaces or releases a pin, which the next tick replicates. It returns false if there are too many.
+func (p replicatedPins) containsPin(request *wire.PinRequest) bool {
+	return slices.ContainsFunc(p, func(pin *wire.ReplicatedPin) bool {
+		return pin.ClientId == request.GetClientId() && pin.StartTs == request.GetStartTs()
+	})
+}
+
+// isPinUncommitted reports whether request has set a replicated pin that the next leader might lack.
+func (l *leader) isPinUncommitted(request *wire.PinRequest) bool {
+	return l.retention.replicatedPins.containsPin(request) && !replicatedPins(l.state.Retention.GetPins()).containsPin(request)
+}
+
+func (l *leader) answerPinIfCommitted(call rpc.Call) (isAnswered bool) {
+	if l.isPinUncommitted(call.Request.GetPin()) {
+		return false
+	}
+	call.Reply(new(wire.Response))
+	return true
+}
+
+// setReplicatedPin replaces or releases a pin, which the next advance replicates. It returns false if there are too many.
 func (r *retention) setReplicatedPin(request *wire.PinRequest, now time.Duration) bool {
 	r.replicatedPins = r.replicatedPins.remove(func(pin *wire.ReplicatedPin) bool { return pin.ClientId == request.ClientId })
 	if request.Release {

@@ -42,3 +42,22 @@ func TestReplicatedPinsAreBoundedAndReleased(t *testing.T) {
 	h.run(time.Second)
 	require.Greater(t, h.getWatermarks().SafePoint, ts)
 }
+
+func TestAcknowledgedReplicatedPinSurvivesAnImmediateLeaderChange(t *testing.T) {
+	h := startHarness(t, 3, Settings{})
+	ts := h.getTimestamp()
+	require.Nil(t, h.setPin(&wire.PinRequest{ClientId: 1, StartTs: ts, GracePeriodMs: 60_000}).response.Error)
+	h.changeLeader()
+	h.run(45 * time.Second)
+	require.Equal(t, ts, h.getWatermarks().SafePoint)
+}
+
+func TestUncommittedReplicatedPinFailsAtALeaderChange(t *testing.T) {
+	h := startHarness(t, 3, Settings{})
+	ts := h.getTimestamp()
+	h.hasNoQuorum = true
+	pending := h.setPin(&wire.PinRequest{ClientId: 1, StartTs: ts, GracePeriodMs: 60_000})
+	require.Nil(t, pending.response)
+	h.changeLeader()
+	require.Equal(t, wire.ErrorCode_NOT_LEADER, pending.response.Error.GetCode())
+}
