@@ -15,10 +15,11 @@ type LoopMeter struct {
 	bulkLoads              history         // Only whether an interval has a delay matters.
 	syncStarts             []time.Duration // Of the syncs in progress, the oldest first.
 
-	mutex       sync.Mutex // Guards the remaining fields, which are as of the last tick.
-	delays      [timescaleCount]nodeDelays
-	leaderCount int
-	stall       string
+	mutex         sync.Mutex // Guards the remaining fields, which are as of the last tick.
+	delays        [timescaleCount]nodeDelays
+	leaderCount   int
+	stall         string
+	oldestSyncAge time.Duration // 0 without a sync in progress.
 }
 
 // BeginSync records the start of a sync of the log.
@@ -48,12 +49,14 @@ func (m *LoopMeter) RecordBulkLoad() {
 func (m *LoopMeter) RecordTick(dueAt time.Duration, leaderCount int) {
 	now := m.loop.Now()
 	m.ticks.recordDelay(dueAt, now)
+	var oldestSyncAge time.Duration
 	if len(m.syncStarts) > 0 {
+		oldestSyncAge = now - m.syncStarts[0]
 		m.syncs.recordDelay(m.syncStarts[0], now) // It may never end.
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.leaderCount = leaderCount
+	m.leaderCount, m.oldestSyncAge = leaderCount, oldestSyncAge
 	for scale := range timescaleCount {
 		m.delays[scale] = nodeDelays{cpu: m.ticks[scale].summarize(now), disk: m.syncs[scale].summarize(now), queueing: m.queueing[scale].summarize(now)}
 		if m.bulkLoads[scale].summarize(now).peak > 0 {

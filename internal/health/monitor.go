@@ -54,6 +54,7 @@ type Monitor struct {
 	tracker            conditionTracker
 	saturatedUntil     time.Duration
 	ticksWithoutOracle int
+	storageStallTicks  int
 	linkLoad           linkLoad
 
 	// As of the last tick.
@@ -71,6 +72,7 @@ type assessment struct {
 	conditions         map[uint32]wire.HealthCondition // By node ID.
 	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
 	peersWithoutOracle []uint32
+	isStorageHung      bool
 }
 
 // nodeDelays holds the delays of one node by cause.
@@ -151,6 +153,7 @@ func (m *Monitor) Tick() {
 			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)
 		}
 	}
+	next.isStorageHung = m.trackStorageStall()
 	m.assessment.Store(next)
 	// At a fixed phase, the probes would meet a periodic stall either always or never.
 	m.config.Loop.After(time.Duration(m.config.Loop.Rand().Int64N(int64(m.config.Interval))), m.sendProbes)

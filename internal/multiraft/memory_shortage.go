@@ -11,3 +11,8 @@ func (r *replica) HasFollowerShortOfMemory() bool {
 		return p.isShortOfMemory && p.ticksSinceResponse <= maxTicksSinceResponse
 	})
 }
+
+// shouldReportMemoryShortage is false while the node's storage is hung, because no refusal can end its shortage then.
+func (r *replica) shouldReportMemoryShortage() bool {
+	return r.worker.config.IsShortOfMemory() && !r.worker.host.health.IsStorageHung()
+}

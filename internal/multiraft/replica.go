@@ -237,7 +237,7 @@ func (r *replica) stampAndSend(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
 	message.HasApplyBacklog = r.hasApplyBacklog()
-	message.IsShortOfMemory = r.worker.config.IsShortOfMemory()
+	message.IsShortOfMemory = r.shouldReportMemoryShortage()
 	message.RepairIndex = r.getRepairIndex()
 	if message.To == r.id {
 		r.receiveVote(message)
