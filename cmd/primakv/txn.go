@@ -22,7 +22,7 @@ func newTxnCommand() *cobra.Command {
 		Long: `Read one operation per line from standard input and commit them as one serializable transaction:
 
   get KEY
-  put KEY VALUE    VALUE is the rest of the line
+  put KEY VALUE    VALUE is the rest of the line, without surrounding spaces and tabs
   add KEY DELTA    adds to an 8-byte little-endian integer; an absent key counts as 0
   delete KEY
   put-if KEY EXPECTED VALUE
