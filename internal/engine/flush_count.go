@@ -15,6 +15,7 @@ import (
 // Pebble takes any damaged manifest record for a torn tail: it opens at an earlier state and deletes
 // the later tables. To detect that, each Flush stores its ordinal in the database and then in a file.
 // Invariant: the durable count in the database is at least the count in the file.
+// The marker of manifest_end.go is a stricter check, but a directory of an earlier release lacks it.
 const (
 	flushCountFileName = "FLUSH_COUNT"
 	flushCountVersion  = 1
@@ -64,8 +65,9 @@ func (p *Pebble) verifyManifest(checkFlushCount func(*pebble.DB) error) error {
 	if err != nil {
 		return err
 	}
+	_, endErr := p.verifyManifestEnd()
 	p.missingTables, err = p.findMissingTables(db)
-	return errors.Join(err, checkFlushCount(db), db.Close())
+	return errors.Join(endErr, err, checkFlushCount(db), db.Close())
 }
 
 func (p *Pebble) verifyFlushCount(db *pebble.DB) error {

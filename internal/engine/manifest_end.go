@@ -13,14 +13,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/primakv/primakv/internal/durable"
 )
 
-// Pebble deletes a table only after it has synced the manifest edit that removes it. Before each deletion, the engine
-// stores the manifest's name and synced size in a marker file. A manifest that is intact up to that size
-// therefore names no table that Pebble has deleted.
+// Pebble takes any damaged manifest record for a torn tail, and opens at an earlier state. So before anything depends on an
+// edit (the deletion of a table, or the return of a Flush or an excision), the engine stores the manifest's name and synced
+// size in a marker file. A manifest that is not intact up to that size is corrupt.
 const (
 	manifestEndMarker = "manifest-end"
 	manifestPrefix    = "MANIFEST-"
+
+	// initialManifestNumber is that of a new database's manifest, which starts with an empty snapshot alone.
+	initialManifestNumber = 1
+	// Pebble syncs rotationRecordCount records before it switches to a later manifest: a snapshot of the tables, and an edit.
+	// Only the edit has the last sequence number, without which the entries of those tables are invisible.
+	rotationRecordCount = 2
 )
 
 // manifestFile is a manifest that Pebble writes sequentially.
@@ -73,7 +81,30 @@ func (f checkedFS) Remove(path string) error {
 			return err
 		}
 	}
+	// Pebble removes the previous marker before it syncs the new one, so a power loss could leave neither.
+	if strings.HasPrefix(filepath.Base(path), "marker.manifest.") {
+		if err := durable.SyncDirectory(f, f.PathDir(path)); err != nil {
+			return err
+		}
+	}
 	return f.FS.Remove(path)
+}
+
+// deferredRemovalFS keeps the previous marker until the new one is durable, without a second directory sync.
+type deferredRemovalFS struct {
+	vfs.FS
+	removedPaths []string
+}
+
+func (f *deferredRemovalFS) Remove(path string) error {
+	f.removedPaths = append(f.removedPaths, path)
+	return nil
+}
+
+func (f *deferredRemovalFS) applyRemovals() {
+	for _, path := range f.removedPaths {
+		_ = f.FS.Remove(path) // An obsolete marker is ignored, and the next storeManifestEnd retries its removal.
+	}
 }
 
 func (p *Pebble) storeManifestEnd() error {
@@ -82,18 +113,20 @@ func (p *Pebble) storeManifestEnd() error {
 	defer m.mutex.Unlock()
 	current := m.current.Load()
 	if current == nil {
-		return nil // An opening writes a new manifest before it deletes a table.
+		return nil // An opening writes a new manifest before it deletes a table, unless the current one has only rotationRecordCount records.
 	}
 	value := fmt.Sprintf("%s.%d", current.name, current.syncedSize.Load())
 	if value == m.storedValue {
 		return nil
 	}
-	marker, _, err := atomicfs.LocateMarker(checkedFS{FS: p.config.fileSystem, engine: p}, p.config.Directory, manifestEndMarker)
+	fileSystem := &deferredRemovalFS{FS: checkedFS{FS: p.config.fileSystem, engine: p}}
+	marker, _, err := atomicfs.LocateMarker(fileSystem, p.config.Directory, manifestEndMarker)
 	if err != nil {
 		return err
 	}
 	if err = marker.Move(value); err == nil {
 		m.storedValue, err = value, marker.RemoveObsolete()
+		fileSystem.applyRemovals()
 	}
 	return errors.Join(err, marker.Close())
 }
@@ -101,40 +134,74 @@ func (p *Pebble) storeManifestEnd() error {
 // hasManifestAllDeletions reports whether the manifest has the edit of each table that Pebble has deleted.
 // It is false for a directory without the marker.
 func (p *Pebble) hasManifestAllDeletions() (bool, error) {
+	hasMarker, err := p.verifyManifestEnd()
+	if errors.Is(err, ErrCorrupt) {
+		return false, nil
+	}
+	return hasMarker, err
+}
+
+// verifyManifestEnd returns an ErrCorrupt if the current manifest lacks a record that is known to have been synced.
+func (p *Pebble) verifyManifestEnd() (hasMarker bool, err error) {
 	fileSystem, directory := p.config.fileSystem, p.config.Directory
-	value, err := atomicfs.ReadMarker(fileSystem, directory, manifestEndMarker)
+	storedEnd, err := atomicfs.ReadMarker(fileSystem, directory, manifestEndMarker)
 	if err != nil {
 		return false, err
 	}
-	var storedNumber, currentNumber, size int64
-	if _, err := fmt.Sscanf(value, manifestPrefix+"%d.%d", &storedNumber, &size); err != nil {
-		return false, nil
-	}
+	var storedNumber, storedSize, currentNumber int64
+	_, err = fmt.Sscanf(storedEnd, manifestPrefix+"%d.%d", &storedNumber, &storedSize)
+	hasMarker = err == nil
 	name, err := atomicfs.ReadMarker(fileSystem, directory, "manifest")
 	if err != nil {
 		return false, err
 	}
-	if _, err := fmt.Sscanf(name, manifestPrefix+"%d", &currentNumber); err != nil || currentNumber != storedNumber {
-		return currentNumber > storedNumber, err // A later manifest starts with the result of all earlier edits.
+	if _, err := fmt.Sscanf(name, manifestPrefix+"%d", &currentNumber); err != nil {
+		return false, fmt.Errorf("%w: invalid name %q of the current manifest", ErrCorrupt, name)
 	}
-	file, err := fileSystem.Open(fileSystem.PathJoin(directory, name))
-	if err != nil {
+	recordCount, size, err := measureIntactRecords(fileSystem, fileSystem.PathJoin(directory, name))
+	switch {
+	case err != nil:
 		return false, err
+	case currentNumber > initialManifestNumber && recordCount < rotationRecordCount:
+		return false, fmt.Errorf("%w: record %d of %s, at offset %d, is damaged or missing", ErrCorrupt, recordCount+1, name, size)
+	// A manifest that is later than the stored one starts with the result of all of its edits.
+	case hasMarker && (currentNumber < storedNumber || currentNumber == storedNumber && size < storedSize):
+		return false, fmt.Errorf("%w: %s is intact up to offset %d, but the %s marker is %s", ErrCorrupt, name, size, manifestEndMarker, storedEnd)
+	}
+	return hasMarker, nil
+}
+
+// measureIntactRecords returns the number and the total size of the records that precede any damage in the manifest at path.
+func measureIntactRecords(fileSystem vfs.FS, path string) (recordCount int, size int64, err error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, 0, err
 	}
 	defer file.Close()
-	for edits := record.NewReader(file, 0); edits.Offset() < size; {
-		edit, err := edits.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, edit)
+	// reader silently skips a record whose start is zeroed near the end of a block. Its offset then differs from that of writer.
+	reader, writer := record.NewReader(file, 0), record.NewWriter(io.Discard)
+	for {
+		err := copyRecord(writer, reader)
+		if err != nil && !errors.Is(err, io.EOF) && !record.IsInvalidRecord(err) {
+			return 0, 0, err
 		}
-		if errors.Is(err, io.EOF) || record.IsInvalidRecord(err) {
-			return false, nil
+		if err != nil || reader.Offset() != writer.Size() {
+			return recordCount, size, nil
 		}
-		if err != nil {
-			return false, err
-		}
+		recordCount, size = recordCount+1, reader.Offset()
 	}
-	return true, nil
+}
+
+func copyRecord(writer *record.Writer, reader *record.Reader) error {
+	source, err := reader.Next()
+	if err != nil {
+		return err
+	}
+	destination, err := writer.Next()
+	if err == nil {
+		_, err = io.Copy(destination, source)
+	}
+	return err
 }
 
 func isManifest(path string) bool { return strings.HasPrefix(filepath.Base(path), manifestPrefix) }

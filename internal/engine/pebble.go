@@ -45,8 +45,9 @@ type PebbleConfig struct {
 	// The engine cannot be closed afterward.
 	OnFailure func(error)
 
-	fileSystem   vfs.FS        // Replaced by tests.
-	reclaimDelay time.Duration // Likewise.
+	fileSystem      vfs.FS        // Replaced by tests.
+	reclaimDelay    time.Duration // Likewise.
+	maxManifestSize int64         // Likewise. 0 is Pebble's default.
 }
 
 // Pebble is an Engine on disk.
@@ -265,7 +266,7 @@ func (p *Pebble) Flush() {
 	p.check(p.db.Set(flushCountKey, encodeFlushCount(p.flushCount), pebble.NoSync))
 	p.check(p.db.Flush())
 	p.check(p.writeFlushCountFile())
-	p.check(p.storeManifestEnd()) // The missing table may be the one with the count.
+	p.check(p.storeManifestEnd())
 }
 
 // waitForCompactions bounds the read amplification. A damaged table or a failed compaction can keep tables in level 0

@@ -43,6 +43,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		DisableWAL:         true,
 		// A truncated table damages only its space.
 		DisableConsistencyCheck: true,
+		MaxManifestFileSize:     p.config.maxManifestSize,
 
 		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
 		MemTableSize:                uint64(p.getMemTableSize()),

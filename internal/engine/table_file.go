@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/heaplimit"
 )
 
@@ -24,6 +25,10 @@ var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, t
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	if err == nil && isManifest(path) {
+		// Pebble creates the marker that names the manifest before it syncs the directory, so a power loss could keep only the marker.
+		if err := durable.SyncDirectory(f.FS, f.PathDir(path)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 		return f.engine.manifestEnd.trackFile(orderedManifest{File: file, engine: f.engine}, path), nil
 	}
 	if err != nil || filepath.Ext(path) != tableExtension {
