@@ -56,6 +56,9 @@ type testNode struct {
 	isSyncHung bool
 	syncDelay  time.Duration
 	syncCount  int
+
+	isWorkHung bool // Go appends to hungWork instead of running it.
+	hungWork   []func()
 }
 
 // testProcess is one run of a node, and its eventloop.Loop and rpc.Sender.
@@ -79,6 +82,10 @@ func (p *testProcess) After(delay time.Duration, callback func()) {
 }
 
 func (p *testProcess) Go(work, done func()) {
+	if p.node.isWorkHung {
+		p.node.hungWork = append(p.node.hungWork, func() { p.Go(work, done) })
+		return
+	}
 	p.After(p.drawDelay(5*time.Millisecond), func() {
 		work()
 		p.After(p.drawDelay(5*time.Millisecond), done)

@@ -133,7 +133,7 @@ func (r *replica) writeIncomingSpace(write func(engine.Space), done func()) {
 		if r.incoming == transfer {
 			done()
 		} else {
-			w.dropSpace(transfer.space)
+			w.discardIncomingSnapshot(transfer)
 		}
 	})
 }
@@ -211,8 +211,14 @@ func (r *replica) abortIncomingSnapshot() {
 		return
 	}
 	r.incoming = nil
-	r.worker.host.incomingSnapshots.release()
 	if !transfer.isWriting {
-		r.worker.dropSpace(transfer.space)
+		r.worker.discardIncomingSnapshot(transfer)
 	}
+}
+
+// discardIncomingSnapshot follows the last write of an aborted transfer. A node whose writes hang therefore
+// runs out of slots, and refuses further snapshots.
+func (w *worker) discardIncomingSnapshot(transfer *incomingSnapshot) {
+	w.host.incomingSnapshots.release()
+	w.dropSpace(transfer.space)
 }

@@ -13,6 +13,9 @@ import (
 // snapshotProbeTicks is how long a transfer waits for an acknowledgement before it asks for one.
 const snapshotProbeTicks = 3
 
+// snapshotAckTimeout ends a transfer to a peer that answers heartbeats, but whose disk is hung.
+const snapshotAckTimeout = 30 * time.Second
+
 // outgoingSnapshot sends the replica's last checkpoint to one peer.
 type outgoingSnapshot struct {
 	id       uint64
@@ -24,6 +27,7 @@ type outgoingSnapshot struct {
 	peerTransferCount int           // The snapshots that the peer's node is receiving.
 	nextReadTime      time.Duration // Enforces Timing.SnapshotBytesPerSecond.
 	waitTicks         int           // Since the last acknowledgement or probe.
+	unansweredTicks   int           // Since the last acknowledgement, with chunks in flight.
 	isThrottled       bool          // A timer waits for nextReadTime.
 	isReading         bool
 	hasReadAll        bool
@@ -113,7 +117,10 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 	if transfer.isReading || transfer.isThrottled {
 		p.lagTracker.recordProgress() // The peer waits for this node.
 	}
-	if p.ticksSinceResponse > 2*r.worker.host.electionTicks {
+	if len(transfer.window.inFlight) > 0 {
+		transfer.unansweredTicks++
+	}
+	if p.ticksSinceResponse > 2*r.worker.host.electionTicks || transfer.unansweredTicks > r.worker.config.Timing.countTicks(snapshotAckTimeout) {
 		r.endOutgoingSnapshot(p)
 	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= snapshotProbeTicks {
 		transfer.waitTicks = 0
@@ -135,6 +142,7 @@ func (r *replica) handleSnapshotAck(p *peer, message *wire.RaftMessage) {
 		return
 	}
 	transfer := p.snapshot
+	transfer.unansweredTicks = 0
 	p.lagTracker.recordProgress()
 	switch ack.Result {
 	case wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN:
