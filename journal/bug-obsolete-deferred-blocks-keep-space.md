@@ -21,4 +21,8 @@ Neither run grew with time. The rest is the data, in up to three levels, and abo
 
 **Still open.** While a damaged table of deferred blocks stays in level 0, which needs a replica that no peer repairs, obsolete blocks accumulate above its suspended compaction.
 After 200 s the engine had 2,622 MiB before the fix (158,256 writes) and 1,857 MiB after it (199,936 writes), and level 0 was still growing in both.
-Deletion hints apply only to lower levels, and the compactions within level 0 omit many of those tables. No fix was attempted.
+Deletion hints apply only to lower levels, and the compactions within level 0 omit many of those tables.
+Expected failure: `TestOnlyReplicaWithDamagedDeferredBlocksUsesBoundedDiskSpace`. A test of the engine alone, with three tables per round and prefix, did not show the growth.
+
+**An attempt, not kept.** With a target table size of 32 MiB instead of 8 MiB, the blocks of a checkpoint fit into one table. After 120,000 writes, level 0 then had 122 MiB instead of 766 MiB.
+But that changes every flush and compaction, at an unmeasured cost, enlarges the range that one damaged footer makes unreadable, and does not cover larger checkpoints.
