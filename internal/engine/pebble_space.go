@@ -221,7 +221,7 @@ func (b *pebbleBatch) DeleteRange(start, end []byte) {
 
 func (b *pebbleBatch) Commit() {
 	engine := b.space.engine
-	metrics := engine.db.Metrics()
+	metrics := engine.throttleCommit(b.batch.Len())
 	engine.waitForCompactions(metrics)
 	if engine.scheduler.suspendedCount.Load() > 0 || hasProblemSpans(metrics) { // Some tables cannot leave level 0.
 		engine.widenTables(b.batch)
