@@ -25,7 +25,8 @@ func (r *rollback) isComplete(ts Timestamp) bool { return r.state.commitTS <= ts
 // write was blind, in which case the caller sets state to its base.
 func (r *rollback) applyRecord(record *undoRecord, ts Timestamp, floor undoAddress) (needsBase bool) {
 	if record.skip.minCommitTS > ts && record.skip.target >= floor {
-		r.state.undo = record.skip.target
+		// The value only gives limitRollbacks an early estimate of the size. The record at target replaces it.
+		r.state.undo, r.state.value = record.skip.target, record.previous.value
 		return false
 	}
 	if record.isDelta && record.commitTS <= ts {

@@ -42,6 +42,27 @@ func TestOldScanOfLargeValuesReadsFewOthers(t *testing.T) {
 	}
 }
 
+func TestOldScanOfLargeValuesWithSkipLinksReadsFewOthers(t *testing.T) {
+	const keyCount, maxReadsPerKey = 200, 16
+	largeValue := bytes.Repeat([]byte{1}, maxFillBytes/2)
+	store, space := openStore(ampleLimit)
+	for ts := Timestamp(1); ts <= 2; ts++ {
+		for index := range keyCount {
+			store.Put(formatKey(index), largeValue, ts)
+		}
+	}
+	runCheckpoint(store)
+	store.undo.evictStored(0)
+	for index := range keyCount {
+		store.Delete(formatKey(index), 3)
+	}
+	store = reopenStore(store)
+	var pairs []pair
+	readCount := space.countReads(func() { pairs, _ = scanPairs(store, ScanOptions{TS: 1, ExpectedCount: maxFillKeys}, maxFillKeys) })
+	require.Equal(t, keyCount, len(pairs))
+	require.LessOrEqual(t, readCount, maxReadsPerKey*keyCount)
+}
+
 func TestPreloadReleasesDroppedValues(t *testing.T) {
 	const keyCount, valueSize = 100, maxFillBytes / 2
 	store, _ := openStore(ampleLimit)

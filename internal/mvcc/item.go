@@ -15,11 +15,12 @@ const (
 // 0 a key that was looked up and is absent.
 //
 // While its segment is frozen, the checkpoint's write function owns status and mayBeStored, the
-// loop owns writeCount, isReferenced and isMarkedEmpty, and all other bytes are read-only.
+// loop owns chainStart, writeCount, isReferenced and isMarkedEmpty, and all other bytes are read-only.
 type item struct {
 	commitTS   Timestamp
 	undo       undoAddress
 	blindWrite undoAddress // If not 0, a blind write whose base may still be under the data key.
+	chainStart chainStart
 
 	slot        slotID
 	size        uint32 // Of the allocation, which may have room for a longer value.

@@ -76,6 +76,22 @@ func TestMeasuredSizeOfAPreloadDoesNotGrowWithLaterVersions(t *testing.T) {
 	require.Equal(t, size, measureFirstPreload(8))
 }
 
+func TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions(t *testing.T) {
+	countReads := func(laterVersionCount int) int {
+		store, space := openStore(ampleLimit)
+		for ts := Timestamp(1); ts <= Timestamp(1+laterVersionCount); ts++ {
+			for index := range oldScanKeyCount {
+				store.Put(formatKey(index), makeOldScanValue(index, ts), ts)
+			}
+			store.SetSafePoint(1)
+			runCheckpoint(store)
+			store.undo.evictStored(0)
+		}
+		return countOldScanReads(t, store, space, ScanOptions{ExpectedCount: maxFillKeys})
+	}
+	require.LessOrEqual(t, countReads(8), countReads(2)*11/10)
+}
+
 func TestReadsOfAnOldScanDoNotGrowWithLaterVersions(t *testing.T) {
 	countReads := func(laterVersionCount int) int {
 		store, space := openOverwrittenStore(laterVersionCount)

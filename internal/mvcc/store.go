@@ -154,7 +154,15 @@ func (s *Store) updateItem(current *item, next keyState, record undoRecord) {
 	if span := getSkipSpan(current.writeCount); span > 0 && isFrequentlyWritten(current.commitTS, next.commitTS, s.safePoint) {
 		record.skip = s.undo.buildSkip(&record, span, s.safePoint)
 	}
+	start := &current.chainStart
+	start.minCommitTS = min(start.minCommitTS, record.commitTS)
+	if record.skip.target == 0 && start.minCommitTS > s.safePoint && !s.undo.isResident(start.address) {
+		record.skip = skipLink{target: start.address, minCommitTS: start.minCommitTS}
+	}
 	next.undo = s.undo.append(&record, next.commitTS)
+	if start.minCommitTS <= s.safePoint {
+		*start = chainStart{address: next.undo, minCommitTS: record.commitTS}
+	}
 	s.cache.update(current, next)
 }
 

@@ -122,7 +122,7 @@ func (u *undoLog) buildSkip(record *undoRecord, span uint64, safePoint Timestamp
 	for address := record.previous.undo; link.distance+1 < span && u.isResident(address); {
 		older := u.read(address)
 		hop := skipLink{target: address, minCommitTS: older.commitTS}
-		if older.skip.target != 0 {
+		if older.skip.distance != 0 {
 			hop = older.skip
 		}
 		if minCommitTS = min(minCommitTS, hop.minCommitTS); minCommitTS <= safePoint {

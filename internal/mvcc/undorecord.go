@@ -17,7 +17,15 @@ type undoRecord struct {
 type skipLink struct {
 	target      undoAddress
 	minCommitTS Timestamp // Over the records from the link's owner to target, inclusive.
-	distance    uint64
+	distance    uint64    // In records. It is 0 in a link to a chainStart, which buildSkip does not follow.
+}
+
+// chainStart is an early record of a cached key. Once it is no longer resident, new records link to it, so a read at a
+// pinned safe point skips the writes between them. The zero value is none. See journal/bug-backup-from-slow-disk.md.
+type chainStart struct {
+	address undoAddress
+	// minCommitTS is over that record and all later ones. Once the safe point reaches it, the next write becomes the start.
+	minCommitTS Timestamp
 }
 
 const (
