@@ -31,4 +31,4 @@ A skip now passes on the size of the value that its record replaced.
   No fix was attempted, and there is no test.
 
 **Tests.** `TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions` failed with `"3141" is not less than or equal to "1343"`. `TestOldScanOfLargeValuesWithSkipLinksReadsFewOthers` covers the failed attempt.
-`TestReadsOfAnOldScanDoNotGrowWithLaterVersions` is still an expected failure. Its store now loses its cache after each version, which is the remaining case.
+`TestReadsOfAnOldScanDoNotGrowWithLaterVersions` is still an expected failure. Its records get no links, because they stay resident while it writes them, and its scan finds no key cached.

@@ -94,17 +94,7 @@ func TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions(t *testing.T) {
 
 func TestReadsOfAnOldScanDoNotGrowWithLaterVersions(t *testing.T) {
 	countReads := func(laterVersionCount int) int {
-		store, space := openOverwrittenStore(0)
-		random := rand.New(rand.NewPCG(1, 1))
-		for ts := Timestamp(2); ts <= Timestamp(1+laterVersionCount); ts++ {
-			for _, index := range random.Perm(oldScanKeyCount) {
-				store.Get(formatKey(index), maxReadTS)
-				store.Put(formatKey(index), makeOldScanValue(index, ts), ts)
-			}
-			store.budget.limit = 16 << 10 // As in openOverwrittenStore, no key stays cached.
-			store = reopenStore(store)
-			store.budget.limit = ampleLimit
-		}
+		store, space := openOverwrittenStore(laterVersionCount)
 		return countOldScanReads(t, store, space, ScanOptions{ExpectedCount: maxFillKeys})
 	}
 	var violation error
