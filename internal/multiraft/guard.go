@@ -77,8 +77,11 @@ func (g *guardedMachine) Prefetch(requests []*wire.Request) {
 	g.run(func() { g.wrapped.Prefetch(requests) })
 }
 
+// CanServe is true for a closed machine, so that request is redirected.
 func (g *guardedMachine) CanServe(request *wire.Request) bool {
-	return !g.isOpen() || g.wrapped.CanServe(request)
+	canServe := true
+	g.run(func() { canServe = g.wrapped.CanServe(request) })
+	return canServe
 }
 
 func (g *guardedMachine) HandleCall(call rpc.Call) {
