@@ -43,3 +43,17 @@ func TestRepeatedCommitRepeatsItsFailedAdd(t *testing.T) {
 		require.ErrorContains(t, err, "not an 8-byte integer")
 	}
 }
+
+func TestConditionThatFailsOnAnEarlierMutationChangesNothing(t *testing.T) {
+	h := startHarness(t)
+	conditional := newPut("key", "second")
+	conditional.Condition = &api.Mutation_Expected{Expected: "other"}
+	request := &api.CommitRequest{Txn: h.begin(), NoReads: true, Mutations: []*api.Mutation{newPut("key", "first"), conditional}}
+	for range 2 {
+		_, err := h.commit(request)
+		requireCode(t, connect.CodeFailedPrecondition, err)
+		require.Equal(t, api.State_PENDING, h.getState(request.Txn))
+		require.NotEqual(t, "first", h.read("", "key").Entries[0].GetValue())
+		h.write(newPut("key", "other"))
+	}
+}

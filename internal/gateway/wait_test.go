@@ -44,3 +44,13 @@ func TestWaitWithoutLeaderIsUnavailable(t *testing.T) {
 		requireCode(t, connect.CodeUnavailable, <-results)
 	}
 }
+
+func TestRepeatedWaitFiresWhileItsEntryIsFree(t *testing.T) {
+	h := startHarness(t)
+	h.write(newPut("{mail}/1", "job"))
+	for callIndex := range 3 {
+		response, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "{mail}/"}}, TimeoutMs: 1})
+		require.NoError(t, err)
+		require.True(t, response.Fired, "call %d", callIndex)
+	}
+}

@@ -30,6 +30,7 @@ func (l *leader) startConfirmation(session *watchSession, ids []uint64) {
 // confirmWatches confirms those of watches that no commit from before requestedAt can still fire, and
 // checks the others again after delay, unless they have fired or ended.
 func (l *leader) confirmWatches(watches []*watch, requestedAt, delay time.Duration) {
+	l.fireForOfferedEntries(watches)
 	watches = slices.DeleteFunc(watches, func(w *watch) bool {
 		if w.element == nil {
 			return true
@@ -49,6 +50,26 @@ func (l *leader) confirmWatches(watches []*watch, requestedAt, delay time.Durati
 				l.confirmWatches(watches, requestedAt, min(2*delay, maxConfirmationDelay))
 			}
 		})
+	}
+}
+
+// fireForOfferedEntries fires those of watches whose condition holds for an entry that is offered to another
+// watch. That one may have belonged to an earlier call of the same caller.
+func (l *leader) fireForOfferedEntries(watches []*watch) {
+	freeKeys := map[*watchedRange][]byte{}
+	for _, w := range watches {
+		if w.element == nil || w.kind == wire.WatchKind_WATCH_CHANGE {
+			continue
+		}
+		key, isKnown := freeKeys[w.watched]
+		if !isKnown {
+			key = l.findFreeOfferedKey(w.watched)
+			freeKeys[w.watched] = key
+		}
+		if key != nil && (w.kind == wire.WatchKind_WATCH_ENTRY || w.watched.decodeDueTime(key) <= w.getCallerTime(l.config.Loop.Now())) {
+			l.fireWatch(w)
+			l.removeWatch(w)
+		}
 	}
 }
 

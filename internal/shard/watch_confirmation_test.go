@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -96,6 +97,40 @@ func TestWatchBehindALockIsConfirmedOnlyIfItsPrimaryHasNotCommitted(t *testing.T
 			c.advanceTime(time.Second)
 			require.Equal(t, test.expectedFired, c.firedIDs)
 			require.Equal(t, test.expectedConfirmed, c.confirmedIDs)
+		})
+	}
+}
+
+func TestWatchIsNotConfirmedBesideAFreeEntryWithAnOffer(t *testing.T) {
+	const dueAt = time.Hour
+	for name, test := range map[string]struct {
+		watch      *wire.Watch
+		isReserved bool
+		shouldFire bool
+	}{
+		"free":     {watch: &wire.Watch{Id: 2, Kind: wire.WatchKind_WATCH_ENTRY}, shouldFire: true},
+		"reserved": {watch: &wire.Watch{Id: 2, Kind: wire.WatchKind_WATCH_ENTRY}, isReserved: true},
+		"due":      {watch: &wire.Watch{Id: 2, Kind: wire.WatchKind_WATCH_DUE_ENTRY, ClockOrigin: int64(dueAt)}, shouldFire: true},
+		"not due":  {watch: &wire.Watch{Id: 2, Kind: wire.WatchKind_WATCH_DUE_ENTRY}},
+		"change":   {watch: &wire.Watch{Id: 2, AfterTs: 10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &confirmingClient{harness: newHarness(t)}
+			prefix := []byte(localTag + "k")
+			c.leader.store.Put(binary.BigEndian.AppendUint64(prefix, uint64(dueAt)), []byte("job"), 1)
+			c.addAndConfirm(&wire.Watch{Id: 1, Kind: wire.WatchKind_WATCH_ENTRY}, "k")
+			if c.advanceTime(10 * time.Millisecond); test.isReserved {
+				scan := &wire.ScanRequest{Ts: 20, Range: &wire.KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)}, Limit: 1, SkipLocked: true}
+				c.exchangeRequest("scan", &wire.Request{Body: &wire.Request_Scan{Scan: scan}})
+			}
+			c.addAndConfirm(test.watch, "k")
+			c.advanceTime(reservationTimeout / 2)
+			expectedFired, expectedConfirmed := []uint64{1}, []uint64{2}
+			if test.shouldFire {
+				expectedFired, expectedConfirmed = []uint64{1, 2}, nil
+			}
+			require.Equal(t, expectedFired, c.firedIDs)
+			require.Equal(t, expectedConfirmed, c.confirmedIDs)
 		})
 	}
 }

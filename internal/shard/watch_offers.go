@@ -95,6 +95,18 @@ func (t *watchTable) hasOffer(start, end string) (exists bool) {
 	return exists
 }
 
+// findFreeOfferedKey returns the lowest key in watched whose entry has an offer and is still free, or nil.
+func (l *leader) findFreeOfferedKey(watched *watchedRange) (freeKey []byte) {
+	l.watches.offers.Ascend(watched.start, func(key string, _ *watch) bool {
+		isInRange := key < watched.end
+		if isInRange && l.isFree([]byte(key)) {
+			freeKey = []byte(key)
+		}
+		return isInRange && freeKey == nil
+	})
+	return freeKey
+}
+
 // repeatOffer passes on one free entry of a watched range in which a skip-locked scan from scanStart has
 // found nothing. The worker that scanned may have lost its entry to the one that was woken for a later
 // entry, which its own snapshot lacks. That entry would otherwise wait until its offer expires.
@@ -137,17 +149,25 @@ func (l *leader) findDueWatch(watched *watchedRange, key []byte) *watch {
 	if watched.waiting[wire.WatchKind_WATCH_DUE_ENTRY].Len() == 0 {
 		return nil
 	}
-	var encodedTime [8]byte
-	copy(encodedTime[:], key[len(watched.start):])
-	dueAt := time.Duration(min(binary.BigEndian.Uint64(encodedTime[:]), math.MaxInt64))
-	now, delay := l.config.Loop.Now(), maxDueCheckDelay
+	dueAt, now, delay := watched.decodeDueTime(key), l.config.Loop.Now(), maxDueCheckDelay
 	for w := range watched.iterateWaiting(wire.WatchKind_WATCH_DUE_ENTRY) {
-		if delay = min(delay, dueAt-max(0, w.clockOrigin+w.session.clockOffset+now)); delay <= 0 {
+		if delay = min(delay, dueAt-w.getCallerTime(now)); delay <= 0 {
 			return w
 		}
 	}
 	l.scheduleDueCheck(watched, delay)
 	return nil
+}
+
+func (r *watchedRange) decodeDueTime(key []byte) time.Duration {
+	var encodedTime [8]byte
+	copy(encodedTime[:], key[len(r.start):])
+	return time.Duration(min(binary.BigEndian.Uint64(encodedTime[:]), math.MaxInt64))
+}
+
+// getCallerTime converts now, a time of the loop, to the clock of the caller of w.
+func (w *watch) getCallerTime(now time.Duration) time.Duration {
+	return max(0, w.clockOrigin+w.session.clockOffset+now)
 }
 
 func isDueCheckEarlier(a, b *watchedRange) bool {
