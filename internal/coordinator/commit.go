@@ -331,6 +331,9 @@ func (m *commit) stop(state txnState, err error) {
 		// The caller has no snapshot that could be too old, and a rerun takes a fresh StartTS.
 		err = fmt.Errorf("txn %v: %w: its start timestamp has expired", m.prepared.ID, ErrTxnAborted)
 	}
+	if state == stateAborted && m.isRepeatable && m.done != nil {
+		m.txn.releaseInheritedReservations()
+	}
 	m.txn.releaseAll()
 	m.untrackCommit(m)
 	m.report(state, err)

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // getReservationOwner returns the StartTS, or a random number that is none if an early read asks first.
@@ -33,6 +35,21 @@ func (t *Txn) forgetWrittenReservations() {
 func (t *Txn) releaseReservations() {
 	t.sendReleases(t.reservedKeys)
 	t.reservedKeys = nil
+}
+
+// releaseInheritedReservations frees the entries that scans may have reserved before Resume, so that the rerun of an
+// aborted transaction does not skip them. The read set lists them. Without one, the deletions show those that were taken.
+func (t *Txn) releaseInheritedReservations() {
+	keysByShard := map[keyspace.GroupID][][]byte{}
+	for key, use := range t.keys.iterate {
+		if use.isRead || use.mutation.GetOperation() == wire.Operation_DELETE {
+			shard := t.coordinator.locateKey(aliasBytes(key))
+			keysByShard[shard] = append(keysByShard[shard], []byte(key))
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(keysByShard)) {
+		t.sendReleases(keysByShard[shard])
+	}
 }
 
 func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {

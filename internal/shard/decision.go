@@ -71,7 +71,7 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 		txn.isDeciding = true
 		l.releaseEarly(r, command, txn)
 	default:
-		txn.isDeciding = true
+		txn.isDeciding, txn.isAborting, txn.abortProposedAt = true, command.Abort != nil, l.config.Loop.Now()
 		l.proposeDecision(command, r)
 		l.expediteTurn(&txn.prewrite.PrewriteRequest)
 	}

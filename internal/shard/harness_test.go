@@ -203,6 +203,11 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	switch data.Cmd {
 	case "pause", "resume":
 		h.isPaused = data.Cmd == "pause"
+	case "apply-entry": // Requires pause.
+		entry := h.entries[0]
+		h.entries = h.entries[1:]
+		h.leader.Apply(entry, true)
+		h.follower.Apply(entry, false)
 	case "change-leader":
 		h.term = arguments.getNumber("term")
 		h.changeLeader()

@@ -49,6 +49,9 @@ type leaderTxnState struct {
 	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
 	isResolving bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
+	// abortProposedAt is valid if isAborting, which means that the unapplied decision is an Abort.
+	isAborting      bool
+	abortProposedAt time.Duration
 	// The next idle time is due idleInterval after ttlStartedAt. hasIdleTime means that the last one in the log is not 0.
 	ttlStartedAt, idleInterval time.Duration
 	hasIdleTime                bool

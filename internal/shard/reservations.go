@@ -40,6 +40,19 @@ func (l *leader) isTaken(key []byte, ts keyspace.Timestamp, owner uint64) bool {
 	return l.intents.coversKeys(ts, key)
 }
 
+// findAbortingLock returns a lock on key for which a skip-locked scan that arrived at arrivedAt must wait, or nil.
+// A coordinator reports a failed commit once it has sent the abort, and the rerun must not skip the entries of that
+// attempt. The scan cannot ignore the lock, because a change of leader can discard the abort.
+func (l *leader) findAbortingLock(key []byte, arrivedAt time.Duration) *lock {
+	for held := l.locks.getLocks(key); held != nil; held = held.next {
+		_, hasEarlyAbort := l.deciding[held.txn.prewrite.StartTs] // It arrived before the prewrite was applied.
+		if held.txn.release == nil && (hasEarlyAbort || held.txn.isAborting && held.txn.abortProposedAt <= arrivedAt) {
+			return held
+		}
+	}
+	return nil
+}
+
 // isFreeReleasedPut reports whether held is a committed put that a skip-locked scan of owner at ts may return.
 func (l *leader) isFreeReleasedPut(held *lock, ts keyspace.Timestamp, owner uint64) bool {
 	key := held.mutation.Key

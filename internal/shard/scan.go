@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // maxScanEntryCount bounds the time for which one scan occupies the loop.
@@ -20,11 +22,13 @@ type scanQuery struct {
 	owner             uint64
 	remainder         *wire.KeyRange // The part of Range that is not known to be empty at ts.
 	emptyPreloadCount int
+	arrivedAt         time.Duration
 }
 
 func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	scan := scanQuery{ScanRequest: body, ts: l.chooseReadTS(body.Ts, body.SinceTs), owner: cmp.Or(body.Owner, body.Ts)}
 	scan.remainder, scan.emptyPreloadCount = cmp.Or(r.scanRemainder, body.Range), r.emptyPreloadCount
+	scan.arrivedAt = r.deadline - rpc.MaxWait
 	if scan.ts == 0 {
 		r.Reply(new(wire.Response))
 		return
@@ -32,7 +36,11 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if !l.tryStartRead(r, scan.ts, scan.ts) {
 		return
 	}
-	entries, pause := l.collectEntries(scan)
+	entries, pause, abortingLock := l.collectEntries(scan)
+	if abortingLock != nil {
+		l.waitForLock(r, abortingLock)
+		return
+	}
 	examined, remainder := splitRange(scan.remainder, pause.Resume, scan.Reverse)
 	// A page takes one read of the disk, or more while it is empty.
 	if pause.Preload != nil && (!r.isPreloaded || pause.Resume == nil || len(entries) == 0 && l.config.Loop.Now() < r.deadline) {
@@ -81,8 +89,8 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 }
 
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
-// part of the range from the rest.
-func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause) {
+// part of the range from the rest. The page is invalid if there is an abortingLock: see findAbortingLock.
+func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause, abortingLock *lock) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
 		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
@@ -91,7 +99,8 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
-			return true
+			abortingLock = l.findAbortingLock(key, scan.arrivedAt)
+			return abortingLock == nil
 		}
 		if scan.KeysOnly {
 			value = nil
@@ -102,9 +111,9 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause
 		return !isPageFull(scan, len(entries), size)
 	})
 	if !isPageFull(scan, len(entries), size) {
-		return entries, pause
+		return entries, pause, abortingLock
 	}
-	return entries, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}
+	return entries, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}, nil
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.
