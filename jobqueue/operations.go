@@ -75,7 +75,12 @@ func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partitio
 }
 
 func (q *Queue) claimServedPartitions(ctx context.Context, txn Txn, tenant string, partition, storedCount int, now time.Time, limit int) ([]ClaimedJob, error) {
-	for served := range iterateServedPartitions(partition, q.PartitionCount(tenant), storedCount) {
+	configuredCount := q.PartitionCount(tenant)
+	partitions := iterateServedPartitions(partition, configuredCount, storedCount)
+	if partition+configuredCount < storedCount {
+		partitions = q.passUnavailablePartitions(txn, tenant, partitions)
+	}
+	for served := range partitions {
 		if claimed, err := q.claimPartition(ctx, txn, tenant, served, func() time.Time { return now }, limit); !errors.Is(err, ErrEmpty) {
 			return claimed, err
 		}

@@ -65,6 +65,29 @@ func (t *passedHeadTable) setHead(prefix []byte, head passedHead) {
 	t.byPrefix[string(prefix)] = head
 }
 
+// passUnavailablePartitions omits those of the Ready partitions of tenant whose shard is unavailable. If that holds
+// for all, it omits none, so that the claim fails as it does with a single partition.
+func (q *Queue) passUnavailablePartitions(txn Txn, tenant string, partitions iter.Seq[int]) iter.Seq[int] {
+	target := getClientTxn(txn)
+	if target == nil || q.config.Plain {
+		return partitions
+	}
+	return func(yield func(int) bool) {
+		hasAvailablePartition := false
+		for partition := range partitions {
+			if prefix := q.appendIndexPrefix(nil, Ready, tenant, partition); !target.GetClient().IsUnavailable(prefix) {
+				hasAvailablePartition = true
+				if target.CheckShardsOnFailure(slices.Values([][]byte{prefix})); !yield(partition) {
+					return
+				}
+			}
+		}
+		if !hasAvailablePartition {
+			partitions(yield)
+		}
+	}
+}
+
 // outageFilter passes the entries of one head scan whose jobs need an unavailable shard.
 type outageFilter struct {
 	queue       *Queue
