@@ -42,3 +42,13 @@ func (q *Queue) ExpireDiscovery(cluster *primakv.Client) bool {
 	previous := discoveredAt.Load()
 	return previous != nil && discoveredAt.CompareAndSwap(previous, new(time.Now().Add(-partitionRefreshInterval)))
 }
+
+// RaiseCachedCount adds a partition to the cached count of tenant, which restarts the watches of all waiting workers.
+func (q *Queue) RaiseCachedCount(tenant string) {
+	q.partitions.raiseCount(tenant, q.partitions.getCount(tenant)+1)
+}
+
+// IsDiscoveryFinished reports whether the first discovery of cluster has succeeded.
+func (q *Queue) IsDiscoveryFinished(cluster *primakv.Client) bool {
+	return q.getClusterState(cluster).discovery.hasSucceeded.Load()
+}

@@ -131,8 +131,11 @@ func (q *Queue) waitForJob(ctx context.Context, client *primakv.Client, tenant s
 	refresher.addWaiter(q, waiterGroup{client, tenant})
 	defer refresher.removeWaiter(waiterGroup{client, tenant})
 	for {
-		if partition, err := q.watchPartitions(ctx, client, tenant); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+		if partition, err := q.watchPartitions(ctx, client, tenant); !errors.Is(err, context.Canceled) {
 			return partition, err
+		}
+		if err := ctx.Err(); err != nil {
+			return 0, err
 		}
 	}
 }

@@ -154,6 +154,8 @@ func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant st
 		})
 		return counts, err
 	}
+	// A queue without a key gets no marker.
+	queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, client}}.enqueueJobWithID(jobqueue.Job{ID: jobqueue.NewID()})
 	waitUntil(t, "a discovery has stored its marker", func() bool {
 		_, err := getCounts(newContext(t))
 		require.NoError(t, err)
