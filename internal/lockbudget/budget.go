@@ -35,9 +35,9 @@ const (
 
 // Budget is shared by the replicas of a node. It is safe for concurrent use.
 type Budget struct {
-	limit      int64
-	smallUsage atomic.Int64
-	isOverfull atomic.Bool
+	limit         int64
+	smallUsage    atomic.Int64
+	residentUsage atomic.Int64 // largeUsage minus storedUsage.
 
 	mutex        sync.Mutex
 	largeUsage   int64
@@ -111,7 +111,10 @@ func (b *Budget) AdmitsSmall(share Share) bool {
 func (b *Budget) getShareSize(share Share) int64 { return b.limit / int64(share.ShardCount) }
 
 // IsOverfull reports that Charge has taken the memory of the large locks further above the limit than Reserve would.
-func (b *Budget) IsOverfull() bool { return b.isOverfull.Load() }
+// ignoredSize bytes of that memory do not count.
+func (b *Budget) IsOverfull(ignoredSize int64) bool {
+	return b.residentUsage.Load()-ignoredSize > b.limit+maxExcessSize
+}
 
 // Reserve requests size bytes for the transaction that started at startTS. Unless isGranted, the reservation waits,
 // and onGrant is called once it is granted. onGrant may run on any goroutine, and must not block or use the budget.
@@ -215,7 +218,7 @@ func (r *Reservation) Release() {
 
 func (b *Budget) addLargeUsage(delta, storedDelta int64) {
 	b.largeUsage, b.storedUsage = b.largeUsage+delta, b.storedUsage+storedDelta
-	b.isOverfull.Store(b.largeUsage-b.storedUsage > b.limit+maxExcessSize)
+	b.residentUsage.Store(b.largeUsage - b.storedUsage)
 }
 
 func (b *Budget) removeTxn(startTS keyspace.Timestamp) {

@@ -61,7 +61,7 @@ func TestSecondOverdraftsThatAreNotReleasedAreBounded(t *testing.T) {
 	for index := range stallShareCount {
 		budget.Reserve(getStallShare(index), keyspace.Timestamp(100-index), keyspace.MaxTxnSize, func() {})
 		budget.RecordStall()
-		require.False(t, budget.IsOverfull())
+		require.False(t, budget.IsOverfull(0))
 	}
 	require.EqualValues(t, stallLimit+maxExcessSize, budget.largeUsage)
 }

@@ -17,6 +17,16 @@ func (r *Reservation) MarkStored(size int) {
 	}
 }
 
+// GetResidentSize returns the bytes that the granted reservation r contributes to Budget.IsOverfull.
+func (r *Reservation) GetResidentSize() int64 {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if r.isFromShare {
+		return 0
+	}
+	return r.size - r.storedSize
+}
+
 // HasWaiters reports whether a reservation waits.
 func (b *Budget) HasWaiters() bool {
 	b.mutex.Lock()

@@ -29,7 +29,8 @@ type Config struct {
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64
 	// IsShortOfMemory is the node's part of Replica.HasFollowerShortOfMemory. It is called on all loops, and may be nil.
-	IsShortOfMemory func() bool
+	// ignoredSize is a sum of results of LockHolder.MeasureLockMemory, which must not count.
+	IsShortOfMemory func(ignoredSize int64) bool
 	Logger          *slog.Logger
 	Timing          Timing
 	// Dependencies run on the first loop.
@@ -64,7 +65,7 @@ func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.IsShortOfMemory == nil {
-		c.IsShortOfMemory = func() bool { return false }
+		c.IsShortOfMemory = func(int64) bool { return false }
 	}
 	if c.GetRecordFormat == nil {
 		c.GetRecordFormat = func(keyspace.GroupID) RecordFormat { return nil }

@@ -19,6 +19,7 @@ type guardedMachine struct {
 	isClosed      bool
 	isInterrupted atomic.Bool // May be set outside the loop.
 	progress      progress
+	disconnection disconnection
 }
 
 // catch reports whether work ran to its end. It may be called outside the loop.

@@ -64,6 +64,7 @@ func (w *worker) tickHealth() {
 		}
 	}
 	w.writer.meter.RecordStall(stall)
+	w.tickDisconnectedLocks()
 	if w.writer.meter.RecordTick(w.nextTickAt, leaderCount); w.index == 0 {
 		w.host.health.Tick()
 	}

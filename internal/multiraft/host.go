@@ -51,6 +51,8 @@ type Host struct {
 	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
+	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
+
 	outgoingSnapshots, incomingSnapshots snapshotSlots
 }
 

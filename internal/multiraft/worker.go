@@ -39,6 +39,8 @@ type worker struct {
 
 	endedCheckpointCount uint64
 	isShuttingDown       bool
+
+	disconnectedLockBytes int64 // The sum of disconnection.lockBytes over replicas, at the last tick.
 }
 
 func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *worker {

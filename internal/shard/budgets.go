@@ -4,7 +4,10 @@ import (
 	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/lockbudget"
+	"github.com/primakv/primakv/internal/multiraft"
 )
+
+var _ multiraft.LockHolder = (*Shard)(nil)
 
 // DefaultMemoryLimit is the argument of NewBudgets for a node of 4 GiB.
 const DefaultMemoryLimit = 256 << 20
@@ -28,4 +31,15 @@ func NewBudgets(limit int64) *Budgets {
 }
 
 // IsShortOfMemory reports that the leaders on other nodes should refuse large prewrites for the replicas on this one.
-func (b *Budgets) IsShortOfMemory() bool { return b.locks.IsOverfull() }
+// ignoredSize is a sum of results of Shard.MeasureLockMemory.
+func (b *Budgets) IsShortOfMemory(ignoredSize int64) bool { return b.locks.IsOverfull(ignoredSize) }
+
+// MeasureLockMemory implements multiraft.LockHolder.
+func (s *Shard) MeasureLockMemory() (size int64) {
+	for _, txn := range s.locks.txns {
+		if txn.reservation != nil {
+			size += txn.reservation.GetResidentSize()
+		}
+	}
+	return size
+}

@@ -48,3 +48,16 @@ func TestWatchesOfAllLeadersShareTheBudgetOfTheNode(t *testing.T) {
 	second.loop.Advance(rpc.WatchPollTimeout + sessionTimeout)
 	require.EqualValues(t, 2*testMemoryLimit, budgets.freeWatchBytes.Load())
 }
+
+func TestMeasuredLockMemoryOffsetsTheShortageOfItsReplica(t *testing.T) {
+	h := newHarness(t)
+	budgets := NewBudgets(testMemoryLimit)
+	h.follower.config.Budgets = budgets
+	var valueBytes int64
+	for startTS := uint64(10); !budgets.IsShortOfMemory(0); startTS++ {
+		require.Contains(t, h.sendPut(startTS, 1<<20)[0], "prepared")
+		valueBytes += 1 << 20
+	}
+	require.InEpsilon(t, valueBytes, h.follower.MeasureLockMemory(), 0.01)
+	require.False(t, budgets.IsShortOfMemory(h.follower.MeasureLockMemory()))
+}

@@ -89,7 +89,9 @@ func (h *harness) openShard(space engine.Space) *Shard {
 func (h *harness) RequestProposal()           { h.isProposalRequested = true }
 func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: max(h.term, 1)} }
 
-func (h *harness) HasFollowerShortOfMemory() bool { return h.follower.config.Budgets.IsShortOfMemory() }
+func (h *harness) HasFollowerShortOfMemory() bool {
+	return h.follower.config.Budgets.IsShortOfMemory(0)
+}
 
 func (h *harness) DescribeRefusal(reason string) string { return reason }
 
