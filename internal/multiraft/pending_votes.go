@@ -20,7 +20,7 @@ const maxOverdueTimeouts = 64
 // overdueElection is the state of a candidate that has timed out since its last vote arrived.
 type overdueElection struct {
 	timeoutCount int
-	responses    []*wire.RaftMessage // The latest probe response of each node.
+	responses    []*wire.RaftMessage // The result of predictVote for the latest probe response of each node.
 }
 
 func (r *replica) isCandidate() bool { return r.raft.BasicStatus().RaftState == raft.StateCandidate }
@@ -51,6 +51,20 @@ func (r *replica) probeVoters() {
 	}
 }
 
+// predictVote returns the stamp with which the sender of a probe response would vote. A node that has no replica, or
+// another incarnation than the voter, answers a probe as it is, but creates an empty replica for a vote request.
+func (r *replica) predictVote(response *wire.RaftMessage) *wire.RaftMessage {
+	if hasEntries := response.Index != 0 || response.Commit != 0; hasEntries && r.isVoter(response.From) {
+		return response
+	}
+	for _, id := range r.listOtherVoters() {
+		if keyspace.GetNodeID(id) == keyspace.GetNodeID(response.From) {
+			return &wire.RaftMessage{From: id, Trust: wire.ReplicaTrust_TRUST_EMPTY}
+		}
+	}
+	return response
+}
+
 // campaignIfAnswered counts a probe response, and abandons an overdue election unless it needs a voter that has not answered.
 func (r *replica) campaignIfAnswered(response *wire.RaftMessage) {
 	if !r.isElectionOverdue() {
@@ -60,7 +74,7 @@ func (r *replica) campaignIfAnswered(response *wire.RaftMessage) {
 		return func(other *wire.RaftMessage) bool { return keyspace.GetNodeID(other.From) == keyspace.GetNodeID(id) }
 	}
 	overdue := &r.timer.overdue
-	overdue.responses = append(slices.DeleteFunc(overdue.responses, isFromNodeOf(response.From)), response)
+	overdue.responses = append(slices.DeleteFunc(overdue.responses, isFromNodeOf(response.From)), r.predictVote(response))
 	isSilent := func(id uint64) bool { return !slices.ContainsFunc(overdue.responses, isFromNodeOf(id)) }
 	if r.recovery.CanWinWith(overdue.responses) || !slices.ContainsFunc(r.listOtherVoters(), isSilent) {
 		r.campaign()

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // electionFault makes group 0 elect a leader. Node 1 leads until then.
@@ -138,5 +139,20 @@ func TestCandidateDoesNotWaitForAHungDiskThatNoQuorumNeeds(t *testing.T) {
 		c.getNode(3).isSyncHung = true
 		c.getReplica(3, 0).writeRecord(nil)
 		c.waitUntil(maxCampaignTimeout, func() bool { return c.findLeader(0) == 2 })
+	}
+}
+
+// Only a vote request creates the replica on the empty node, so that node answers the probes without one.
+func TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startUnansweredElection(t, seed, threeNodes)
+		candidate := c.getReplica(2, 0)
+		candidate.recovery.RaiseFence(recovery.Fence{Position: candidate.store.getCommitted()})
+		c.crash(3)
+		c.wipe(3)
+		c.start(3)
+		c.Advance(5 * time.Second)
+		c.forceTrust(2)
+		c.waitUntil(10*time.Second, func() bool { return c.findLeader(0) == 2 })
 	}
 }
