@@ -13,7 +13,9 @@ import (
 // is written, and the end before applications are admitted, so the first leader of an epoch rebuilds the state from them.
 
 const (
-	restoreCheckTimeout    = 2 * time.Second
+	// A shard answers after a commit, which may wait for slow syncs, so the timeout doubles whenever it expires.
+	minRestoreCheckTimeout = 2 * time.Second
+	maxRestoreCheckTimeout = 4 * time.Minute
 	restoreCheckRetryDelay = 100 * time.Millisecond
 )
 
@@ -30,16 +32,20 @@ func (l *leader) startRestoreCheck() {
 		return
 	}
 	latest, pendingCount := new(wire.FenceResponse), len(l.latestMap.Groups)-1
-	var askShard func(keyspace.GroupID)
-	askShard = func(shard keyspace.GroupID) {
+	var askShard func(keyspace.GroupID, time.Duration)
+	askShard = func(shard keyspace.GroupID, timeout time.Duration) {
 		if !l.isCurrent() || pendingCount == 0 {
 			return
 		}
 		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: 1}} // No transaction starts below it.
-		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, restoreCheckTimeout, func(response *wire.Response) {
+		deadline := l.config.Loop.Now() + timeout
+		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, timeout, func(response *wire.Response) {
 			fence := response.GetFence()
 			if fence == nil || fence.Epoch < getShardEpoch(l.latestMap, shard) || !l.isCurrent() || pendingCount == 0 {
-				l.config.Loop.After(restoreCheckRetryDelay, func() { askShard(shard) })
+				if l.config.Loop.Now() >= deadline {
+					timeout = min(2*timeout, maxRestoreCheckTimeout)
+				}
+				l.config.Loop.After(restoreCheckRetryDelay, func() { askShard(shard, timeout) })
 				return
 			}
 			if latest.RestoreEnd = max(latest.RestoreEnd, fence.RestoreEnd); fence.RestoreLoad > latest.RestoreLoad {
@@ -52,7 +58,7 @@ func (l *leader) startRestoreCheck() {
 		})
 	}
 	for shard := keyspace.MetadataGroup + 1; int(shard) < len(l.latestMap.Groups); shard++ {
-		askShard(shard)
+		askShard(shard, minRestoreCheckTimeout)
 	}
 }
 

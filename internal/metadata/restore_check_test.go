@@ -15,14 +15,15 @@ import (
 type recoveredGroup struct {
 	*harness
 	rpc.Caller
-	responses map[keyspace.GroupID]*wire.FenceResponse // The other shards are down.
+	responses   map[keyspace.GroupID]*wire.FenceResponse // The other shards are down.
+	commitDelay time.Duration
 }
 
 func (g *recoveredGroup) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1<<24 + 1} }
 
-func (g *recoveredGroup) Call(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
-	g.scheduler.After(time.Millisecond, func() {
-		if fence := g.responses[request.Group]; fence != nil {
+func (g *recoveredGroup) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	g.scheduler.After(time.Millisecond+min(g.commitDelay, timeout), func() {
+		if fence := g.responses[request.Group]; fence != nil && g.commitDelay < timeout {
 			done(&wire.Response{Body: &wire.Response_Fence{Fence: fence}})
 		} else {
 			done(&wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}})
@@ -122,5 +123,14 @@ func TestForcedElectionReplacesAnEarlierLoadWithTheLatestOfTheShards(t *testing.
 		state := g.readRestoreState().GetRestoreState()
 		require.Equal(t, phase, state.Phase)
 		require.Equal(t, [2]uint64{512, 8}, [2]uint64{state.LoadStartTs, state.Checksum}, phase)
+	}
+}
+
+func TestRestoreCheckWaitsForShardsWithSlowCommits(t *testing.T) {
+	for _, commitDelay := range []time.Duration{2 * time.Second, 7 * time.Second, 2 * time.Minute} {
+		g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{1: {}}, commitDelay: commitDelay}
+		g.forceElection()
+		g.scheduler.Advance(3 * commitDelay)
+		require.Zero(t, g.requestTimestamp(), "commitDelay %v", commitDelay)
 	}
 }
