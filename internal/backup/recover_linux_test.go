@@ -228,6 +228,27 @@ func TestRunStopsWritingAfterLossOfItsLoadingState(t *testing.T) {
 			storeRestoreState(t, cluster, state)
 		}
 	}
-	require.ErrorIs(t, openEntries(t, newEntries("restored")).Restore(t.Context(), cluster, options), errSuperseded)
+	require.ErrorIs(t, openEntries(t, newEntries("restored")).Restore(t.Context(), cluster, options), errStateLost)
 	require.Equal(t, 1, batchCount)
+}
+
+// After the last batch, setPhase detects the loss, and otherwise checkCurrent.
+func TestRunReportsNoTakeoverAfterLossOfItsWholeState(t *testing.T) {
+	file := openEntries(t, newEntries("restored"))
+	for _, keyCountAtLoss := range []int64{1, file.KeyCount} {
+		t.Run(fmt.Sprint(keyCountAtLoss), func(t *testing.T) {
+			cluster := startCluster(t)
+			writtenCount, options := int64(0), newOptions(func() {})
+			options.OnProgress = func(keyCount int) {
+				if writtenCount += int64(keyCount); writtenCount >= keyCountAtLoss {
+					state, err := cluster.GetRestoreState(t.Context())
+					require.NoError(t, err)
+					storeRestoreState(t, cluster, &wire.RestoreState{FirstTs: state.FirstTs})
+				}
+			}
+			err := file.Restore(t.Context(), cluster, options)
+			require.ErrorIs(t, err, ErrStateUnknown)
+			require.NotErrorIs(t, err, errSuperseded)
+		})
+	}
 }

@@ -24,17 +24,31 @@ var (
 	ErrNotEmpty = errors.New("the cluster is not empty")
 	// ErrIncomplete means that a restore has started and not finished.
 	ErrIncomplete = errors.New("the restore is incomplete")
-	// ErrStateUnknown means that the request that starts or ends a restore got no response.
+	// ErrStateUnknown means that the request that starts or ends a restore got no response, or found its state discarded.
 	ErrStateUnknown = errors.New("the restore may be incomplete")
 	// ErrKeysAbsent ends a restore that cannot be completed without the risk of undoing an application's deletions.
 	ErrKeysAbsent = errors.New("the cluster lacks keys of the backup")
 
 	errAlreadyRestored = errors.New("an earlier run has finished the restore without reporting it")
 	errSuperseded      = errors.New("another restore has taken over")
+	errStateLost       = fmt.Errorf("%w: `primakv recover` has discarded its state, and may have discarded its keys", ErrStateUnknown)
 	errShardRecovered  = errors.New("a shard was recovered during the load, and may have lost keys")
 )
 
-// setPhase replaces r.state, or returns errSuperseded if another run has done so.
+// explainStateChange returns the reason why the metadata group holds current instead of r.state. Another run raises the
+// version and stores its ID. A forced election returns to an earlier state, or rebuilds one without an ID.
+func (r *restoreRun) explainStateChange(current *wire.RestoreState) error {
+	if current.Version < r.state.Version || current.RunId == "" || current.RunId == r.id {
+		return errStateLost
+	}
+	return errSuperseded
+}
+
+func isStateChange(err error) bool {
+	return errors.Is(err, errSuperseded) || errors.Is(err, errStateLost)
+}
+
+// setPhase replaces r.state, or returns the result of explainStateChange if that is no longer the current state.
 func (r *restoreRun) setPhase(ctx context.Context, phase wire.RestorePhase) error {
 	next := &wire.RestoreState{
 		Version: r.state.Version + 1, Phase: phase, Checksum: r.checksum, RunId: r.id, LoadStartTs: r.state.LoadStartTs,
@@ -45,12 +59,13 @@ func (r *restoreRun) setPhase(ctx context.Context, phase wire.RestorePhase) erro
 		if err != nil {
 			return err
 		}
-		if r.state = current; current.Version != next.Version || current.RunId != r.id {
-			return errSuperseded
+		if current.Version != next.Version || current.RunId != r.id {
+			err = r.explainStateChange(current)
 		}
-		return nil
+		r.state = current
+		return err
 	})
-	if err != nil && !errors.Is(err, errSuperseded) && next.IsIncomplete != r.state.IsIncomplete {
+	if err != nil && !isStateChange(err) && next.IsIncomplete != r.state.IsIncomplete {
 		return fmt.Errorf("%w: %w", ErrStateUnknown, err)
 	}
 	return err
@@ -71,7 +86,7 @@ func (r *restoreRun) acquire(ctx context.Context) error {
 			return err
 		}
 		// A delayed request of an interrupted run may change the state first.
-		if err := r.setPhase(ctx, phase); !errors.Is(err, errSuperseded) {
+		if err := r.setPhase(ctx, phase); !isStateChange(err) {
 			return err
 		}
 	}
@@ -184,7 +199,7 @@ func (r *restoreRun) checkCurrent(ctx context.Context, txn *client.Txn) error {
 	txn.ID() // Takes the start timestamp. After a failure, txn refuses writes.
 	current, err := r.cluster.GetRestoreState(ctx)
 	if err == nil && (current.RunId != r.id || current.Version != r.state.Version) {
-		return errSuperseded
+		return r.explainStateChange(current)
 	}
 	return err
 }
