@@ -113,3 +113,5 @@ func BenchmarkTxn(b *testing.B) {
 		})
 	}
 }
+
+func (c *instantCluster) GetLinkDelay(*wire.Request) time.Duration { return 0 }

@@ -35,6 +35,8 @@ type Router interface {
 	NotifyOnLockWait(request *wire.Request, notify func())
 	// Poll sends request once to the presumed leader, which may hold it until shortly before timeout.
 	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
+	// GetLinkDelay returns the time by which a busy link has extended the timeout of the call of request.
+	GetLinkDelay(request *wire.Request) time.Duration
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
 	// CheckReplacement returns a failure if another cluster has taken the place of the router's.

@@ -201,7 +201,7 @@ func (d *Delegate) scheduleCheck() {
 func (d *Delegate) checkProgress() {
 	for running := range d.calls.iterate {
 		switch age := d.coordinator.loop.Now() - running.startedAt; {
-		case age >= maxForwardDuration && running.forwarded.GetDelegateCommit() == nil:
+		case age >= maxForwardDuration+d.coordinator.router.GetLinkDelay(running.forwarded) && running.forwarded.GetDelegateCommit() == nil:
 			running.isExpired = true
 			d.coordinator.router.Cancel(running.forwarded)
 		case age >= progressInterval:

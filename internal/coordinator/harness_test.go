@@ -275,3 +275,5 @@ func (h *harness) reachCommit() (*Txn, *result, Task) {
 	h.expectSent("prewrite@1", "prewrite@2", "commit@1")
 	return txn, committed, task
 }
+
+func (h *harness) GetLinkDelay(*wire.Request) time.Duration { return 0 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
@@ -25,6 +27,14 @@ func (s *loopbackSender) SendRequest(address string, request *wire.Request) {
 		s.loop.Defer(s.flush)
 	}
 	s.requests = append(s.requests, request.CloneVT())
+}
+
+// GetIdleTime implements rpc.TransferTracker.
+func (s *loopbackSender) GetIdleTime(address string) (idleTime time.Duration, hasProgress bool) {
+	if tracker, ok := s.Sender.(rpc.TransferTracker); ok {
+		return tracker.GetIdleTime(address)
+	}
+	return 0, false
 }
 
 func (s *loopbackSender) flush() {

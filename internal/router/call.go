@@ -37,7 +37,8 @@ type call struct {
 	isWaitingRead    bool   // route.window counts the call as such.
 	onLockWait       func() // See NotifyOnLockWait.
 
-	upload upload
+	upload    upload
+	linkDelay time.Duration // Extends timeout. See updateLinkDelay.
 }
 
 // addCall registers a call without sending it. It returns nil, and fails the call, if the table is full.
@@ -101,10 +102,11 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 		}
 	case code == wire.ErrorCode_BLOCKED, code == wire.ErrorCode_QUEUED:
 		if isCurrentCopy {
-			call.recordDequeue(response)
+			call.recordDequeue(response, now)
 			route.recordCallAnswer(address, call.sentAt, now, call.isQueued)
 			call.isQueued = code == wire.ErrorCode_QUEUED
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
+			call.linkDelay = 0
 			if response.Error.IsLockWait {
 				call.resendAt = 0 // The next response follows within rpc.MaxWait.
 				call.recordLockWait()
@@ -116,7 +118,7 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 		}
 	default:
 		if isCurrentCopy {
-			call.recordDequeue(response)
+			call.recordDequeue(response, now)
 			r.averageLatency += (min(now-call.sentAt, rpc.MaxWait) - r.averageLatency) / 8
 		}
 		sentAt, wasQueued := call.sentAt, call.isQueued
@@ -139,8 +141,9 @@ func (r *Router) checkCalls(now time.Duration) {
 	uploads := map[string]upload{}
 	for call := range r.calls.all {
 		r.extendTimeoutDuringUpload(call, now, uploads)
+		r.updateLinkDelay(call, now)
 		switch {
-		case now-call.startedAt >= call.timeout:
+		case now-call.startedAt-call.linkDelay >= call.timeout:
 			failure := r.describeTimeout(call)
 			if call.isInWindow {
 				window := call.route.window
@@ -163,7 +166,7 @@ func (r *Router) resendIfLost(call *call, now time.Duration) {
 			call.resendAt = now + minResendDelay<<min(call.resendCount, maxResendDoublings)
 		}
 	case now >= call.resendAt:
-		allowance := 2*call.route.peakLatency + time.Duration(call.request.SizeVT())*resendDelayPerByte
+		allowance := 2*call.route.peakLatency + call.linkDelay + time.Duration(call.request.SizeVT())*resendDelayPerByte
 		if now >= call.resendAt+allowance {
 			call.resendCount++
 			r.dispatch(call)

@@ -21,10 +21,10 @@ const (
 // for their terms in parallel with the oracle. If a majority is still in the oracle's term after the
 // start, no later leader has issued a timestamp before it. See journal/oracle-confirmation.md.
 type confirmation struct {
-	router              *Router
-	request             *wire.GetTimestampsRequest
-	startedAt, deadline time.Duration
-	done                func(*wire.Response) // Nil once the confirmation has ended.
+	router             *Router
+	request            *wire.GetTimestampsRequest
+	startedAt, timeout time.Duration
+	done               func(*wire.Response) // Nil once the confirmation has ended.
 
 	response         *wire.Response // The oracle's, or nil.
 	terms            []*wire.ReplicaTerm
@@ -39,7 +39,7 @@ func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Dur
 		r.Call(newTimestampsRequest(request, false), timeout, done)
 		return
 	}
-	c := &confirmation{router: r, request: request, startedAt: r.loop.Now(), deadline: r.loop.Now() + timeout, done: done}
+	c := &confirmation{router: r, request: request, startedAt: r.loop.Now(), timeout: timeout, done: done}
 	r.Call(newTimestampsRequest(request, true), timeout, c.handleResponse)
 	for _, address := range route.addresses {
 		if address != route.leader {
@@ -86,7 +86,7 @@ func (c *confirmation) advance() {
 	case c.pendingTermCount == 0:
 		c.done = nil
 		r.timestamps.confirmationPauseEnd = r.loop.Now() + confirmationPause
-		r.Call(newTimestampsRequest(c.request, false), c.deadline-r.loop.Now(), done)
+		r.Call(newTimestampsRequest(c.request, false), c.timeout, done) // Each timestampWaiter has its own timeout.
 	}
 }
 

@@ -3,6 +3,8 @@ package router
 import (
 	"math"
 	"time"
+
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // A client's timer and pings are budgeted by its rate of calls. An outage or an overload thus adds work in
@@ -45,7 +47,7 @@ func (c *callRate) update(count int, now time.Duration) float64 {
 // responses, so the estimate falls at once and rises gradually. A response for a group without a leader has
 // waited for that outage, and must not delay the search that ends it.
 func (r *Router) recordLatency(call *call) {
-	if r.isClient && !call.isPoll && (call.route == nil || call.route.leader != "") {
+	if r.isClient && !call.isPoll && call.request.Group != rpc.LinkProbeGroup && (call.route == nil || call.route.leader != "") {
 		latency := r.loop.Now() - call.sentAt
 		r.baseLatency = min(latency, (r.baseLatency+latency)/2, maxBaseLatency)
 	}

@@ -28,16 +28,18 @@ type route struct {
 	awaitedSince       time.Duration // Meaningful if isAwaited.
 	latestAnsweredSend time.Duration // The latest send time among the requests that a leader answered.
 	latestDequeuedSend time.Duration // The same among those that a leader serves in order.
+	latestDequeueAt    time.Duration // When the latest of their responses arrived.
 	latestLatency      time.Duration // Of the latest answer.
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
 	lastCause          string        // The latest failure since a leader answered.
 
-	isSearching bool   // Invariant: implies isAwaited.
-	redirect    string // The presumed leader, which is pinged next.
-	pingCount   int    // The rounds of the current search.
-	nextAddress int    // An index in addresses, modulo its length.
-	lastRoundAt time.Duration
-	nextPingAt  time.Duration
+	isSearching    bool   // Invariant: implies isAwaited.
+	redirect       string // The presumed leader, which is pinged next.
+	pingedRedirect string // The latest redirect that was pinged.
+	pingCount      int    // The rounds of the current search.
+	nextAddress    int    // An index in addresses, modulo its length.
+	lastRoundAt    time.Duration
+	nextPingAt     time.Duration
 
 	relay            string // While it equals leader, that node only passes requests on.
 	nextDirectPingAt time.Duration
@@ -51,7 +53,7 @@ func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 		return false
 	}
 	route := r.routes[group]
-	return route.isSearching && r.loop.Now()-route.awaitedSince >= r.getUnreachableDelay()
+	return route.isSearching && r.loop.Now()-route.awaitedSince >= r.getUnreachableDelay() && !r.mayAnswerBeInTransit(route)
 }
 
 // IsReachable reports whether a leader of group has answered, and the group has not become unreachable since.

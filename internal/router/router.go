@@ -64,6 +64,7 @@ type Router struct {
 	relayRepingTimes map[relayPath]time.Duration // For each path with an unanswered ping.
 	responseTimes    map[string]time.Duration    // Of the latest response from each address.
 	latestResponder  string
+	linkProbes       map[string]*linkProbes // By address.
 }
 
 var _ rpc.Caller = (*Router)(nil)
@@ -82,6 +83,7 @@ func New(config Config) *Router {
 		relays:           relayTable{origins: map[*wire.Request]rpc.Call{}},
 		relayRepingTimes: map[relayPath]time.Duration{},
 		responseTimes:    map[string]time.Duration{},
+		linkProbes:       map[string]*linkProbes{},
 	}
 }
 
@@ -89,7 +91,7 @@ func New(config Config) *Router {
 func IDPrefixOf(response *wire.Response) uint8 { return uint8(response.Id >> prefixShift) }
 
 // Call implements rpc.Caller. Each BLOCKED response restarts timeout, so a call behind a lock lasts
-// until it is served or passed to Cancel.
+// until it is served or passed to Cancel. The delay of a link that is transferring data extends timeout.
 func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
 	route := r.findRoute(request.Group)
 	if route == nil {

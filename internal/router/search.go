@@ -33,6 +33,7 @@ func (r *Router) checkRoutes(now time.Duration) (isAwaited bool) {
 		route.peakLatency -= route.peakLatency / latencyDecayTicks
 		switch {
 		case route.isSearching:
+			r.probeLinkIfDue(route.getPresumedLeader(), route.awaitedSince, now)
 			r.runSearchRound(route)
 		case route.isAwaited && now-route.awaitedSince >= r.getSuspicionDelay():
 			r.startSearch(route)
@@ -92,7 +93,7 @@ func (rt *route) takeNextAddress(avoided string) string {
 
 func (r *Router) pingRedirect(route *route, mayFollow bool) {
 	address := route.redirect
-	route.redirect = ""
+	route.redirect, route.pingedRedirect = "", address
 	r.ping(route, address, mayFollow)
 }
 

@@ -40,7 +40,8 @@ type timestampWaiter struct {
 	above              keyspace.Timestamp
 	startedAt, timeout time.Duration
 	done               func(keyspace.Timestamp, *wire.Error)
-	leader             *ShardLeader // nil unless the caller is one.
+	leader             *ShardLeader  // nil unless the caller is one.
+	linkDelay          time.Duration // Extends timeout, like that of a call.
 }
 
 // IgnoreRestore sets Config.IgnoresRestore for later requests.
@@ -58,7 +59,7 @@ func (r *Router) GetLeaderTimestamp(leader *ShardLeader, above keyspace.Timestam
 		r.loop.Defer(func() { done(0, failure) })
 		return
 	}
-	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done, leader})
+	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done, leader, 0})
 	r.deferTimestampFlush()
 }
 
@@ -88,7 +89,9 @@ func (r *Router) flushTimestamps() {
 func (r *Router) requestTimestamps(batch *timestampBatch) {
 	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters)), IgnoresRestore: r.timestamps.ignoresRestore}
 	var timeout time.Duration
-	for _, waiter := range batch.waiters {
+	for index, waiter := range batch.waiters {
+		// The link delays this request in addition to the one for which waiter was queued.
+		batch.waiters[index].startedAt, batch.waiters[index].linkDelay = waiter.startedAt+waiter.linkDelay, 0
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
 		if leader := waiter.leader; leader != nil {
 			body.LeaderEpochs = append(body.LeaderEpochs, &wire.ShardEpoch{Shard: leader.Shard, Epoch: leader.Epoch})
@@ -123,7 +126,7 @@ func (b *timestampBatch) complete(first keyspace.Timestamp, failure *wire.Error,
 // expireTimestampWaiters applies each caller's own timeout, which may be shorter than its batch's.
 func (r *Router) expireTimestampWaiters(now time.Duration) {
 	expire := func(waiter timestampWaiter) bool {
-		if now-waiter.startedAt < waiter.timeout {
+		if now-waiter.startedAt-waiter.linkDelay < waiter.timeout {
 			return false
 		}
 		failure := r.findRoute(keyspace.MetadataGroup).describeTimeout(waiter.timeout)
@@ -131,7 +134,16 @@ func (r *Router) expireTimestampWaiters(now time.Duration) {
 		return true
 	}
 	for _, batch := range r.timestamps.inFlight {
+		r.updateWaiterLinkDelays(batch.waiters)
 		batch.waiters = slices.DeleteFunc(batch.waiters, expire)
 	}
+	r.updateWaiterLinkDelays(r.timestamps.queued)
 	r.timestamps.queued = slices.DeleteFunc(r.timestamps.queued, expire)
+}
+
+func (r *Router) updateWaiterLinkDelays(waiters []timestampWaiter) {
+	for index := range waiters {
+		waiter := &waiters[index]
+		waiter.linkDelay = max(waiter.linkDelay, r.measureLinkDelay(r.findRoute(keyspace.MetadataGroup).getPresumedLeader(), waiter.startedAt))
+	}
 }

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
@@ -29,13 +31,13 @@ func (c *call) leaveWindow() {
 }
 
 // recordDequeue records that the leader has taken c from its queue and sent response.
-func (c *call) recordDequeue(response *wire.Response) {
+func (c *call) recordDequeue(response *wire.Response, now time.Duration) {
 	if c.isInWindow {
 		c.route.window.RecordResponse(c.sentAt, response)
 	} else if loadcontrol.IsUrgent(c.request) {
 		return
 	}
-	c.route.latestDequeuedSend = max(c.route.latestDequeuedSend, c.sentAt)
+	c.route.latestDequeuedSend, c.route.latestDequeueAt = max(c.route.latestDequeuedSend, c.sentAt), now
 	c.leaveQueue()
 }
 

@@ -125,9 +125,11 @@ func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
 	}
-	c.pacer.recordRead(getTimes(header[:]), time.Since(clockOrigin))
-	length := binary.BigEndian.Uint32(header[:])
+	length, times, now := binary.BigEndian.Uint32(header[:]), getTimes(header[:]), time.Since(clockOrigin)
+	c.pacer.recordRead(times, now)
+	c.activity.beginBody(length, times, now)
 	buffer, err := c.readBody(reader, length)
+	c.activity.isInBody = false
 	if err == nil {
 		err = c.waitForHandler(len(buffer))
 	}

@@ -36,6 +36,9 @@ type activity struct {
 	// answerTimer runs only while hasWritten is true, so that an idle connection wakes no goroutine. It is
 	// nil until tickWhileUnanswered.
 	answerTimer *time.Timer
+	// progressAt is the time since clockOrigin of the latest progress, or 0. See Pool.GetIdleTime.
+	progressAt atomic.Int64
+	isInBody   bool // The reader, to which this belongs, awaits the body of a frame.
 }
 
 func (a *activity) recordWrite() {
@@ -48,6 +51,9 @@ func (a *activity) recordWrite() {
 func (a *activity) Read(buffer []byte) (int, error) {
 	a.readPhase.Add(1)
 	count, err := a.socket.Read(buffer)
+	if a.isInBody && count > 0 {
+		a.progressAt.Store(int64(time.Since(clockOrigin)))
+	}
 	if a.answerTimer != nil {
 		a.answerTimer.Stop()
 	}

@@ -215,6 +215,7 @@ func (c *acceptedConnection) serveFrame(frame *wire.Frame) error {
 	if err := authorizeFrame(frame, c.role, c); err != nil {
 		return err
 	}
+	c.answerLinkProbes(frame)
 	if len(frame.Requests)+len(frame.RaftMessages) > 0 && c.server.ctx.Err() == nil {
 		c.server.config.Handler.HandleFrame(frame, c)
 		c.releaseAfterHandling(frame)
