@@ -87,7 +87,7 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 		for buffer := make([]byte, 64<<10); ; {
 			size, err := source.Read(buffer)
 			if p := n.partition.Load(); p != nil && p != checked {
-				if checked = p; p.separates(findSocket(), target) {
+				if checked = p; p.separates(findSocket, target) {
 					<-p.ended
 				}
 			}
@@ -101,12 +101,14 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 	<-done
 }
 
-// separates reports whether socket belongs to a node on the other side than target.
-func (p *partition) separates(socket string, target *node) bool {
+// separates reports whether the result of findSocket belongs to a node on the other side than target. That call
+// can take seconds on a machine with many sockets, so it is omitted if no process is on the other side.
+func (p *partition) separates(findSocket func() string, target *node) bool {
 	for pid, side := range p.sideByPID {
 		if targetSide, isMember := p.sideByNode[target]; !isMember || side == targetSide {
 			continue
 		}
+		socket := findSocket()
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.
 		for _, path := range paths {
 			if link, err := os.Readlink(path); err == nil && link == socket {
