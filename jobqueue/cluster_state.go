@@ -23,9 +23,6 @@ type clusterState struct {
 	repeatedDiscovery      sharedRead
 	repeatedDiscoveryWaits waitLimiter
 
-	isMarkerDeferred atomic.Bool // The latest discovery has found no key of the queue.
-	markerDiscovery  sharedRead
-
 	counterListing sharedRead
 	// unlistedPartitions holds those that counterListing has skipped. It is nil until that has succeeded.
 	unlistedPartitions atomic.Pointer[[]int]

@@ -14,7 +14,6 @@ import (
 // The first version stored no partition count, but left a counter in every partition that it used. Each
 // Queue scans the counters of the partitions above 0 at its first use of a cluster, and stores the counts that are missing.
 // It then stores a marker, from which a Queue that cannot scan in an outage learns that the stored counts are complete.
-// A queue without a key gets no marker, since a restore requires an empty cluster.
 
 const (
 	// discoveryWaitTimeout bounds the delay of a Queue's first claims. The scan needs every shard.
@@ -33,7 +32,7 @@ func (q *Queue) discoverPartitions(ctx context.Context, txn Txn) {
 }
 
 func (q *Queue) startDiscovery(cluster *primakv.Client) taskAttempt {
-	return q.getClusterState(cluster).discovery.start(func() error { return q.storeMissingCounts(cluster, false) })
+	return q.getClusterState(cluster).discovery.start(func() error { return q.storeMissingCounts(cluster) })
 }
 
 // repeatDiscovery starts another scan if the last successful one is older than partitionRefreshInterval. A gateway
@@ -41,22 +40,12 @@ func (q *Queue) startDiscovery(cluster *primakv.Client) taskAttempt {
 func (q *Queue) repeatDiscovery(ctx context.Context, cluster *primakv.Client) {
 	state := q.getClusterState(cluster)
 	if discoveredAt := state.discoveredAt.Load(); discoveredAt != nil && time.Since(*discoveredAt) >= partitionRefreshInterval {
-		attempt := state.repeatedDiscovery.start(func() error { return q.storeMissingCounts(cluster, false) })
+		attempt := state.repeatedDiscovery.start(func() error { return q.storeMissingCounts(cluster) })
 		state.repeatedDiscoveryWaits.runWaits(ctx, func(ctx context.Context) { attempt.wait(ctx, discoveryWaitTimeout) })
 	}
 }
 
-// storeDeferredMarker follows a read that has found a key of the queue. It starts another discovery if the latest one
-// has omitted the marker.
-func (q *Queue) storeDeferredMarker(txn Txn) {
-	cluster := getClient(txn)
-	if state := q.getClusterState(cluster); state.isMarkerDeferred.Load() {
-		state.markerDiscovery.start(func() error { return q.storeMissingCounts(cluster, true) })
-	}
-}
-
-// storeMissingCounts runs a discovery. hasKeys means that the queue is known to have a key in cluster.
-func (q *Queue) storeMissingCounts(cluster *primakv.Client, hasKeys bool) error {
+func (q *Queue) storeMissingCounts(cluster *primakv.Client) error {
 	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 	defer cancel()
@@ -68,7 +57,6 @@ func (q *Queue) storeMissingCounts(cluster *primakv.Client, hasKeys bool) error 
 			if err != nil {
 				return err
 			}
-			hasKeys = true
 			q.recordCounterKey(missingCounts, pair.Key)
 		}
 		if len(missingCounts) == 0 {
@@ -92,18 +80,14 @@ func (q *Queue) storeMissingCounts(cluster *primakv.Client, hasKeys bool) error 
 		}
 	}
 	// This Queue does not need the marker. After a failure, the discovery of the next Queue stores it.
-	_ = q.storeDiscoveryMarker(ctx, cluster, hasKeys)
+	_ = q.storeDiscoveryMarker(ctx, cluster)
 	q.getClusterState(cluster).discoveredAt.Store(&startedAt)
 	return nil
 }
 
-func (q *Queue) storeDiscoveryMarker(ctx context.Context, cluster *primakv.Client, hasKeys bool) error {
+func (q *Queue) storeDiscoveryMarker(ctx context.Context, cluster *primakv.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, markerWriteTimeout)
 	defer cancel()
-	hasKeys = hasKeys || q.hasFreeCounter(ctx, cluster)
-	if q.getClusterState(cluster).isMarkerDeferred.Store(!hasKeys); !hasKeys {
-		return nil
-	}
 	return cluster.Update(ctx, func(txn *primakv.Txn) error {
 		if isStored, err := q.hasDiscoveryMarker(ctx, txn); err != nil || isStored {
 			return err
@@ -111,19 +95,6 @@ func (q *Queue) storeDiscoveryMarker(ctx context.Context, cluster *primakv.Clien
 		// listRecords of a queue with an overlapping prefix skips only values of integerSize bytes.
 		return txn.Put(q.encodeDiscoveryMarkerKey(), binary.LittleEndian.AppendUint64(nil, 1))
 	})
-}
-
-// hasFreeCounter reports whether a scan that waits for no lock finds a counter. Every queue that has held a job has one.
-func (q *Queue) hasFreeCounter(ctx context.Context, cluster *primakv.Client) (isFound bool) {
-	prefix := []byte(q.getCounterPrefix())
-	err := cluster.View(ctx, func(txn *primakv.Txn) error {
-		for _, err := range txn.Scan(ctx, prefix, primakv.PrefixEnd(prefix), primakv.ScanOptions{Limit: 1, KeysOnly: true, SkipLocked: true}) {
-			isFound = err == nil
-			return err
-		}
-		return nil
-	})
-	return err == nil && isFound
 }
 
 // hasDiscoveryMarker reports whether the partition counts in the snapshot of txn include those of a finished discovery.

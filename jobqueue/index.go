@@ -57,7 +57,6 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 			lastKey = jobs[len(jobs)-1].entry.key // The batch may end before the last entry.
 		}
 		if jobs = filter.passExpiringJobs(getClientTxn(txn), jobs, latest); len(jobs) > 0 {
-			q.storeDeferredMarker(txn)
 			return jobs, nil
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.

@@ -63,9 +63,6 @@ func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant st
 	for index, value := range values {
 		counts[states[index]] += value
 	}
-	if counts != (Counts{}) {
-		q.storeDeferredMarker(txn)
-	}
 	return counts, err
 }
 

@@ -71,7 +71,7 @@ func testWaiterRefreshesWhenCacheExpires(f fixture) {
 	f.requireRefresh(f.startWorkers(1), expiresAt)
 }
 
-func TestRefreshSurvivesClosedClientOfAnotherWaiter(t *testing.T) {
+func openTwoClients(t *testing.T) [2]*primakv.Client {
 	cluster, err := testcluster.Start(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
@@ -81,6 +81,11 @@ func TestRefreshSurvivesClosedClientOfAnotherWaiter(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = clients[index].Close() })
 	}
+	return clients
+}
+
+func TestRefreshSurvivesClosedClientOfAnotherWaiter(t *testing.T) {
+	clients := openTwoClients(t)
 	f := fixture{T: t, client: clients[0]}.openQueue(jobqueue.Config{})
 	expiresAt := time.Now().Add(time.Second)
 	f.queue.SetRefreshTime(f.client, expiresAt)

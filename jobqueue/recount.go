@@ -72,6 +72,9 @@ func (q *Queue) waitForExcess(ctx context.Context, cluster *primakv.Client, tena
 		comparison := recount.comparison.start(func() error { return q.loadReadyExcess(cluster, tenant, recount) })
 		select {
 		case <-comparison.ended:
+			if errors.Is(comparison.err, primakv.ErrClosed) { // The client may be another caller's.
+				return nil, fmt.Errorf("recount of tenant %q is %w: its client was closed", tenant, primakv.ErrUnavailable)
+			}
 			if comparison.err != nil {
 				return nil, fmt.Errorf("recount of tenant %q: %w", tenant, comparison.err)
 			}

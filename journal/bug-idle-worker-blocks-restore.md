@@ -1,9 +1,8 @@
-# An idle worker made `restore` refuse a new cluster
+# An idle worker makes `restore` refuse a new cluster (open)
 
-- Found by an independent tester (a model) of the operator's tools. It is a regression since 2bce71a: `restore` failed with `the cluster is not empty: it holds key "mail/v{p}"`.
-- Cause: every discovery stored its marker, also for a queue without a key.
-- Fix: the discovery stores the marker only if it finds a counter. Otherwise the first operation that takes or counts a job starts another discovery, which stores it.
-- The search for a counter of partition 0 uses `SkipLocked`, since a plain scan would let any tenant's lock delay the discovery. If it misses all counters of a busy queue, the next job causes the marker.
-- Rejected: storing only the marker at the first job. It would assert the result of a scan that may be arbitrarily old.
-- Cost: one scan with a limit of 1 per discovery that finds no counter above partition 0, and one more discovery per `Queue` that started on an empty queue.
-- Tests: `TestDiscoveryMarkerFollowsTheFirstJob`, which failed before the fix. The setup of `countOneJobInOutage` relied on the marker of an empty queue, and now enqueues a job of another tenant first. Its checks are unchanged.
+- Found by an independent tester (a model) of the operator's tools. It is a regression since 2bce71a: `restore` fails with `the cluster is not empty: it holds key "mail/v{p}"`. Nothing is lost, and the documented procedure restores before any application starts.
+- Cause: every discovery stores its marker, also for a queue without a key.
+- Failed attempt (e4e86e1): the discovery stored the marker only if it found a counter, and was otherwise repeated at the first job that the `Queue` took or counted. The restore then succeeded.
+- Why it was undone: an independent tester (a model) of that fix restored a backup of the first version beside such workers. They trusted their discovery of the empty cluster, and claimed 0 of 7 jobs in higher partitions. A monitor counted 10 and then 82 of 81 jobs, and its partial recount made that error permanent.
+- Not built: a periodic discovery while the queue is empty. It scans all shards for each idle `Queue`, and still leaves wrong counts for one period. A complete fix needs a sign of the restore in each transaction's snapshot.
+- Test: `TestIdleWorkerLeavesAnEmptyClusterEmpty`, an expected failure.

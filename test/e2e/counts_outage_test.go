@@ -154,8 +154,6 @@ func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant st
 		})
 		return counts, err
 	}
-	// A queue without a key gets no marker.
-	queueOutage{sharedQueue: sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, client}}.enqueueJobWithID(jobqueue.Job{ID: jobqueue.NewID()})
 	waitUntil(t, "a discovery has stored its marker", func() bool {
 		_, err := getCounts(newContext(t))
 		require.NoError(t, err)
@@ -199,7 +197,9 @@ func TestCountsFailIfAReadableEntryContradictsTheDiscoveryMarker(t *testing.T) {
 func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	knownbug.ExpectRace(t, countLatePartitionInOutage(t, false)) // An overloaded machine can make the call time out.
+	// An overloaded machine can make the calls time out.
+	t.Run("one partition", func(t *testing.T) { knownbug.ExpectRace(t, countLatePartitionInOutage(t, false)) })
+	t.Run("several partitions", func(t *testing.T) { knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false, true)) })
 }
 
 func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
