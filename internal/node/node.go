@@ -164,10 +164,9 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	})}
 }
 
-// getRecordFormat returns nil for the metadata group, whose checkpoint is one value.
 func getRecordFormat(group keyspace.GroupID) multiraft.RecordFormat {
 	if group == keyspace.MetadataGroup {
-		return nil
+		return metadata.RecordFormat{}
 	}
 	return shard.RecordFormat{}
 }

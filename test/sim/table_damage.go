@@ -10,8 +10,9 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/multiraft"
-	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/shard"
 )
 
 // addTableDamage returns the faults of a run that also damages tables: in each group either a large part
@@ -125,14 +126,17 @@ func (s *simulation) restoreLastCopies() (hasRestored bool) {
 // in a checkpoint at that index. An earlier one may suffice too, but the nodes cannot always prove that.
 func hasAllRecords(checkpoints []checkpoint) bool {
 	latest := slices.MaxFunc(checkpoints, func(a, b checkpoint) int { return cmp.Compare(a.state.AppliedIndex, b.state.AppliedIndex) }).state
-	var exporters []*mvcc.Exporter
+	var format multiraft.RecordFormat = shard.RecordFormat{}
+	if latest.Group == keyspace.MetadataGroup {
+		format = metadata.RecordFormat{}
+	}
+	var exporters []multiraft.RecordExporter
 	for _, c := range checkpoints {
 		if !c.isDamaged() && c.machine.findReplicaStatus(latest.Group).GetCommitIndex() >= latest.AppliedIndex {
 			return true
 		}
-		// The checkpoint of the metadata group is one value.
-		if c.state.AppliedIndex == latest.AppliedIndex && latest.Group != keyspace.MetadataGroup {
-			exporters = append(exporters, mvcc.NewExporter(c.copySpace(true)))
+		if c.state.AppliedIndex == latest.AppliedIndex {
+			exporters = append(exporters, format.NewExporter(c.copySpace(true)))
 		}
 	}
 	for cursor := []byte{1}; cursor[0] != 0xff; {
