@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -81,6 +82,7 @@ type Pebble struct {
 	rewriteRequests chan region
 
 	wideningMutex sync.RWMutex // Excludes batches between the read and the write of deleteKeyIfAbsent.
+	splitKeys     atomic.Pointer[splitKeys]
 
 	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
 	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.

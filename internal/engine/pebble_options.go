@@ -82,7 +82,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = scheduler
-	options.Experimental.SpanPolicyFunc = findSpanEnd
+	options.Experimental.SpanPolicyFunc = p.findTableEnd
 	// At the default of 0.1, the deleted index entries of each checkpoint of a queue cause a compaction.
 	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	return options
@@ -92,21 +92,21 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 // appended in order then overlap no older table, and a deleted range covers whole tables, so neither
 // makes a compaction rewrite other data. A damaged table also affects only one space.
 // A range deletion writes one table for each first byte that it covers.
-func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+func findSpanEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte) {
 	// A compaction writes an empty value if it cannot read that of its last entry from a value block. Such blocks
 	// would hold only the overwritten values of open Views.
 	policy.DisableValueSeparationBySuffix = true
 	if len(storedKey) <= prefixSize {
-		return policy, slices.Concat(storedKey, []byte{0}), nil
+		return policy, slices.Concat(storedKey, []byte{0})
 	}
 	id, firstByte := decodeSpaceID(storedKey), storedKey[prefixSize]
 	switch {
 	case storedKey[prefixSize-1] == mirrorTag:
-		return policy, getSpaceRegion(id).end, nil
+		return policy, getSpaceRegion(id).end
 	case firstByte == math.MaxUint8:
-		return policy, encodeEnd(id, nil), nil
+		return policy, encodeEnd(id, nil)
 	}
-	return policy, encodeKey(id, []byte{firstByte + 1}), nil
+	return policy, encodeKey(id, []byte{firstByte + 1})
 }
 
 // checkedFS reports a failed directory sync to the failure handler, where Pebble would panic.

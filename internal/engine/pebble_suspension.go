@@ -43,6 +43,7 @@ func (p *Pebble) suspendCompaction(ctx context.Context, info pebble.DataCorrupti
 		return
 	}
 	p.scheduler.runWithoutSlot(func() {
+		p.updateSplitKeys()
 		for isDamaged := true; isDamaged; {
 			isDamaged = sleep(ctx, compactionBackoff) == nil && p.isDamagedInLevelZero(info)
 		}
@@ -67,12 +68,11 @@ func hasProblemSpans(metrics *pebble.Metrics) bool { return metrics.Compact.NumP
 
 // widenTables makes the next tables of each first byte in batch overlap each other, by a deletion of the key that
 // consists of that byte. Within level 0, Pebble merges only tables that share a key with three others, which those of
-// ascending keys do not.
+// ascending keys do not. A deletion of the split key does the same for the tables after that key.
 //
 // The engine must write no range keys: if the first read of a range key block fails, a compaction of Pebble v2.1.7
 // deletes its inputs without an output. See journal/bug-read-errors-lose-commits.md.
 func (p *Pebble) widenTables(batch *pebble.Batch) {
-	const shortKeySize = prefixSize + 1
 	widened := map[string]bool{}
 	for reader := batch.Reader(); ; {
 		_, storedKey, _, ok, err := reader.Next()
@@ -86,6 +86,9 @@ func (p *Pebble) widenTables(batch *pebble.Batch) {
 		widened[string(shortKey)] = true
 		if _, isRedundant := findRedundantRegion(shortKey); !isRedundant {
 			p.deleteKeyIfAbsent(shortKey)
+		}
+		if splitKey := p.getSplitKey(shortKey); splitKey != nil {
+			p.deleteKeyIfAbsent(splitKey)
 		}
 	}
 }
