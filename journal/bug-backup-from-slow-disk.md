@@ -28,7 +28,7 @@ A skip now passes on the size of the value that its record replaced.
 - Eviction and a restart lose the address. The last row has such keys, and its reads also saturated the node's preloads; the two effects were not separated. A fix needs the address in the stored key state, which is a change of format.
 - A link serves only snapshots below its target, so it does not help a backup while a much older snapshot holds the safe point.
 - A checkpoint looks up the bases of blind writes one at a time. With overwrites of all keys at 8 ms, writes took up to 28 s before the fixes of this day, and up to 47 s in a longer run after them. At 1 ms, they took up to 7 s.
-  No fix was attempted, and there is no test.
+  [checkpoint-lookups.md](checkpoint-lookups.md) attributes that to overload.
 
 **Tests.** `TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions` failed with `"3141" is not less than or equal to "1343"`. `TestOldScanOfLargeValuesWithSkipLinksReadsFewOthers` covers the failed attempt.
 `TestReadsOfAnOldScanDoNotGrowWithLaterVersions` is still an expected failure. Its records get no links, because they stay resident while it writes them, and its scan finds no key cached.
