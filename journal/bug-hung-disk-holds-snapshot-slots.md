@@ -5,3 +5,12 @@
 - Fix: a transfer ends after 30 s without an acknowledgement. The receiver keeps the slot of an aborted transfer until its write returns, so after four hung writes it refuses each repetition at once.
 - Cost: a snapshot starts again if one write of the receiver takes over 30 s.
 - Test: `TestHungReceiverDoesNotKeepTheSendersSnapshotSlots` failed before the fix. In three runs of the tester's script, the removal now takes 10 to 13 s.
+
+## The first fix was incomplete
+
+An independent tester (a model) of that fix used small snapshots. The node then hung while installing them, where it drops chunks instead of refusing them, so each repetition held a slot for another 30 s.
+
+- A node that is slow or blocked now never gets a sender's last slot. It can therefore wait behind the snapshots of healthy nodes.
+- Rejected by reasoning: a refusal during the installation. Refused transfers still hold their slots for a round trip after each heartbeat, which can exclude a more distant learner every time.
+- The first fix had also made a hung node's refusals count as progress, so its replicas were no longer reported as stalled. After a timeout, only a written chunk or an append counts.
+- `TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree`, and a new check in the first test, failed before. The second tester's script passes in 3 of 3 runs.

@@ -23,10 +23,18 @@ type lagTracker struct {
 	roundIndex uint64
 	roundTicks int
 	// ticksSinceProgress counts from the last event that needed the peer's disk, or that was not the peer's to delay.
-	ticksSinceProgress int
+	ticksSinceProgress  int
+	hasSnapshotTimedOut bool // A transfer has exceeded snapshotAckTimeout since the last recordProgress.
 }
 
-func (t *lagTracker) recordProgress() { t.ticksSinceProgress = 0 }
+func (t *lagTracker) recordProgress() { t.ticksSinceProgress, t.hasSnapshotTimedOut = 0, false }
+
+// recordWait records that a snapshot waits for this node or for a slot, which is no stall unless the peer's disk is hung.
+func (t *lagTracker) recordWait() {
+	if !t.hasSnapshotTimedOut {
+		t.ticksSinceProgress = 0
+	}
+}
 
 // tickLag takes the index that p has acknowledged.
 func (r *replica) tickLag(p *peer, matchIndex uint64) {

@@ -42,14 +42,23 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	p := l.getPeer(peerID)
 	switch {
 	case p == nil || p.snapshot != nil:
-	case r.needsRepair() || !r.worker.host.outgoingSnapshots.tryAcquire():
-		p.lagTracker.recordProgress() // The peer waits for this node.
+	case r.needsRepair() || !r.tryAcquireSnapshotSlot(p):
+		p.lagTracker.recordWait()
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:
 		l.snapshotCount++
 		p.snapshot = &outgoingSnapshot{id: l.snapshotCount, minIndex: r.store.checkpoint.AppliedIndex}
 		r.fillSnapshotWindow(p, p.snapshot)
 	}
+}
+
+// tryAcquireSnapshotSlot leaves the last slot to the nodes that are neither slow nor blocked.
+func (r *replica) tryAcquireSnapshotSlot(p *peer) bool {
+	limit := maxSnapshotsPerNode
+	if r.getCondition(p.id) >= wire.HealthCondition_HEALTH_SLOW {
+		limit--
+	}
+	return r.worker.host.outgoingSnapshots.tryAcquireWithin(limit)
 }
 
 // fillSnapshotWindow reads and sends as many chunks as the window and the rate limit allow.
@@ -115,12 +124,14 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 	}
 	transfer.waitTicks++
 	if transfer.isReading || transfer.isThrottled {
-		p.lagTracker.recordProgress() // The peer waits for this node.
+		p.lagTracker.recordWait()
 	}
 	if len(transfer.window.inFlight) > 0 {
 		transfer.unansweredTicks++
 	}
-	if p.ticksSinceResponse > 2*r.worker.host.electionTicks || transfer.unansweredTicks > r.worker.config.Timing.countTicks(snapshotAckTimeout) {
+	hasTimedOut := transfer.unansweredTicks > r.worker.config.Timing.countTicks(snapshotAckTimeout)
+	p.lagTracker.hasSnapshotTimedOut = p.lagTracker.hasSnapshotTimedOut || hasTimedOut
+	if hasTimedOut || p.ticksSinceResponse > 2*r.worker.host.electionTicks {
 		r.endOutgoingSnapshot(p)
 	} else if len(transfer.window.inFlight) > 0 && transfer.waitTicks >= snapshotProbeTicks {
 		transfer.waitTicks = 0
@@ -143,9 +154,10 @@ func (r *replica) handleSnapshotAck(p *peer, message *wire.RaftMessage) {
 	}
 	transfer := p.snapshot
 	transfer.unansweredTicks = 0
-	p.lagTracker.recordProgress()
+	p.lagTracker.recordWait()
 	switch ack.Result {
 	case wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN:
+		p.lagTracker.recordProgress()
 		transfer.waitTicks, transfer.peerTransferCount = 0, int(min(ack.TransferCount, maxSnapshotsPerNode))
 		for _, lost := range transfer.window.handleAck(ack, r.worker.loop.Now()) {
 			r.sendChunk(p, lost)

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
-	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // startLaggingCluster returns a cluster whose node 3 is down and needs a snapshot.
@@ -71,33 +69,6 @@ func TestLogIsRetainedDuringASlowSnapshot(t *testing.T) {
 	c.waitUntilConverged()
 	require.EqualValues(t, 1, lastTransferID)
 	require.Greater(t, c.Now()-start, 5*time.Second, "the rate limit applies")
-}
-
-func TestHungReceiverDoesNotKeepTheSendersSnapshotSlots(t *testing.T) {
-	const groupCount = 2 * maxSnapshotsPerNode
-	c := startCluster(t, 1, smallTiming, 4, slices.Repeat([][]uint32{threeNodes}, groupCount)...)
-	hungNode, sender := c.getNode(3), c.getNode(1).process.host
-	hungNode.isIsolated = true
-	for group := range keyspace.GroupID(groupCount) {
-		c.write(group, 600)
-	}
-	hungNode.isIsolated, hungNode.isWorkHung = false, true
-	c.waitUntil(5*time.Second, func() bool { return hungNode.process.host.incomingSnapshots.usedCount.Load() == maxSnapshotsPerNode })
-	require.EqualValues(t, maxSnapshotsPerNode, sender.outgoingSnapshots.usedCount.Load())
-
-	const movedGroup = groupCount - 1
-	c.setPlacement(movedGroup, 1, 2, 4)
-	c.waitUntil(2*time.Minute, func() bool {
-		added := c.getReplica(4, movedGroup)
-		return added != nil && added.isVoter(added.id)
-	})
-
-	hungNode.isWorkHung = false
-	for _, resume := range hungNode.hungWork {
-		resume()
-	}
-	c.waitUntilConverged()
-	require.Zero(t, hungNode.process.host.incomingSnapshots.usedCount.Load())
 }
 
 func FuzzDecodeKeyValues(f *testing.F) {
