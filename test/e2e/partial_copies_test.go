@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/test/diskfault"
 	"github.com/primakv/primakv/test/slowtest"
@@ -39,14 +40,46 @@ func TestShardDamagedOnEveryNodeIsRepaired(t *testing.T) {
 	require.Equal(t, expectedHash, hashAllEntries(t, cluster.Endpoints()))
 }
 
+// forceCheckpoints makes each replica of the only shard take a checkpoint, without a change of any data key.
+func forceCheckpoints(t *testing.T, endpoints []string, logRetentionMiB int) {
+	client, value := openClient(t, endpoints), make([]byte, 1<<20)
+	for range logRetentionMiB * 5 / 4 {
+		txn, err := client.Begin(newContext(t), primakv.WithLockTTL(hangTimeout))
+		require.NoError(t, err)
+		require.NoError(t, txn.Put([]byte("filler"), value))
+		_, err = txn.Prepare(newContext(t))
+		require.NoError(t, err)
+		require.NoError(t, txn.Rollback(newContext(t)))
+	}
+}
+
+// waitForEqualAppliedIndexes waits until the 3 replicas of the only shard have applied the same entries.
+func waitForEqualAppliedIndexes(t *testing.T, cluster *localcluster.Cluster) {
+	client := cluster.DialAdmin()
+	defer client.Close()
+	waitUntil(t, "all replicas have the same applied index", func() bool {
+		status, err := client.GetStatus(newContext(t))
+		if err != nil {
+			return false
+		}
+		replicas := status.Shards[0].Replicas
+		return len(replicas) == 3 && replicas[0].AppliedIndex == replicas[2].AppliedIndex && replicas[1].AppliedIndex == replicas[2].AppliedIndex
+	})
+}
+
 // Node 3 is drained while it is down, and returns after all data keys have become unreadable on the remaining replicas.
 func TestShardIsRepairedFromARemovedReplica(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
 	const removedIndex, dataPrefix, maxSpace = 2, 'd', 10
+	const logRetentionMiB = 64 // A quarter of the memory limit.
 	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 1, ServerArguments: []string{"--memory-limit", "256MiB"}})
 	cli.requireSuccess("bench", "load", "--keys", "300000")
 	expectedHash := hashAllEntries(t, cluster.Endpoints())
+	// A checkpoint records its own index for each change since the previous one. If it included the end
+	// of the load and entries that node 3 lacks, the copies on node 3 would not be provably current.
+	forceCheckpoints(t, cluster.Endpoints(), logRetentionMiB)
+	waitForEqualAppliedIndexes(t, cluster)
 	require.NoError(t, cluster.StopNode(removedIndex))
 	addedIndex, err := cluster.AddNode()
 	require.NoError(t, err)
