@@ -72,6 +72,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 			return false
 		default:
 			r.machine.Apply(r.store.loadData(entry), isOwnTerm)
+			r.machine.recordWrites(entry.GetIndex())
 		}
 		r.applied.AppliedIndex, r.applied.AppliedTerm = entry.GetIndex(), entry.GetTerm()
 		if isOwnTerm && !r.leadership.isServing {

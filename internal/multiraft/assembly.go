@@ -41,6 +41,8 @@ type assembly struct {
 	lastSourceID uint64   // The last peer that has supplied records.
 	nonmemberIDs []uint64 // The replicas outside the configuration that have responded.
 	download     *pageDownload
+
+	committedBySourceID map[uint64]recovery.Position // See recordSourceLog.
 }
 
 // pageDownload has one request in flight.
@@ -61,7 +63,10 @@ func (r *replica) tickAssembly() {
 	switch {
 	case a == nil:
 		if r.leadership != nil && r.needsRepair() && r.getRecordFormat() != nil && len(r.leadership.peers) > 0 {
-			r.damage.assembly = &assembly{leadership: r.leadership, target: r.store.checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks}
+			r.damage.assembly = &assembly{
+				leadership: r.leadership, target: r.store.checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks,
+				committedBySourceID: map[uint64]recovery.Position{},
+			}
 		}
 	case a.delayTicks > 1:
 		a.delayTicks--
@@ -147,9 +152,13 @@ func (r *replica) startDownload() {
 
 func (r *replica) sendRecordRequest() {
 	a := r.damage.assembly
-	r.sendRecordMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_RECORD_REQUEST, To: a.sourceIDs[0], RecordRequest: &wire.RecordRequest{
-		PageId: a.download.id, Start: a.cursor, Offset: uint64(len(a.download.data)), Index: a.target.AppliedIndex, Term: a.target.AppliedTerm,
-	}})
+	committed := a.committedBySourceID[a.sourceIDs[0]]
+	r.sendRecordMessage(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_RECORD_REQUEST, To: a.sourceIDs[0], Commit: committed.Index, CommitTerm: committed.Term,
+		RecordRequest: &wire.RecordRequest{
+			PageId: a.download.id, Start: a.cursor, Offset: uint64(len(a.download.data)), Index: a.target.AppliedIndex, Term: a.target.AppliedTerm,
+		},
+	})
 }
 
 func (r *replica) tickDownload() {

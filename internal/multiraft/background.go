@@ -33,12 +33,13 @@ func (r *replica) startBackgroundApply() bool {
 	}
 	r.trackMemoryStall(false)
 	r.background.isRunning = true
-	now, appliedCount := r.worker.loop.Now(), 0
+	guard, now, appliedCount := r.machine, r.worker.loop.Now(), 0
 	r.getMachineLoop().Go(func() {
 		for _, entry := range entries {
 			if len(entry.Data) > 0 && !machine.ApplyInBackground(entry.Data, now) {
 				return
 			}
+			guard.recordWrites(entry.GetIndex())
 			appliedCount++
 		}
 	}, func() {

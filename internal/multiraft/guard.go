@@ -20,6 +20,7 @@ type guardedMachine struct {
 	isInterrupted atomic.Bool // May be set outside the loop.
 	progress      progress
 	disconnection disconnection
+	lastWrite     lastCountedWrite // The loop must not use it during a background apply.
 }
 
 // catch reports whether work ran to its end. It may be called outside the loop.

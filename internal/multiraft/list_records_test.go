@@ -36,3 +36,9 @@ func (m *listMachine) TakeChanges(visit func(start, end []byte)) {
 	}
 	m.reportedCount = len(m.values)
 }
+
+func (*listMachine) GetCountedRange() (start, end []byte) {
+	return []byte(recordsStart), []byte(recordsEnd)
+}
+
+func (m *listMachine) GetWriteCount() uint64 { return uint64(len(m.values)) }

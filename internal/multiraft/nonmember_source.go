@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 // A removed replica that still has its checkpoint may hold the only readable copy of a range. Neither the configuration nor
@@ -28,5 +29,30 @@ func (r *replica) searchNonmemberSources() {
 func (r *replica) addNonmemberSource(senderID uint64) {
 	if a := r.damage.assembly; r.isAssembling(a) && !slices.Contains(r.listSources(), senderID) {
 		a.nonmemberIDs, a.sourceIDs = append(a.nonmemberIDs, senderID), append(a.sourceIDs, senderID)
+	}
+}
+
+// recordSourceLog takes a record response, which names the last entry of its sender. A nonmember may not have stored the commit
+// index of its last entries, and receives no append. The next requests therefore name a committed entry that its log may have.
+func (r *replica) recordSourceLog(response *wire.RaftMessage) {
+	if a := r.damage.assembly; r.isAssembling(a) && slices.Contains(a.nonmemberIDs, response.From) {
+		a.committedBySourceID[response.From] = r.findCommittedEntry(recovery.Position{Term: response.LogTerm, Index: response.Index})
+	}
+}
+
+// findCommittedEntry returns the last committed entry at or below the index of last, an entry of another log. Its term is 0 if unknown.
+func (r *replica) findCommittedEntry(last recovery.Position) recovery.Position {
+	s := r.store
+	if last.Index < s.baseIndex && last.Term == s.baseTerm { // One leader appended last and then the base, which is committed.
+		return last
+	}
+	index := min(last.Index, s.commit)
+	return recovery.Position{Term: s.termAt(index), Index: index}
+}
+
+// adoptCommitOfAssembly commits the entry that a record request names, if the log has it.
+func (r *replica) adoptCommitOfAssembly(request *wire.RaftMessage) {
+	if request.Commit > r.store.commit && !r.store.isEmpty() && !r.isInstallingSnapshot() && !r.isReplaying() {
+		r.adoptCommit(request)
 	}
 }

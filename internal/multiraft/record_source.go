@@ -34,9 +34,11 @@ func (r *replica) receiveRecordMessage(message *wire.RaftMessage) {
 	switch {
 	case r.isClosed || r.getRecordFormat() == nil:
 	case message.Type == wire.RaftMessageType_RAFT_RECORD_REQUEST:
+		r.adoptCommitOfAssembly(message)
 		r.serveRecords(message)
 	default:
 		r.addNonmemberSource(message.From)
+		r.recordSourceLog(message)
 		r.receiveRecords(message.RecordResponse)
 	}
 }
@@ -76,7 +78,9 @@ func (r *replica) serveRecords(message *wire.RaftMessage) {
 		})
 		return
 	}
-	r.sendRecordMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_RECORD_RESPONSE, To: message.From, RecordResponse: response})
+	r.sendRecordMessage(&wire.RaftMessage{
+		Type: wire.RaftMessageType_RAFT_RECORD_RESPONSE, To: message.From, Index: r.store.lastIndex(), LogTerm: r.store.lastTerm(), RecordResponse: response,
+	})
 }
 
 // checkpointIfBehind reports whether the open state machine is about to take a checkpoint that is closer to index.

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"bytes"
+
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -39,6 +41,37 @@ type ChangeTracker interface {
 	TakeChanges(visit func(start, end []byte))
 }
 
+// WriteCounter is a ChangeTracker with a range of records that only some entries change.
+type WriteCounter interface {
+	// GetCountedRange returns that range, which is constant.
+	GetCountedRange() (start, end []byte)
+	// GetWriteCount increases with each change in that range. It may be called outside the loop, after ApplyInBackground.
+	GetWriteCount() uint64
+}
+
+// lastCountedWrite holds a result of GetWriteCount, and the index of the first entry after which it was returned.
+type lastCountedWrite struct{ count, index uint64 }
+
+// recordWrites requires that the state machine has applied no entry above appliedIndex.
+func (g *guardedMachine) recordWrites(appliedIndex uint64) {
+	if counter, ok := g.wrapped.(WriteCounter); ok {
+		if count := counter.GetWriteCount(); count != g.lastWrite.count {
+			g.lastWrite = lastCountedWrite{count, appliedIndex}
+		}
+	}
+}
+
+// getChangeIndex returns the index of an entry after which the records in [start, end) have not changed.
+// It is at least that of the last checkpoint, so that it lowers none of that checkpoint's Changes.
+func (r *replica) getChangeIndex(start, end []byte) uint64 {
+	if counter, ok := r.machine.wrapped.(WriteCounter); ok && counter.GetWriteCount() == r.machine.lastWrite.count {
+		if low, high := counter.GetCountedRange(); bytes.Compare(low, start) <= 0 && len(end) > 0 && bytes.Compare(end, high) <= 0 {
+			return max(r.machine.lastWrite.index, r.store.checkpoint.AppliedIndex)
+		}
+	}
+	return r.applied.AppliedIndex
+}
+
 // decodeChanges maps the records of checkpoint to the index of an entry after which they have not changed.
 func decodeChanges(checkpoint *wire.ReplicaState) keyspace.ChangeMap {
 	if len(checkpoint.Changes) == 0 {
@@ -58,7 +91,7 @@ func (r *replica) takeChanges() (steps []*wire.ChangeStep) {
 		return nil
 	}
 	changes := decodeChanges(r.store.checkpoint)
-	tracker.TakeChanges(func(start, end []byte) { changes.MarkRange(start, end, r.applied.AppliedIndex) })
+	tracker.TakeChanges(func(start, end []byte) { changes.MarkRange(start, end, r.getChangeIndex(start, end)) })
 	for _, step := range changes {
 		steps = append(steps, &wire.ChangeStep{Start: step.Start, Index: step.Version})
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startWithRemovedReplica returns a cluster whose group 0 has moved from node 3 to node 4. Node 3 is down, and has its replica.
@@ -91,4 +94,143 @@ func TestRolledBackReplicaSuppliesTheOnlyReadableCopy(t *testing.T) {
 	c.write(0, 1)
 	c.waitUntilConverged()
 	require.Len(t, c.histories[0], 201)
+}
+
+// startWithCheckpointAfterRemoval writes 20 values with node 3, and laterCount without it. The first checkpoint of the
+// members follows the removal of node 3, and their value at damagedIndex is unreadable.
+func startWithCheckpointAfterRemoval(t *testing.T, laterCount int, damagedIndex uint64) *testCluster {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.memoryLimit = 1000
+	c.write(0, 20)
+	c.waitUntilConverged()
+	c.flushCheckpoints(3)
+	c.crash(3)
+	c.write(0, laterCount)
+	c.setPlacement(0, 1, 2)
+	c.waitUntilConverged()
+	c.flushCheckpoints(1, 2)
+	c.corruptValueOn(damagedIndex, 1, 2)
+	c.start(3)
+	return c
+}
+
+// flushCheckpoints takes a durable checkpoint of group 0 on each of nodeIDs.
+func (c *testCluster) flushCheckpoints(nodeIDs ...uint32) {
+	for _, id := range nodeIDs {
+		r := c.getReplica(id, 0)
+		c.waitUntil(time.Second, r.mayCheckpoint)
+		r.startCheckpoint()
+		c.waitUntil(time.Second, r.mayCheckpoint)
+		c.getNode(id).engine.Flush()
+	}
+}
+
+func TestRemovedReplicaSuppliesValueThatWasCheckpointedAfterItsRemoval(t *testing.T) {
+	c := startWithCheckpointAfterRemoval(t, 0, 19)
+	require.NoError(t, c.checkServes())
+	c.write(0, 1)
+	c.waitUntilConverged()
+}
+
+func TestRemovedReplicaThatLacksOnlyTheLastWriteIsNoSourceForIt(t *testing.T) {
+	startWithCheckpointAfterRemoval(t, 1, 20).requireNoLeader()
+}
+
+func TestRemovedReplicaSuppliesValueThatSharesACheckpointWithALaterWrite(t *testing.T) {
+	knownbug.Expect(t, startWithCheckpointAfterRemoval(t, 1, 5).checkServes())
+}
+
+// Node 1 applies on its loop, and the others in the background.
+func TestCheckpointRecordsTheIndexOfTheLastWrite(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 5)
+	c.waitUntilConverged()
+	writeIndex := c.getReplica(1, 0).applied.AppliedIndex
+	c.setPlacement(0, 1, 2)
+	c.waitUntilConverged()
+	c.flushCheckpoints(1, 2)
+	for _, id := range []uint32{1, 2} {
+		r := c.getReplica(id, 0)
+		require.Greater(t, r.store.checkpoint.AppliedIndex, writeIndex)
+		for index, expected := range map[uint64]bool{writeIndex - 1: true, writeIndex: false} {
+			_, isChanged := decodeChanges(r.store.checkpoint).FindChange(makeListKey(4), index)
+			require.Equal(t, expected, isChanged, "node %d, index %d", id, index)
+		}
+		require.Equal(t, r.applied.AppliedIndex, r.getChangeIndex([]byte{0}, makeListKey(4)), "start is outside the counted range")
+		require.Equal(t, r.applied.AppliedIndex, r.getChangeIndex(makeListKey(4), []byte{0xff, 0}), "end is outside the counted range")
+	}
+}
+
+// Node 3 has the last write in its log, but has not stored the commit index that covers it.
+func TestRemovedReplicaSuppliesValueOfItsLastEntry(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 5)
+	c.waitUntilConverged()
+	c.crash(3)
+	c.setPlacement(0, 1, 2)
+	c.waitUntilConverged()
+	c.flushCheckpoints(1, 2)
+	c.corruptValueOn(4, 1, 2)
+	c.start(3)
+	require.NoError(t, c.checkServes())
+	c.write(0, 1)
+	c.waitUntilConverged()
+}
+
+// The last entries of node 1, the former leader, were never committed. The list machine fails the test if it applies one.
+func TestRemovedReplicaAppliesNoOverwrittenEntry(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 5)
+	c.waitUntilConverged()
+	c.getNode(1).isIsolated = true
+	for range 3 {
+		c.call(1, c.makeWrite(0, 0))
+	}
+	c.Advance(100 * time.Millisecond)
+	require.Greater(t, c.getReplica(1, 0).store.lastIndex(), c.getReplica(1, 0).store.commit)
+	c.crash(1)
+	c.getNode(1).isIsolated = false
+	c.write(0, 1)
+	c.setPlacement(0, 2, 3)
+	c.waitUntilConverged()
+	c.flushCheckpoints(2, 3)
+	c.corruptValueOn(5, 2, 3)
+	c.start(1)
+	c.requireNoLeader()
+}
+
+func TestFindCommittedEntryInTruncatedLog(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes)
+	c.write(0, 1)
+	c.crash(1)
+	c.write(0, 1000)
+	r := c.getReplica(c.findLeader(0), 0)
+	term, base, commit := r.store.baseTerm, r.store.baseIndex, r.store.commit
+	require.Equal(t, r.store.term, term)
+	for last, expected := range map[recovery.Position]recovery.Position{
+		{Term: term, Index: base - 1}:     {Term: term, Index: base - 1},
+		{Term: term - 1, Index: base - 1}: {Index: base - 1},
+		{Term: term + 1, Index: base - 1}: {Index: base - 1},
+		{Term: term - 1, Index: base}:     {Term: term, Index: base},
+		{Term: term, Index: commit + 1}:   {Term: term, Index: commit},
+	} {
+		require.Equal(t, expected, r.findCommittedEntry(last), "last %v", last)
+	}
+}
+
+// The members have released the entry, and their logs start in a later term.
+func TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes, []uint32{2, 3})
+	c.write(0, 5)
+	c.waitUntilConverged()
+	lastIndex := c.getReplica(1, 0).store.lastIndex()
+	c.crash(1)
+	c.setPlacement(0, 2, 3)
+	c.waitUntilConverged()
+	c.write(1, 1000)
+	c.flushCheckpoints(2, 3)
+	require.Greater(t, c.getReplica(2, 0).store.baseIndex, lastIndex)
+	c.corruptValueOn(4, 2, 3)
+	c.start(1)
+	knownbug.Expect(t, c.checkServes())
 }

@@ -50,6 +50,12 @@ func (s *Store) TakeChanges(visit func(start, end []byte)) {
 	}
 }
 
+// GetHistoryRange returns the range of the exported records that hold the versions of keys.
+func GetHistoryRange() (start, end []byte) { return []byte{historySection}, []byte{historySection + 1} }
+
+// GetWriteCount increases with each change that TakeChanges reports in GetHistoryRange. It may follow Close.
+func (s *Store) GetWriteCount() uint64 { return s.writeCount }
+
 // Exporter reads the records of a checkpoint, which must not change meanwhile. It is not safe for concurrent use.
 type Exporter struct {
 	space engine.Space

@@ -126,3 +126,19 @@ func TestUnchangedRecordsOfEarlierCheckpointAreCurrent(t *testing.T) {
 		m.checkCombination(changes, copySource{NewExporter(earlier.Space(1)), 0}, copySource{NewExporter(m.space), 1})
 	})
 }
+
+func TestWriteCountIncreasesWithEachChangeOfAHistory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m, _ := newExportMachine(t)
+		m.store.TakeChanges(func(_, _ []byte) {})
+		low, high := GetHistoryRange()
+		for range 50 {
+			store, previousCount, isChanged := m.store, m.store.GetWriteCount(), false
+			m.mix(1)
+			store.TakeChanges(func(start, end []byte) {
+				isChanged = isChanged || bytes.Compare(start, high) < 0 && bytes.Compare(low, end) < 0
+			})
+			require.Equal(t, isChanged, store.GetWriteCount() > previousCount)
+		}
+	})
+}

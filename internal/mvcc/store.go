@@ -41,6 +41,7 @@ type Store struct {
 	maxUncachedTS Timestamp
 
 	changedKeys keyspace.ChangeMap // The keys that were written since TakeChanges have version 1.
+	writeCount  uint64             // The marks in changedKeys since Open.
 
 	blindWriteCount      uint64
 	checkpointCount      uint64
@@ -184,6 +185,7 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 func (s *Store) finishWrite(key []byte, next keyState) {
 	s.maxCommitTS = max(s.maxCommitTS, next.commitTS)
 	s.changedKeys.MarkKey(key, 1)
+	s.writeCount++
 	s.addReclaimCredit(len(key) + len(next.value))
 	s.reclaimMemory()
 }

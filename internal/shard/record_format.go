@@ -48,3 +48,11 @@ func (s *Shard) TakeChanges(visit func(start, end []byte)) {
 	s.putLockValues() // They are changes of the checkpoint that follows.
 	s.store.TakeChanges(visit)
 }
+
+var _ multiraft.WriteCounter = (*Shard)(nil)
+
+// GetCountedRange implements multiraft.WriteCounter.
+func (*Shard) GetCountedRange() (start, end []byte) { return mvcc.GetHistoryRange() }
+
+// GetWriteCount implements multiraft.WriteCounter.
+func (s *Shard) GetWriteCount() uint64 { return s.store.GetWriteCount() }
