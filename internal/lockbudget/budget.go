@@ -297,7 +297,7 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 	}
 	switch {
 	case usage+r.size <= b.limit, r.startTS == b.overdraftTS:
-	case (b.overdraftTS == 0 || r.startTS < b.overdraftTS) && usage < b.limit+maxOverdraftSize:
+	case (b.overdraftTS == 0 || b.mayTakeOverOverdraft(r, usage)) && usage < b.limit+maxOverdraftSize:
 		b.overdraftTS = r.startTS
 	case b.mayUseSecondOverdraft(r):
 		b.secondOverdraftTS = r.startTS
@@ -306,6 +306,13 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 	}
 	b.grant(r)
 	return true
+}
+
+// mayTakeOverOverdraft reports whether r may take the overdraft from overdraftTS, beside usage bytes. The locks of many keys
+// are up to three times keyspace.MaxTxnSize, and must fit maxOverdraftSize: the leaders on all nodes grant concurrently,
+// and a follower has no memory for two such prewrites from each. After a stall, r may use the second overdraft.
+func (b *Budget) mayTakeOverOverdraft(r *Reservation, usage int64) bool {
+	return r.startTS < b.overdraftTS && (r.size <= keyspace.MaxTxnSize || usage+r.size <= b.limit+maxOverdraftSize)
 }
 
 func (b *Budget) beginTransit(r *Reservation) {

@@ -94,3 +94,23 @@ func TestShareBoundsWhatIsGrantedBeyondTheLimit(t *testing.T) {
 	locks.Release()
 	require.Equal(t, 1, grantCount)
 }
+
+// largestLockSize approximates the locks of keyspace.MaxTxnKeys keys with small values, in bytes.
+const largestLockSize = 3 * keyspace.MaxTxnSize
+
+func TestLargestPrewriteWaitsForTheOverdraftUntilAReleaseOrAStall(t *testing.T) {
+	for name, endWait := range map[string]func(*Budget, *Reservation){
+		"release": func(_ *Budget, younger *Reservation) { younger.Release() },
+		"stall":   func(budget *Budget, _ *Reservation) { budget.RecordStall() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			budget, grantCount := New(16<<20), 0
+			younger, isGranted := budget.Reserve(onlyShare, 20, largestLockSize, nil)
+			require.True(t, isGranted)
+			_, isGranted = budget.Reserve(onlyShare, 10, largestLockSize, func() { grantCount++ })
+			require.False(t, isGranted, "two of the largest prewrites overdraw the limit at once")
+			endWait(budget, younger)
+			require.Equal(t, 1, grantCount)
+		})
+	}
+}
