@@ -25,12 +25,12 @@ A shard is not unreachable while its leader's link is transferring and no probe 
   from the node, which cannot overtake the data in a proxy.
 
 **Result.** `get` and `txn` take 8.2 s. The 64 workers claimed 568, 600 and 626 jobs. `WaitAndClaim` of 1 MB jobs took about 16.6 s each (6 of 6) in one run.
-Another run claimed only 1 job in 3 attempts and 45 s, without a timeout of a call. Its cause is unknown.
+Another run claimed only 1 job in 3 attempts and 45 s, without a timeout of a call. For the cause, see [bug-buffered-upload-expires-locks.md](bug-buffered-upload-expires-locks.md).
 
 **Cost.** An unanswered call fails after 5 s plus the delay of its connection. A router with a late answer sends up to two probes per second
 on that connection. Each read within a frame reads the clock.
 
 **Not changed.** A node's calls on a connection that its peer has dialed are not measured. Calls with a timeout below 600 ms, such as pins, start no probe.
-The 128 workers claimed 70 jobs in 385 attempts (42 in 600 before). No read timed out or was resent, and the cause of the remaining attempts was not examined.
+The 128 workers claimed 70 jobs in 385 attempts (42 in 600 before). No read timed out or was resent, and the same entry examines the remaining attempts.
 
 **Tests.** `internal/router/link_delay_test.go` and `internal/transport/transfer_progress_test.go`.
