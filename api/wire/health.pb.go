@@ -92,6 +92,8 @@ const (
 	DelayCause_DELAY_ORACLE DelayCause = 5
 	// New connections refuse its certificate.
 	DelayCause_DELAY_CERTIFICATE DelayCause = 6
+	// Its peers receive nothing on the connections that they have dialed to it.
+	DelayCause_DELAY_RESPONSES DelayCause = 7
 )
 
 // Enum value maps for DelayCause.
@@ -104,6 +106,7 @@ var (
 		4: "DELAY_STORAGE",
 		5: "DELAY_ORACLE",
 		6: "DELAY_CERTIFICATE",
+		7: "DELAY_RESPONSES",
 	}
 	DelayCause_value = map[string]int32{
 		"DELAY_NONE":        0,
@@ -113,6 +116,7 @@ var (
 		"DELAY_STORAGE":     4,
 		"DELAY_ORACLE":      5,
 		"DELAY_CERTIFICATE": 6,
+		"DELAY_RESPONSES":   7,
 	}
 )
 
@@ -243,8 +247,10 @@ type HealthProbe struct {
 	IsDelayedByLoad bool `protobuf:"varint,20,opt,name=is_delayed_by_load,json=isDelayedByLoad,proto3" json:"is_delayed_by_load,omitempty"`
 	// It has had backlogs for several peers within the last minute.
 	WasLinkSaturated bool `protobuf:"varint,21,opt,name=was_link_saturated,json=wasLinkSaturated,proto3" json:"was_link_saturated,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It receives nothing on the connection that it has dialed to the recipient, although an answer is overdue.
+	IsConnectionSilent bool `protobuf:"varint,22,opt,name=is_connection_silent,json=isConnectionSilent,proto3" json:"is_connection_silent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -347,6 +353,13 @@ func (x *HealthProbe) GetWasLinkSaturated() bool {
 	return false
 }
 
+func (x *HealthProbe) GetIsConnectionSilent() bool {
+	if x != nil {
+		return x.IsConnectionSilent
+	}
+	return false
+}
+
 var File_wire_health_proto protoreflect.FileDescriptor
 
 const file_wire_health_proto_rawDesc = "" +
@@ -358,7 +371,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
 	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\x82\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xb4\x03\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -373,12 +386,13 @@ const file_wire_health_proto_rawDesc = "" +
 	"is_leading\x18\a \x01(\bR\tisLeading\x12!\n" +
 	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle\x12+\n" +
 	"\x12is_delayed_by_load\x18\x14 \x01(\bR\x0fisDelayedByLoad\x12,\n" +
-	"\x12was_link_saturated\x18\x15 \x01(\bR\x10wasLinkSaturated*^\n" +
+	"\x12was_link_saturated\x18\x15 \x01(\bR\x10wasLinkSaturated\x120\n" +
+	"\x14is_connection_silent\x18\x16 \x01(\bR\x12isConnectionSilent*^\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +
 	"\vHEALTH_SLOW\x10\x02\x12\x12\n" +
-	"\x0eHEALTH_BLOCKED\x10\x03*\x8a\x01\n" +
+	"\x0eHEALTH_BLOCKED\x10\x03*\x9f\x01\n" +
 	"\n" +
 	"DelayCause\x12\x0e\n" +
 	"\n" +
@@ -389,7 +403,8 @@ const file_wire_health_proto_rawDesc = "" +
 	"\rDELAY_NETWORK\x10\x03\x12\x11\n" +
 	"\rDELAY_STORAGE\x10\x04\x12\x10\n" +
 	"\fDELAY_ORACLE\x10\x05\x12\x15\n" +
-	"\x11DELAY_CERTIFICATE\x10\x06B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x11DELAY_CERTIFICATE\x10\x06\x12\x13\n" +
+	"\x0fDELAY_RESPONSES\x10\aB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
 
 var (
 	file_wire_health_proto_rawDescOnce sync.Once

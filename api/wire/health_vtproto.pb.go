@@ -56,6 +56,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.LacksOracle = m.LacksOracle
 	r.IsDelayedByLoad = m.IsDelayedByLoad
 	r.WasLinkSaturated = m.WasLinkSaturated
+	r.IsConnectionSilent = m.IsConnectionSilent
 	if rhs := m.PeakDelaysNs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -161,6 +162,18 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsConnectionSilent {
+		i--
+		if m.IsConnectionSilent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WasLinkSaturated {
 		i--
@@ -330,6 +343,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 		n += 3
 	}
 	if m.WasLinkSaturated {
+		n += 3
+	}
+	if m.IsConnectionSilent {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -768,6 +784,26 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasLinkSaturated = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConnectionSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConnectionSilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1226,6 +1262,26 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasLinkSaturated = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConnectionSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConnectionSilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

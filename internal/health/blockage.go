@@ -24,6 +24,8 @@ type Dependencies struct {
 	IsOracleReachable func() bool
 	// CheckCertificate fails while a new connection would refuse the node's certificate.
 	CheckCertificate func() error
+	// IsConnectionSilent reports that an answer is overdue on the connection that the node has dialed to nodeID.
+	IsConnectionSilent func(nodeID uint32) bool
 }
 
 // RecordStall replaces the description of a replica of the loop that has made no progress for
@@ -79,5 +81,5 @@ func (m *Monitor) findBlockage() *wire.NodeHealth {
 		duration := (time.Duration(m.ticksWithoutOracle) * m.config.Interval).Round(time.Second)
 		return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_ORACLE, Detail: fmt.Sprintf("the metadata leader has answered its peers, but not this node, for %v", duration)}
 	}
-	return nil
+	return m.findLostResponses()
 }

@@ -19,6 +19,7 @@ var causeTexts = map[wire.DelayCause]struct{ name, symptom, repair string }{
 	wire.DelayCause_DELAY_STORAGE:     {name: "storage", repair: "repair its disk (if all nodes are blocked under load, reduce the load or raise --memory-limit instead)"},
 	wire.DelayCause_DELAY_ORACLE:      {name: "oracle", repair: "repair its links to the nodes that hold the metadata"},
 	wire.DelayCause_DELAY_CERTIFICATE: {name: "certificate", repair: "renew node.crt and send the node SIGHUP, or restart it if ca.crt changes too"},
+	wire.DelayCause_DELAY_RESPONSES:   {name: "responses", repair: "repair the proxy or firewall in front of its advertised address"},
 }
 
 // GetCauseName returns one word for each of Causes, and "" for any other cause.

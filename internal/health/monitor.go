@@ -54,6 +54,7 @@ type Monitor struct {
 	tracker            conditionTracker
 	saturatedUntil     time.Duration
 	ticksWithoutOracle int
+	lostResponseTicks  int
 	storageStallTicks  int
 	linkLoad           linkLoad
 
@@ -139,6 +140,7 @@ func (m *Monitor) Tick() {
 	now := m.config.Loop.Now()
 	m.updateReadings(now)
 	m.trackOracle()
+	m.trackLostResponses()
 	m.trackLinkLoad()
 	reportAgeTicks := m.countReportAgeTicks(now)
 	next := &assessment{own: m.assessLocalNode(reportAgeTicks), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
@@ -163,7 +165,7 @@ func (m *Monitor) sendProbes() {
 	probe := m.makeProbe(m.config.Loop.Now())
 	for _, p := range m.peers {
 		p.unansweredTicks++
-		m.config.SendProbe(p.nodeID, probe)
+		m.sendProbe(p.nodeID, probe)
 	}
 }
 

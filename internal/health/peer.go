@@ -54,7 +54,7 @@ func (m *Monitor) HandleProbe(nodeID uint32, probe *wire.HealthProbe) {
 	if !probe.IsResponse {
 		response := m.makeProbe(sentAt)
 		response.IsResponse = true
-		m.config.SendProbe(nodeID, response)
+		m.sendProbe(nodeID, response)
 	}
 	p := m.findPeer(nodeID)
 	if p == nil {

@@ -31,6 +31,8 @@ type cluster struct {
 	requestCount int
 	// dropsRequest may be nil. It reports whether the request of a node is lost.
 	dropsRequest func(*wire.Request) bool
+	// dropsResponses may be nil. It reports whether the responses of address to source, which is nil for the client, are lost.
+	dropsResponses func(address string, source *process) bool
 	// isPartitioned may be nil. Frames between two nodes are lost if it returns true for their addresses in either order.
 	isPartitioned func(first, second string) bool
 	// extraDelay is added to networkDelay in each direction between two nodes.
@@ -140,6 +142,9 @@ type connection struct {
 }
 
 func (c connection) Respond(response *wire.Response) {
+	if c.IsConnectionSilent(c.address) {
+		return
+	}
 	responses := []*wire.Response{response.CloneVT()}
 	c.scheduler.After(c.getDelay(c.address), func() {
 		if c.source == nil {

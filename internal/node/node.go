@@ -141,8 +141,9 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, Logger: n.config.Logger, Timing: n.config.Timing,
 		Dependencies: health.Dependencies{
-			IsOracleReachable: func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
-			CheckCertificate:  n.config.CheckCertificate,
+			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
+			CheckCertificate:   n.config.CheckCertificate,
+			IsConnectionSilent: n.isConnectionSilent,
 		},
 	}, record.ClusterMap)
 	if err != nil {

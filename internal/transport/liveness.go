@@ -29,6 +29,8 @@ type activity struct {
 	socket io.Reader
 	// readPhase rises before and after each read, so it is odd while the reader waits for the socket.
 	readPhase atomic.Uint64
+	// silentReadPhase is the latest readPhase in which a Pool's answer was overdue, or 0.
+	silentReadPhase atomic.Uint64
 	// hasWritten means that a write has begun since the last read ended.
 	hasWritten atomic.Bool
 	// isAnswerDue means that a tick of a Server has found unanswered data, and no write has begun since.
@@ -119,6 +121,7 @@ func (p *Pool) watchConnection(c *connection, address string, handshakeTime time
 		case tickCount == abortTick:
 			c.abort(rpc.ErrConnectionStalled)
 		case tickCount == probeTick:
+			c.activity.silentReadPhase.Store(readPhase)
 			if probeTime, err := p.probePeer(c.ctx, address); err == nil {
 				// A peer that has just resumed answers at its next tick.
 				abortTick = tickCount + maxUnansweredTicks + int(probeTime/livenessInterval)
@@ -127,6 +130,17 @@ func (p *Pool) watchConnection(c *connection, address string, handshakeTime time
 			}
 		}
 	})
+}
+
+// IsConnectionSilent reports whether an answer is overdue on the open connection that the pool has dialed to
+// address. The arrival of any byte ends that state.
+func (p *Pool) IsConnectionSilent(address string) bool {
+	c := (*p.connections.Load())[address]
+	if c == nil {
+		return false
+	}
+	readPhase := c.activity.silentReadPhase.Load()
+	return readPhase != 0 && readPhase == c.activity.readPhase.Load()
 }
 
 // probePeer returns the duration of the handshake of a new connection, which it closes.

@@ -50,3 +50,16 @@ func TestConnectionWithABusyHandlerIsKept(t *testing.T) {
 	})
 	client.RequireEcho(t, address)
 }
+
+func TestConnectionIsSilentUntilDataArrives(t *testing.T) {
+	t.Parallel()
+	network, client, address := connectThroughProxy(t, transport.EchoKeys)
+	require.False(t, client.IsConnectionSilent("unknown:1"))
+	unblock := network.Block([]partition.Link{{From: address}})
+	require.Eventually(t, func() bool {
+		client.SendRaft(address, &wire.RaftMessage{})
+		return client.IsConnectionSilent(address)
+	}, time.Minute, 10*time.Millisecond)
+	unblock()
+	require.Eventually(t, func() bool { return !client.IsConnectionSilent(address) }, time.Minute, 10*time.Millisecond)
+}

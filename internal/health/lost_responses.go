@@ -1,0 +1,50 @@
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/api/wire"
+)
+
+// A node sends Raft messages and probes on the connections that it has dialed, but responses on those that it has
+// accepted. If only the latter are lost, no follower times out, and only the peers can tell the node.
+// See journal/bug-f-oneway.md.
+
+const (
+	// lostResponseTimeoutTicks exceeds four retransmissions of TCP and the replacement of a stalled connection.
+	lostResponseTimeoutTicks = 50
+	// minSilentConnectionCount excludes the fault of one link, which relays bypass.
+	minSilentConnectionCount = 2
+)
+
+// sendProbe sends probe with the state of the connection to nodeID. It does not modify probe.
+func (m *Monitor) sendProbe(nodeID uint32, probe *wire.HealthProbe) {
+	if m.config.IsConnectionSilent != nil && m.config.IsConnectionSilent(nodeID) {
+		probe = probe.CloneVT()
+		probe.IsConnectionSilent = true
+	}
+	m.config.SendProbe(nodeID, probe)
+}
+
+// trackLostResponses counts the consecutive ticks at which most peers answer probes and report a silent connection.
+func (m *Monitor) trackLostResponses() {
+	silentCount := 0
+	for _, p := range m.peers {
+		if p.isReachable() && p.report.IsConnectionSilent {
+			silentCount++
+		}
+	}
+	if m.lostResponseTicks++; silentCount < max(minSilentConnectionCount, len(m.peers)/2+1) {
+		m.lostResponseTicks = 0
+	}
+}
+
+// findLostResponses returns nil until lostResponseTimeoutTicks.
+func (m *Monitor) findLostResponses() *wire.NodeHealth {
+	if m.lostResponseTicks < lostResponseTimeoutTicks {
+		return nil
+	}
+	duration := (time.Duration(m.lostResponseTicks) * m.config.Interval).Round(time.Second)
+	return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_RESPONSES, Detail: fmt.Sprintf("most of its peers have received nothing on their connections to it for %v", duration)}
+}
