@@ -9,7 +9,7 @@ import (
 
 // A node sends Raft messages and probes on the connections that it has dialed, but responses on those that it has
 // accepted. If only the latter are lost, no follower times out, and only the peers can tell the node.
-// See journal/bug-f-oneway.md.
+// See journal/bug-lost-responses.md.
 
 const (
 	// lostResponseTimeoutTicks exceeds four retransmissions of TCP and the replacement of a stalled connection.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 var _ silenceDetector = (*transport.Pool)(nil)
@@ -44,6 +47,19 @@ func TestNodeWhoseResponsesAreLostDoesNotLead(t *testing.T) {
 	c.dropsResponses = nil
 	c.scheduler.Advance(15 * time.Second)
 	require.Equal(t, leaderIDs, c.listLeaderIDs())
+}
+
+func TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode(t *testing.T) {
+	c := startCluster(t, 3, 3, Config{})
+	c.scheduler.Advance(5 * time.Second)
+	c.isPartitioned = func(address, _ string) bool { return address == getAddress(3) }
+	c.dropsResponses = func(address string, _ *process) bool { return address == getAddress(1) }
+	c.scheduler.Advance(30 * time.Second)
+	var violation error
+	if leaderIDs := c.listLeaderIDs(); slices.Contains(leaderIDs, 1) {
+		violation = fmt.Errorf("the leaders are nodes %v, although the responses of node 1 are lost", leaderIDs)
+	}
+	knownbug.Expect(t, violation)
 }
 
 func TestOtherSilentConnectionsBlockNoNode(t *testing.T) {
