@@ -1111,7 +1111,7 @@ type ForwardRequest struct {
 	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// How long that group may leave the request unanswered.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// request is a HeartbeatRequest, which may overtake other requests.
+	// request is a HeartbeatRequest or renews a pin. With ID 0, it may overtake other requests.
 	IsHeartbeat   bool `protobuf:"varint,3,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -313,6 +313,7 @@ func TestPinFollowsOldestOpenTxn(t *testing.T) {
 	older, younger := h.begin(Options{}), h.begin(Options{})
 	h.loop.Advance(pinInterval)
 	require.Equal(t, older.startTS.Load(), h.expectSent("pin@0")[0].GetPin().StartTs)
+	h.answer(emptyResponse, "pin@0")
 	older.Discard(errRolledBack)
 	h.loop.Advance(pinInterval)
 	require.Equal(t, younger.startTS.Load(), h.expectSent("pin@0")[0].GetPin().StartTs)

@@ -50,7 +50,8 @@ func (f *forwardingRouter) newEnvelope(request *wire.Request, timeout time.Durat
 	if f.delegateShard == 0 {
 		f.delegateShard = keyspace.GroupID(1 + f.loop.Rand().IntN(f.shardCount))
 	}
-	body := &wire.ForwardRequest{TimeoutMs: countMilliseconds(timeout), IsHeartbeat: request.GetHeartbeat() != nil}
+	isPinRenewal := request.GetPin() != nil && !request.GetPin().Release
+	body := &wire.ForwardRequest{TimeoutMs: countMilliseconds(timeout), IsHeartbeat: request.GetHeartbeat() != nil || isPinRenewal}
 	body.Request, _ = request.MarshalVT() // The generated encoder never fails.
 	return &wire.Request{Group: f.delegateShard, Body: &wire.Request_Forward{Forward: body}}
 }

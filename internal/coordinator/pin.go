@@ -20,6 +20,9 @@ type pin struct {
 	txns        list[Txn] // In order of pinnedAt.
 	clientID    uint64    // Nonzero while the metadata group may hold a pin.
 	isScheduled bool
+
+	startTS               keyspace.Timestamp // Of the latest renewal. It never decreases for one clientID.
+	unacknowledgedRenewal *wire.PinRequest   // The latest renewal, or nil once the leader has acknowledged it.
 }
 
 func (c *Coordinator) addPin(t *Txn) {
@@ -52,11 +55,7 @@ func (c *Coordinator) renewPin() {
 		}
 	}
 	if needsPin && !c.isClosed {
-		if c.pin.clientID == 0 {
-			c.pin.clientID = c.loop.Rand().Uint64() | 1
-		}
-		// Unlike Send, Call follows a change of the metadata leader.
-		c.router.Call(newPinRequest(&wire.PinRequest{ClientId: c.pin.clientID, StartTs: oldestTS}), pinInterval, func(*wire.Response) {})
+		c.sendPin(oldestTS)
 	} else {
 		c.releasePin()
 	}
@@ -65,11 +64,30 @@ func (c *Coordinator) renewPin() {
 	c.schedulePinRenewal()
 }
 
+func (c *Coordinator) sendPin(startTS keyspace.Timestamp) {
+	// A lower startTS gets a new client ID, so that an overtaken renewal cannot raise the pin. The previous pin expires.
+	if c.pin.clientID == 0 || startTS < c.pin.startTS {
+		c.pin.clientID = c.loop.Rand().Uint64() | 1
+	}
+	renewal := &wire.PinRequest{ClientId: c.pin.clientID, StartTs: startTS}
+	if c.pin.unacknowledgedRenewal != nil {
+		// Unlike Call, Send overtakes the backlog of a connection, which may outlast the pin.
+		c.router.Send(newPinRequest(renewal.CloneVT()))
+	}
+	c.pin.startTS, c.pin.unacknowledgedRenewal = startTS, renewal
+	// Unlike Send, Call follows a change of the metadata leader.
+	c.router.Call(newPinRequest(renewal), pinInterval, func(response *wire.Response) {
+		if response.Error == nil && c.pin.unacknowledgedRenewal == renewal {
+			c.pin.unacknowledgedRenewal = nil
+		}
+	})
+}
+
 // releasePin retires the client ID, so that a delayed release cannot remove a later pin.
 func (c *Coordinator) releasePin() {
 	if c.pin.clientID != 0 {
 		c.router.Send(newPinRequest(&wire.PinRequest{ClientId: c.pin.clientID, Release: true}))
-		c.pin.clientID = 0
+		c.pin.clientID, c.pin.unacknowledgedRenewal = 0, nil
 	}
 }
 

@@ -26,7 +26,7 @@ func newBatcher(loop eventloop.Loop) *batcher {
 
 // send is c.send for a caller on the loop. It keeps the order of that loop's messages, except for heartbeats.
 func (b *batcher) send(c *connection, field protowire.Number, body message) error {
-	if isLockHeartbeat(body) {
+	if isLockHeartbeat(body) || isPinHeartbeat(body) {
 		return c.send(field, body)
 	}
 	size, buffer := body.SizeVT(), b.buffers[c]

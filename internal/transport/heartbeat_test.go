@@ -38,6 +38,34 @@ func TestLockHeartbeatsOvertakeALargeRequest(t *testing.T) {
 	require.Equal(t, []bool{true, true, false, false}, isHeartbeat)
 }
 
+func TestOnlyPinRenewalsWithoutIDOvertakeALargeRequest(t *testing.T) {
+	c, peer := startPipedConnection(t)
+	loop := eventloop.NewScheduler(1)
+	b := newBatcher(loop)
+	require.NoError(t, b.send(c, requestField, newRead(1, make([]byte, 1<<20))))
+	reader := bufio.NewReader(peer)
+	_, err := reader.Peek(1) // The transfer has begun.
+	require.NoError(t, err)
+	for _, request := range []*wire.Request{
+		{Id: 2, Body: &wire.Request_Pin{Pin: &wire.PinRequest{ClientId: 1}}},
+		{Body: &wire.Request_Pin{Pin: &wire.PinRequest{ClientId: 2, Release: true}}},
+		{Body: &wire.Request_Pin{Pin: &wire.PinRequest{ClientId: 3}}},
+		{Relay: true, Body: &wire.Request_Pin{Pin: &wire.PinRequest{ClientId: 4}}},
+	} {
+		require.NoError(t, b.send(c, requestField, request))
+	}
+	loop.Advance(0)
+	var clientIDs []uint64 // 0 stands for the large request.
+	for receiver := new(connection); len(clientIDs) < 5; {
+		frame, err := receiver.readFrame(reader)
+		require.NoError(t, err)
+		for _, request := range frame.Requests {
+			clientIDs = append(clientIDs, request.GetPin().GetClientId())
+		}
+	}
+	require.Equal(t, []uint64{3, 4, 0, 1, 2}, clientIDs)
+}
+
 // responseCounter reports the length of each call of ReceiveResponses.
 type responseCounter chan int
 

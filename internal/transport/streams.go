@@ -14,7 +14,7 @@ import (
 type streamID int64
 
 const (
-	// controlStream holds the small messages on which leaderships and locks depend. They precede any backlog.
+	// controlStream holds the small messages on which leaderships, locks and pins depend. They precede any backlog.
 	controlStream streamID = -1
 	// callStream holds all other requests and responses, because a router takes an overtaken one for lost.
 	callStream streamID = -2
@@ -26,12 +26,19 @@ func isLockHeartbeat(body message) bool {
 	return ok && request.Id == 0 && (request.GetHeartbeat() != nil || request.GetForward().GetIsHeartbeat())
 }
 
+// isPinHeartbeat reports whether body renews a pin, and gets no response. A release must not overtake a renewal,
+// which would restore the pin.
+func isPinHeartbeat(body message) bool {
+	request, ok := body.(*wire.Request)
+	return ok && request.Id == 0 && request.GetPin() != nil && !request.GetPin().Release
+}
+
 // maySwitchConnection is false for the stream of a group. A follower rejects the appends that overtake others, and
 // the leader then repeats all that are in flight.
 func (id streamID) maySwitchConnection() bool { return id == controlStream || id == callStream }
 
 func getStreamID(field protowire.Number, body message) streamID {
-	if isLockHeartbeat(body) {
+	if isLockHeartbeat(body) || isPinHeartbeat(body) {
 		return controlStream
 	}
 	if field == requestField || field == responseField {
