@@ -48,6 +48,7 @@ type Budget struct {
 	waiters      []*Reservation     // Ordered by startTS.
 	transitQueue []*Reservation     // Granted reservations that wait in BeginTransit, in the order of their calls.
 	releaseCount uint64
+	grantCount   uint64 // It excludes the grants from a Share.
 	// stalledTS is the key of usageByTxn that was the oldest at the last RecordStall, or 0. See stall.go.
 	stalledTS, secondOverdraftTS keyspace.Timestamp
 	// These include what is granted from a Share, which largeUsage and usageByTxn do not.
@@ -77,6 +78,8 @@ type Reservation struct {
 	isGranted, isFromShare, isInTransit bool
 	storedSize                          int64
 	onTransit                           func()
+	priorGrantCount                     uint64 // budget.grantCount before the grant or, until then, at the start of the wait.
+	awaitedReleaseCount                 uint64
 }
 
 // New returns a budget of limit bytes for small prewrites, and as many for large ones.
@@ -121,7 +124,7 @@ func (b *Budget) IsOverfull(ignoredSize int64) bool {
 func (b *Budget) Reserve(share Share, startTS keyspace.Timestamp, size int, onGrant func()) (r *Reservation, isGranted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	r = &Reservation{budget: b, share: share, startTS: startTS, size: int64(size), onGrant: onGrant}
+	r = &Reservation{budget: b, share: share, startTS: startTS, size: int64(size), onGrant: onGrant, priorGrantCount: b.grantCount}
 	if b.tryGrantFromShare(r) {
 		return r, true
 	}
@@ -201,7 +204,7 @@ func (r *Reservation) Release() {
 		b.addShareUsage(r, -r.size)
 	case r.isGranted:
 		b.addShareUsage(r, -r.size)
-		b.releaseCount++
+		b.countRelease(r)
 		b.endTransit(r)
 		b.addLargeUsage(-r.size, -r.storedSize)
 		if b.usageByTxn[r.startTS] -= r.size; b.usageByTxn[r.startTS] == 0 {
@@ -337,7 +340,8 @@ func (b *Budget) isTransitFull() bool {
 }
 
 func (b *Budget) grant(r *Reservation) {
-	r.isGranted = true
+	r.isGranted, r.priorGrantCount = true, b.grantCount
+	b.grantCount++
 	b.addLargeUsage(r.size, 0)
 	b.usageByTxn[r.startTS] += r.size
 	b.addShareUsage(r, r.size)

@@ -9,7 +9,25 @@ import (
 // overdraft. Once that has stalled the budget, one transaction at a time from another Share gets a second overdraft.
 // It ends at maxExcessSize, and takes no right from the first, so the oldest transaction still obtains all of its memory.
 
-// RecordStall reports that no reservation has been released for a long time, although one waits. It returns whether
+// GetAwaitedReleaseCount returns the number of released reservations that the waiting reservation r has waited for: those
+// granted before its wait, and those of older transactions. Both sets are finite, so no other load can hide a deadlock.
+func (r *Reservation) GetAwaitedReleaseCount() uint64 {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.awaitedReleaseCount
+}
+
+// countRelease requires b.mutex.
+func (b *Budget) countRelease(released *Reservation) {
+	b.releaseCount++
+	for _, waiter := range b.waiters {
+		if released.priorGrantCount < waiter.priorGrantCount || released.startTS < waiter.startTS {
+			waiter.awaitedReleaseCount++
+		}
+	}
+}
+
+// RecordStall reports that GetAwaitedReleaseCount of a waiter has been constant for a long time. It returns whether
 // that has granted a reservation, which GetReleaseCount then counts as progress.
 func (b *Budget) RecordStall() (hasGranted bool) {
 	b.mutex.Lock()

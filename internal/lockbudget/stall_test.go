@@ -90,3 +90,15 @@ func TestOnlyTheWaiterWithAnOverdraftPassesAnOlderOne(t *testing.T) {
 	replicated.Release()
 	require.Equal(t, []keyspace.Timestamp{30}, granted)
 }
+
+func TestWaiterAwaitsOnlyEarlierGrantsAndOlderTransactions(t *testing.T) {
+	budget, _ := newStalledBudget(t)
+	earlier := budget.Charge(getStallShare(2), 30, keyspace.MaxTxnSize)
+	waiter, _ := budget.Reserve(getStallShare(1), 20, keyspace.MaxTxnSize, nil)
+	budget.Charge(getStallShare(2), 40, keyspace.MaxTxnSize).Release()
+	require.Zero(t, waiter.GetAwaitedReleaseCount())
+	earlier.Release()
+	require.EqualValues(t, 1, waiter.GetAwaitedReleaseCount())
+	budget.Charge(getStallShare(2), 10, keyspace.MaxTxnSize).Release()
+	require.EqualValues(t, 2, waiter.GetAwaitedReleaseCount())
+}

@@ -25,6 +25,8 @@ const (
 	grantTimeout = 2 * time.Second
 	// After maxProgressCheckCount intervals of rpc.MaxQueueTime, a sender must repeat its prewrite to show that it still waits.
 	maxProgressCheckCount = 5
+	// maxStallCount consecutive stalls end a wait. It omits one interval, in which unrelated locks from before the wait are released.
+	maxStallCount = maxProgressCheckCount - 1
 )
 
 // measurePrewrite returns the memory of the locks of prewrite, in bytes.
@@ -211,7 +213,7 @@ func (l *leader) addAdmission(share lockbudget.Share, startTS keyspace.Timestamp
 	var isGranted bool
 	if a.reservation, isGranted = budget.Reserve(share, startTS, size, func() { loop.Post(func() { l.grantAdmission(a) }) }); !isGranted {
 		a.state = admissionWaiting
-		l.scheduleProgressCheck(a, maxProgressCheckCount)
+		l.scheduleProgressCheck(a, maxProgressCheckCount, 0)
 	}
 	return a
 }
@@ -229,15 +231,23 @@ func (l *leader) grantAdmission(a *admission) {
 	})
 }
 
-// scheduleProgressCheck refuses the prewrite of a if the node releases no large lock for rpc.MaxQueueTime,
-// unless it waits only for a slow replication, or the stall lets a prewrite proceed.
-func (l *leader) scheduleProgressCheck(a *admission, remainingCount int) {
+// scheduleProgressCheck records a stall if nothing that a waits for is released for rpc.MaxQueueTime, unless a waits only for a slow
+// replication. If that lets no prewrite proceed, it increments stallCount. It refuses the prewrite of a at maxStallCount,
+// or at once if the node has released no other large lock either.
+func (l *leader) scheduleProgressCheck(a *admission, remainingCount, stallCount int) {
 	budget := l.config.Budgets.locks
-	releaseCount := budget.GetReleaseCount()
+	releaseCount, awaitedReleaseCount := budget.GetReleaseCount(), a.reservation.GetAwaitedReleaseCount()
 	l.config.Loop.After(rpc.MaxQueueTime, func() {
+		if a.state != admissionWaiting {
+			return
+		}
+		if a.reservation.GetAwaitedReleaseCount() == awaitedReleaseCount && !budget.IsWaitingForReplication() && !budget.RecordStall() {
+			stallCount++
+		} else {
+			stallCount = 0
+		}
 		switch {
-		case a.state != admissionWaiting:
-		case budget.GetReleaseCount() == releaseCount && !budget.IsWaitingForReplication() && !budget.RecordStall():
+		case stallCount == maxStallCount, stallCount > 0 && budget.GetReleaseCount() == releaseCount:
 			l.refuseAsOverloaded(request{Call: a.call}, "locks for its node's memory limit")
 			a.release()
 		case remainingCount == 1:
@@ -245,7 +255,7 @@ func (l *leader) scheduleProgressCheck(a *admission, remainingCount int) {
 			a.release()
 		default:
 			l.reportWait(a)
-			l.scheduleProgressCheck(a, remainingCount-1)
+			l.scheduleProgressCheck(a, remainingCount-1, stallCount)
 		}
 	})
 }
