@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -64,4 +65,29 @@ func TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower(t *testing.T) {
 	waitForStatus(t, cli, "is healthy")
 	commitAfterConcurrentPrepares(t, openClient(t, cluster.Endpoints()), 12, keyspace.MaxTxnKeys)
 	knownbug.ExpectRace(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
+}
+
+func TestCrossShardUpdatesOfManyKeysStayWithinTheMemoryLimit(t *testing.T) {
+	slowtest.Require(t)
+	cluster := startMinimumMemoryCluster(t, 32)
+	client, value := openClient(t, cluster.Endpoints()), make([]byte, 80)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	updateErrors := make([]error, 12)
+	var updates sync.WaitGroup
+	for txnIndex := range updateErrors {
+		updates.Go(func() {
+			for updateErrors[txnIndex] == nil {
+				updateErrors[txnIndex] = client.Update(ctx, func(txn *primakv.Txn) (err error) {
+					for keyIndex := 0; keyIndex < keyspace.MaxTxnKeys && err == nil; keyIndex++ {
+						err = txn.Put(fmt.Appendf(nil, "{%d/%d}/%d", txnIndex, keyIndex%2, keyIndex), value)
+					}
+					return err
+				})
+			}
+		})
+	}
+	updates.Wait()
+	t.Logf("the updates ended with: %v", errors.Join(updateErrors...))
+	knownbug.ExpectRace(t, checkPeakMemory(t, cluster))
 }
