@@ -10,7 +10,8 @@
 
 An independent tester (a model) of that fix used small snapshots. The node then hung while installing them, where it drops chunks instead of refusing them, so each repetition held a slot for another 30 s.
 
-- A node that is slow or blocked now never gets a sender's last slot. It can therefore wait behind the snapshots of healthy nodes.
+- A node that is slow or blocked now gets at most three of a sender's four slots.
+- Failed attempt: no slow node got the last slot. A third tester then starved a replacement at a round trip of 150 ms, which counts as slow. `TestSlowReplacementOfAHungNodeGetsASnapshotSlot` fails with that rule, and that tester's script now passes in 2 of 2 runs.
 - Rejected by reasoning: a refusal during the installation. Refused transfers still hold their slots for a round trip after each heartbeat, which can exclude a more distant learner every time.
 - The first fix had also made a hung node's refusals count as progress, so its replicas were no longer reported as stalled. After a timeout, only a written chunk or an append counts.
 - `TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree`, and a new check in the first test, failed before. The second tester's script passes in 3 of 3 runs.

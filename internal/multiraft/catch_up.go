@@ -81,7 +81,7 @@ func (r *replica) appendCommittedEntries(message *wire.RaftMessage) {
 }
 
 func (r *replica) startCatchUpSnapshot(recipientID uint64) {
-	if p := r.catchUpPeer; p != nil && p.snapshot != nil || r.needsRepair() || !r.worker.host.outgoingSnapshots.tryAcquire() {
+	if p := r.catchUpPeer; p != nil && p.snapshot != nil || r.needsRepair() || !r.tryAcquireSnapshotSlot(recipientID) {
 		return
 	}
 	// A leader of the same term counts its transfer IDs from 1.

@@ -53,7 +53,8 @@ type Host struct {
 
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
 
-	outgoingSnapshots, incomingSnapshots snapshotSlots
+	outgoingSnapshots outgoingSnapshotSlots
+	incomingSnapshots snapshotSlots
 }
 
 // Open recovers the stored replicas and starts them on config.Loops.

@@ -20,10 +20,8 @@ const maxSnapshotsPerNode = 4
 // snapshotSlots counts the transfers of one direction across all loops.
 type snapshotSlots struct{ usedCount atomic.Int32 }
 
-func (s *snapshotSlots) tryAcquire() bool { return s.tryAcquireWithin(maxSnapshotsPerNode) }
-
-func (s *snapshotSlots) tryAcquireWithin(limit int) bool {
-	if int(s.usedCount.Add(1)) > limit {
+func (s *snapshotSlots) tryAcquire() bool {
+	if s.usedCount.Add(1) > maxSnapshotsPerNode {
 		s.release()
 		return false
 	}

@@ -67,3 +67,26 @@ func TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree(t *testing.T) {
 		require.Less(t, usedCount, maxSnapshotsPerNode)
 	}
 }
+
+func TestSlowReplacementOfAHungNodeGetsASnapshotSlot(t *testing.T) {
+	c := startClusterWithLaggingGroups(t)
+	c.getNode(3).isSyncHung, c.getNode(4).syncDelay = true, 500*time.Millisecond
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Ack == nil || keyspace.GetNodeID(message.From) != 3
+	}
+	// The writes of the last group keep node 4 slow.
+	writeUntil := func(description string, condition func() bool) {
+		for deadline := c.Now() + 15*time.Second; !condition(); c.Advance(100 * time.Millisecond) {
+			require.Less(t, c.Now(), deadline, description)
+			c.write(laggingGroupCount, 1)
+		}
+	}
+	c.write(laggingGroupCount, 1)
+	c.Advance(snapshotAckTimeout + time.Second)
+	c.setPlacement(laggingGroupCount, 1, 2, 4)
+	writeUntil("node 4 is slow", func() bool {
+		return c.getNode(1).process.host.health.GetCondition(4) == wire.HealthCondition_HEALTH_SLOW
+	})
+	c.setPlacement(0, 1, 2, 4)
+	writeUntil("node 4 has a snapshot", func() bool { return c.getReplica(4, 0) != nil && !c.getReplica(4, 0).store.isEmpty() })
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
 )
 
 // snapshotProbeTicks is how long a transfer waits for an acknowledgement before it asks for one.
@@ -42,7 +43,7 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	p := l.getPeer(peerID)
 	switch {
 	case p == nil || p.snapshot != nil:
-	case r.needsRepair() || !r.tryAcquireSnapshotSlot(p):
+	case r.needsRepair() || !r.tryAcquireSnapshotSlot(peerID):
 		p.lagTracker.recordWait()
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:
@@ -52,13 +53,13 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	}
 }
 
-// tryAcquireSnapshotSlot leaves the last slot to the nodes that are neither slow nor blocked.
-func (r *replica) tryAcquireSnapshotSlot(p *peer) bool {
+// tryAcquireSnapshotSlot never gives all slots to one node that is slow or blocked.
+func (r *replica) tryAcquireSnapshotSlot(peerID uint64) bool {
 	limit := maxSnapshotsPerNode
-	if r.getCondition(p.id) >= wire.HealthCondition_HEALTH_SLOW {
+	if r.getCondition(peerID) >= wire.HealthCondition_HEALTH_SLOW {
 		limit--
 	}
-	return r.worker.host.outgoingSnapshots.tryAcquireWithin(limit)
+	return r.worker.host.outgoingSnapshots.tryAcquireForNode(keyspace.GetNodeID(peerID), limit)
 }
 
 // fillSnapshotWindow reads and sends as many chunks as the window and the rate limit allow.
@@ -181,7 +182,7 @@ func (r *replica) endOutgoingSnapshot(p *peer) {
 		return
 	}
 	p.snapshot = nil
-	r.worker.host.outgoingSnapshots.release()
+	r.worker.host.outgoingSnapshots.releaseForNode(keyspace.GetNodeID(p.id))
 	// Raft ignores this report if the peer has already acknowledged the snapshot's index.
 	r.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
 	if !transfer.isReading {
