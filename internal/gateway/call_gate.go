@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ const (
 	uncheckedCallDivisor = 2
 	// turnWaiterDivisor is the ratio of budgets.calls to callGate.turnWaiters.
 	turnWaiterDivisor = 4
-	// recheckInterval separates the checks of a call that waits without memory.
+	// recheckInterval separates the checks of a call that waits without memory or without a slot.
 	recheckInterval = 250 * time.Millisecond
 	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
 	repeatedPingTimeout = 250 * time.Millisecond
@@ -109,6 +110,33 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 		return err
 	}
 	return p.checkLocks(ctx)
+}
+
+// runWithShardChecks runs call, which admitRequest has admitted. Unless it holds a slot, it is canceled as soon as a later check
+// of its shards fails: a ping's answer may precede an outage, or come from a leader that has already lost its majority.
+func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.Context) error) error {
+	if p.isCounted || p.turnQueues != nil {
+		return call(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(recheckInterval, func() {
+		for ctx.Err() == nil {
+			if err := p.checkShards(); err != nil { // It reads only constant fields of p.
+				cancel(err)
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(recheckInterval):
+			}
+		}
+	})
+	defer timer.Stop()
+	err := call(ctx)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // admitTurnWait covers a wait in queues, and may be called once. No check shows how long that lasts, so it always needs a slot.

@@ -46,7 +46,15 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if primary == nil {
 		primary = s.primaries.drawPrimary(ctx, cluster)
 	}
-	if !state.isWriteOnly { // A next_txn belongs to a Commit, which has a permit.
+	state.retry.MayKeepTurns = true // A transaction that only reads needs no further call.
+	var txn *client.Txn
+	beginTxn := func(ctx context.Context) (err error) {
+		txn, err = cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
+		return err
+	}
+	if state.isWriteOnly { // A next_txn belongs to a Commit, which has a permit.
+		err = beginTxn(ctx)
+	} else {
 		permit := s.gate.newPermit(cluster, math.MaxUint64, func(needs *callNeeds) {
 			needs.addOracle()
 			needs.addTurns(state.retry) // The turns ahead of it last until their timeouts while a lock blocks their holders.
@@ -58,9 +66,8 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 		if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 			return txnHandle{}, err
 		}
+		err = permit.runWithShardChecks(ctx, beginTxn)
 	}
-	state.retry.MayKeepTurns = true // A transaction that only reads needs no further call.
-	txn, err := cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
 	if err != nil {
 		return txnHandle{}, err
 	}
@@ -99,7 +106,11 @@ func (s service) GetOutcome(ctx context.Context, request *api.GetOutcomeRequest)
 	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 		return nil, err
 	}
-	outcome, err := cluster.GetStatus(ctx, handle.id)
+	var outcome coordinator.Outcome
+	err = permit.runWithShardChecks(ctx, func(ctx context.Context) (err error) {
+		outcome, err = cluster.GetStatus(ctx, handle.id)
+		return err
+	})
 	return newOutcome(outcome), err
 }
 
@@ -114,7 +125,11 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
 		return nil, err
 	}
-	outcome, err := cluster.AbortOnReachableShards(ctx, handle.id)
+	var outcome coordinator.Outcome
+	err = permit.runWithShardChecks(ctx, func(ctx context.Context) (err error) {
+		outcome, err = cluster.AbortOnReachableShards(ctx, handle.id)
+		return err
+	})
 	if outcome.State == coordinator.Aborted {
 		err = nil // The shards finish a pending cleanup.
 	}
