@@ -116,7 +116,8 @@ func (r *Router) CallNode(address string, request *wire.Request, timeout time.Du
 }
 
 // Send sends request once, with ID 0, to the presumed leader of its group. While no leader is
-// known, the request is dropped.
+// known, the request is dropped. During a search, a pin renewal goes to all of the group's nodes,
+// because the ping to a new leader may wait behind an upload for longer than the pin lasts.
 func (r *Router) Send(request *wire.Request) {
 	route := r.findRoute(request.Group)
 	if route == nil {
@@ -124,11 +125,27 @@ func (r *Router) Send(request *wire.Request) {
 	}
 	if route.leader == "" {
 		r.startSearch(route)
+	}
+	if pin := request.GetPin(); pin != nil && !pin.Release && route.isSearching {
+		r.sendToOtherReplicas(route, request)
+	}
+	if route.leader == "" {
 		return
 	}
 	request.Id = 0
 	r.markIfRelayed(route, request)
 	r.sender.SendRequest(route.leader, request)
+}
+
+// sendToOtherReplicas sends a copy of request, with ID 0, to each of route.addresses except route.leader.
+func (r *Router) sendToOtherReplicas(route *route, request *wire.Request) {
+	for _, address := range route.addresses {
+		if address != route.leader {
+			clone := request.CloneVT()
+			clone.Id, clone.Relay = 0, false
+			r.sender.SendRequest(address, clone)
+		}
+	}
 }
 
 // Cancel ends the call that owns request with UNAVAILABLE. The request may still take effect.
