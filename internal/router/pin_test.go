@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 func newPin(isRelease bool) *wire.Request {
@@ -47,4 +49,17 @@ func TestPinRenewalGoesToAllReplicasWhileTheLeaderIsSuspected(t *testing.T) {
 	c.Advance(10 * time.Second)
 	require.ElementsMatch(t, []string{"a", "b", "c"}, c.sendAndListDestinations(newPin(false)))
 	require.Equal(t, []string{"a"}, c.sendAndListDestinations(newPin(true)))
+}
+
+func TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown(t *testing.T) {
+	renewal, err := newPin(false).MarshalVT()
+	require.NoError(t, err)
+	envelope := &wire.Request{Group: 1, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: renewal, IsHeartbeat: true}}}
+	c := newCluster()
+	c.router.HandleDisconnect("a", errors.New("connection reset"))
+	var violation error
+	if !slices.Contains(c.sendAndListDestinations(envelope), "a") {
+		violation = errors.New("the forwarded pin renewal was not sent to node a, which leads group 1")
+	}
+	knownbug.Expect(t, violation)
 }
