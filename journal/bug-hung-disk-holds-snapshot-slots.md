@@ -10,8 +10,11 @@
 
 An independent tester (a model) of that fix used small snapshots. The node then hung while installing them, where it drops chunks instead of refusing them, so each repetition held a slot for another 30 s.
 
-- A node that is slow or blocked now gets at most three of a sender's four slots.
-- Failed attempt: no slow node got the last slot. A third tester then starved a replacement at a round trip of 150 ms, which counts as slow. `TestSlowReplacementOfAHungNodeGetsASnapshotSlot` fails with that rule, and that tester's script now passes in 2 of 2 runs.
+- A node that is slow or blocked now gets at most two of a sender's four slots, and never the last one.
+- Failed attempt: no slow node got the last slot. A third tester then starved a replacement at a round trip of 150 ms, which counts as slow. `TestSlowReplacementOfAHungNodeGetsASnapshotSlot` fails with that rule.
+- Failed attempt: each slow node got at most three slots. A fourth tester then filled all four with two hung nodes (`TestRepeatedTransfersToTwoHungNodesLeaveASnapshotSlotFree`).
+- Failed attempt: one slot for a node whose transfer had timed out. The fourth tester's script still failed twice, probably because refusals never time out.
+- Still open: two hung nodes can exclude a replacement that is slow itself (`TestSlowReplacementOfTwoHungNodesGetsASnapshotSlot`, an expected failure). A queue for the slots would remove all these rules.
 - Rejected by reasoning: a refusal during the installation. Refused transfers still hold their slots for a round trip after each heartbeat, which can exclude a more distant learner every time.
 - The first fix had also made a hung node's refusals count as progress, so its replicas were no longer reported as stalled. After a timeout, only a written chunk or an append counts.
-- `TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree`, and a new check in the first test, failed before. The second tester's script passes in 3 of 3 runs.
+- `TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree`, and a new check in the first test, failed before. With the final rule, the last three testers' scripts pass in 1, 1 and 2 runs. No further tester has tried it.

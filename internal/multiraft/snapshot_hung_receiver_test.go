@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const laggingGroupCount = 2 * maxSnapshotsPerNode
@@ -61,32 +63,73 @@ func TestRepeatedTransfersToAHungNodeLeaveASnapshotSlotFree(t *testing.T) {
 	c.filter = func(message *wire.RaftMessage) bool { return message.Ack == nil }
 	c.write(laggingGroupCount, 1)
 	c.Advance(snapshotAckTimeout + 5*time.Second)
-	for range 60 {
-		c.Advance(time.Second)
-		usedCount := int(c.getNode(1).process.host.outgoingSnapshots.usedCount.Load())
-		require.Less(t, usedCount, maxSnapshotsPerNode)
-	}
+	require.Less(t, c.measurePeakSnapshotCount(), maxSnapshotsPerNode)
 }
 
 func TestSlowReplacementOfAHungNodeGetsASnapshotSlot(t *testing.T) {
 	c := startClusterWithLaggingGroups(t)
-	c.getNode(3).isSyncHung, c.getNode(4).syncDelay = true, 500*time.Millisecond
+	c.getNode(3).isSyncHung = true
 	c.filter = func(message *wire.RaftMessage) bool {
 		return message.Ack == nil || keyspace.GetNodeID(message.From) != 3
 	}
-	// The writes of the last group keep node 4 slow.
-	writeUntil := func(description string, condition func() bool) {
-		for deadline := c.Now() + 15*time.Second; !condition(); c.Advance(100 * time.Millisecond) {
-			require.Less(t, c.Now(), deadline, description)
-			c.write(laggingGroupCount, 1)
-		}
-	}
 	c.write(laggingGroupCount, 1)
 	c.Advance(snapshotAckTimeout + time.Second)
-	c.setPlacement(laggingGroupCount, 1, 2, 4)
-	writeUntil("node 4 is slow", func() bool {
-		return c.getNode(1).process.host.health.GetCondition(4) == wire.HealthCondition_HEALTH_SLOW
-	})
-	c.setPlacement(0, 1, 2, 4)
-	writeUntil("node 4 has a snapshot", func() bool { return c.getReplica(4, 0) != nil && !c.getReplica(4, 0).store.isEmpty() })
+	require.NoError(t, c.moveGroupToSlowNode(4))
+}
+
+// startClusterWithTwoHungNodes returns a cluster whose nodes 3 and 4 need snapshots from node 1, and answer no chunk.
+func startClusterWithTwoHungNodes(t *testing.T) *testCluster {
+	c := startCluster(t, 1, smallTiming, 5, slices.Repeat([][]uint32{{1, 2, 3}, {1, 2, 4}}, maxSnapshotsPerNode+1)...)
+	c.getNode(3).isIsolated, c.getNode(4).isIsolated = true, true
+	for group := range keyspace.GroupID(laggingGroupCount) {
+		c.write(group, 600)
+	}
+	c.filter = func(message *wire.RaftMessage) bool {
+		return message.Ack == nil || keyspace.GetNodeID(message.From) == 5
+	}
+	for _, id := range []uint32{3, 4} {
+		c.getNode(id).isIsolated, c.getNode(id).isSyncHung = false, true
+	}
+	c.write(laggingGroupCount, 1)
+	c.write(laggingGroupCount+1, 1)
+	c.Advance(snapshotAckTimeout + 5*time.Second)
+	return c
+}
+
+// measurePeakSnapshotCount samples the transfers of node 1 for a minute.
+func (c *testCluster) measurePeakSnapshotCount() (peakCount int) {
+	for range 60 {
+		c.Advance(time.Second)
+		peakCount = max(peakCount, int(c.getNode(1).process.host.outgoingSnapshots.usedCount.Load()))
+	}
+	return peakCount
+}
+
+func TestRepeatedTransfersToTwoHungNodesLeaveASnapshotSlotFree(t *testing.T) {
+	require.Less(t, startClusterWithTwoHungNodes(t).measurePeakSnapshotCount(), maxSnapshotsPerNode)
+}
+
+func TestSlowReplacementOfTwoHungNodesGetsASnapshotSlot(t *testing.T) {
+	knownbug.Expect(t, startClusterWithTwoHungNodes(t).moveGroupToSlowNode(5))
+}
+
+// moveGroupToSlowNode returns an error if nodeID receives no snapshot of group 0.
+func (c *testCluster) moveGroupToSlowNode(nodeID uint32) error {
+	// The writes of another group keep the node slow.
+	writeUntil := func(condition func() bool) bool {
+		for deadline := c.Now() + 15*time.Second; !condition() && c.Now() < deadline; c.Advance(100 * time.Millisecond) {
+			c.write(laggingGroupCount, 1)
+		}
+		return condition()
+	}
+	c.getNode(nodeID).syncDelay = 500 * time.Millisecond
+	c.setPlacement(laggingGroupCount, 1, 2, nodeID)
+	require.True(c.t, writeUntil(func() bool {
+		return c.getNode(1).process.host.health.GetCondition(nodeID) == wire.HealthCondition_HEALTH_SLOW
+	}))
+	c.setPlacement(0, 1, 2, nodeID)
+	if !writeUntil(func() bool { return c.getReplica(nodeID, 0) != nil && !c.getReplica(nodeID, 0).store.isEmpty() }) {
+		return fmt.Errorf("node %d has received no snapshot", nodeID)
+	}
+	return nil
 }

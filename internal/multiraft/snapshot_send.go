@@ -53,13 +53,9 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	}
 }
 
-// tryAcquireSnapshotSlot never gives all slots to one node that is slow or blocked.
 func (r *replica) tryAcquireSnapshotSlot(peerID uint64) bool {
-	limit := maxSnapshotsPerNode
-	if r.getCondition(peerID) >= wire.HealthCondition_HEALTH_SLOW {
-		limit--
-	}
-	return r.worker.host.outgoingSnapshots.tryAcquireForNode(keyspace.GetNodeID(peerID), limit)
+	isSlow := r.getCondition(peerID) >= wire.HealthCondition_HEALTH_SLOW
+	return r.worker.host.outgoingSnapshots.tryAcquireForNode(keyspace.GetNodeID(peerID), isSlow)
 }
 
 // fillSnapshotWindow reads and sends as many chunks as the window and the rate limit allow.

@@ -9,11 +9,12 @@ type outgoingSnapshotSlots struct {
 	countByNodeID map[uint32]int // Guarded by mutex.
 }
 
-// tryAcquireForNode also fails if nodeID has maxCount slots.
-func (s *outgoingSnapshotSlots) tryAcquireForNode(nodeID uint32, maxCount int) bool {
+// tryAcquireForNode gives a slow node, whose disk may be hung, at most half of the slots, and never the last one.
+func (s *outgoingSnapshotSlots) tryAcquireForNode(nodeID uint32, isSlow bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.countByNodeID[nodeID] >= maxCount || !s.tryAcquire() {
+	isAtSlowLimit := s.countByNodeID[nodeID] >= maxSnapshotsPerNode/2 || s.usedCount.Load() >= maxSnapshotsPerNode-1
+	if isSlow && isAtSlowLimit || !s.tryAcquire() {
 		return false
 	}
 	if s.countByNodeID == nil {
