@@ -73,9 +73,27 @@ func CorruptLargestSSTableAt(directory string, space uint32, fraction float64) (
 // sectorSize is the number of bytes that CorruptSSTableFooters overwrites.
 const sectorSize = 512
 
+func encodeStoredPrefix(space uint32, keyPrefix byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, space), 0, keyPrefix)
+}
+
+// HasSSTable reports whether CorruptSSTableFooters would find a table. It ignores those that a running node is writing or deleting.
+func HasSSTable(directory string, space uint32, keyPrefix byte) bool {
+	for _, path := range ListSSTables(directory) {
+		table, err := os.ReadFile(path)
+		if err != nil {
+			continue
+		}
+		if firstKey, err := readFirstKey(table); err == nil && bytes.HasPrefix(firstKey, encodeStoredPrefix(space, keyPrefix)) {
+			return true
+		}
+	}
+	return false
+}
+
 // CorruptSSTableFooters zeroes the last sector of each table of an engine space whose keys start with keyPrefix.
 func CorruptSSTableFooters(directory string, space uint32, keyPrefix byte) error {
-	storedPrefix, damagedCount := append(binary.BigEndian.AppendUint32(nil, space), 0, keyPrefix), 0
+	storedPrefix, damagedCount := encodeStoredPrefix(space, keyPrefix), 0
 	for _, path := range ListSSTables(directory) {
 		table, err := os.ReadFile(path)
 		if err != nil {

@@ -17,6 +17,15 @@ func TestMetadataGroupDamagedOnEveryNodeIsRepaired(t *testing.T) {
 	t.Parallel()
 	const metadataSpace, statePrefix = 1, 's'
 	cluster, _ := startLoadedCluster(t, 3)
+	for index := range 3 { // A replica takes its first checkpoint at a random distance in the log.
+		waitUntil(t, cluster.NodeDirectory(index)+" has a checkpoint of the metadata group", func() bool {
+			hasCheckpoint := diskfault.HasSSTable(cluster.NodeDirectory(index), metadataSpace, statePrefix)
+			if !hasCheckpoint {
+				forceCheckpoints(t, cluster.Endpoints(), 8)
+			}
+			return hasCheckpoint
+		})
+	}
 	expectedHash := hashAllEntries(t, cluster.Endpoints())
 	for index := range 3 {
 		require.NoError(t, cluster.StopNode(index))
