@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/caller"
 	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // sendWireRead bypasses the checks of the coordinator.

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bench"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

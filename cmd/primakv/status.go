@@ -14,11 +14,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxStatusRows keeps each section of the status of a large cluster within a screen.

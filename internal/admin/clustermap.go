@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A removed node that returns with its disk keeps an arbitrarily old map, so the client uses the newest

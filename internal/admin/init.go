@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // After a failed attempt, Init waits for a random time of up to conflictBackoff, which each further failure doubles.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var errUnknownNode = errors.New("no node with address or ID")

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // startDistantNode returns a node whose handshake takes three round trips of 750 ms.

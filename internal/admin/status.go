@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // leaderlessRetryCount is the number of poll intervals for which a group without a leader is taken to be

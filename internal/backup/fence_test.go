@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestRestoreRefusesTransactionsThatBeganEarlier(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file migrates a restore that was unfinished in data directory format 2, where the value of

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/server"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/slowtest"
 )
 

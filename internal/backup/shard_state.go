@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Forced elections can return the metadata group and each shard to a different earlier state, but each keeps a prefix

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Caller is safe for concurrent use. Its calls return an error only if their context ends or the

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // IgnoreRestore lets the later transactions of c run while a restore is unfinished.

@@ -3,8 +3,8 @@ package clusterstatus
 import (
 	"fmt"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func (d diagnoser) diagnoseDamage(group *wire.GroupStatus) diagnosis {

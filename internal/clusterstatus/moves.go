@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const stalledCopyAction = "check that the other nodes can dial its --advertise address, and that its disk works"

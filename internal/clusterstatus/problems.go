@@ -6,12 +6,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxNamedShards bounds the shards that one problem lists by number.

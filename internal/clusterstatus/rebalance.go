@@ -1,8 +1,8 @@
 package clusterstatus
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // checkBalance withdraws the readiness of a cluster that is between two rounds of moves.

@@ -1,6 +1,6 @@
 package clusterstatus
 
-import "github.com/primakv/primakv/api/wire"
+import "github.com/primakv/primakv/internal/wire"
 
 // SetRestoreState adds to status what only the metadata leader knows: whether a restore is unfinished.
 func SetRestoreState(status *wire.ClusterStatus, isIncomplete bool) {

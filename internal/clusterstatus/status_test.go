@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // newHealthyCluster returns 3 nodes and 10 shards, all led by node 1.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file ends a commit that failed or was cancelled.

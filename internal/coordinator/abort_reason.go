@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A failed condition or add is stored in the primary record, so that a repeated commit reports it again.

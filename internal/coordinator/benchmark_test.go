@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // instantCluster is a Loop and a Router whose requests all succeed, without allocating. Its timers

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestCancelFetchEndsThePendingRequest(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A step of a transaction is a read, a scan, a commit or the taking of a snapshot. Before it sends anything,

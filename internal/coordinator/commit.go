@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // commit is the commit path of one transaction, on the loop. Its steps follow in this file in the

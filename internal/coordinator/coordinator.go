@@ -15,11 +15,11 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // RequestTimeout is how long a group may be unresponsive before a request fails with ErrUnavailable. It

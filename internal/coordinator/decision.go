@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The bound of the random delay between the repetitions of a Commit or an Abort doubles in this range.

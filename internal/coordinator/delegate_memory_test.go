@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestRequestThatADelegateHasNoMemoryForIsSentDirectly(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A client with a small LoadShare sends a whole commit to its Delegate in one request.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file detects the outage of a shard whose requests are forwarded, which the wrapped Router does not observe.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // MaxAdaptiveTTL bounds the lock TTL of a commit without Options.LockTTL.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Pages start small, because the caller may stop early, and double up to maxPageSize.

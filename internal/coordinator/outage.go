@@ -3,8 +3,8 @@ package coordinator
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file moves the steps that need an unreachable shard out of the client's window. Their latency would lower

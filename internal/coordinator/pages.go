@@ -3,7 +3,7 @@ package coordinator
 import (
 	"cmp"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // pageReader is the reader of one page for each of some cursors of a shardMerger.

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // PingShard calls done(nil) once the leader of shard has answered. A caller may stop waiting for done.

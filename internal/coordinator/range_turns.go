@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file chooses and acquires the turns on scanned ranges, in which each conflict may be on another key.

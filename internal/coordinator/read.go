@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A request names at most this many keys or ranges, which bounds its size and the time for which it

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // reachabilityCheckInterval separates the checks of a secondary that has not answered AbortOnReachableShards.

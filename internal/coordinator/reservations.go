@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // getReservationOwner returns the StartTS, or a random number that is none if an early read asks first.

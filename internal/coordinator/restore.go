@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // DisableForwarding makes all coordinators with the same Config.LoadShare, which must be set, use no

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The bound of the random delay before a retry doubles from minBackoff to maxBackoff.

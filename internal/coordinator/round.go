@@ -4,8 +4,8 @@ import (
 	"context"
 	"math"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // reader is the part of a readRound that differs between reads and scans.

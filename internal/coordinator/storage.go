@@ -3,7 +3,7 @@ package coordinator
 import (
 	"sync"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The chunks of a slab start with room for a typical transaction and double up to maxChunkGrowth times that.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file acquires and releases an attempt's turns in the retry queues of contended keys.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"bytes"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file checks a commit's reads: before it sends Commit, or before it reports a failure that depends on them.

@@ -1,6 +1,6 @@
 package decode
 
-import "github.com/primakv/primakv/api/wire"
+import "github.com/primakv/primakv/internal/wire"
 
 // The tags of wire.ShardEntry and wire.ShardCommand that have a fast path.
 const (

@@ -8,7 +8,7 @@ package decode
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The wire types of a one-byte tag.

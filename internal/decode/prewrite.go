@@ -3,7 +3,7 @@ package decode
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The first tags of wire.PrewriteRequest, in the order of their encoding.

@@ -1,6 +1,6 @@
 package decode
 
-import "github.com/primakv/primakv/api/wire"
+import "github.com/primakv/primakv/internal/wire"
 
 // The tags of wire.Response and wire.ReadResponse that have a fast path.
 const (

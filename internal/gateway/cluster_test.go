@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	api "github.com/primakv/primakv/api/gateway"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func parseTxnID(t *testing.T, txn string) coordinator.TxnID {

@@ -3,7 +3,7 @@ package health
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Causes lists the causes that a slow or blocked node can report.

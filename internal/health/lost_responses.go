@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A node sends Raft messages and probes on the connections that it has dialed, but responses on those that it has

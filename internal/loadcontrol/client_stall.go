@@ -3,7 +3,7 @@ package loadcontrol
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file raises the limit of a ClientWindow whose transactions end no round.

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

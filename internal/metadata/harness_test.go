@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const testShardCount = 4

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // samplesPerDelay bounds the length of a history, and the excess of its delay to 1/32.

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/oracle"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxWaitingCalls bounds the pins and the membership changes that wait for a quorum.

@@ -3,8 +3,8 @@ package metadata
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A restore skips from 1 to 4 times minRestoreSkip timestamps, so that the cluster's transactions do not share their

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A forced election may discard the state of a restore. Every shard records the start of its load before the first key

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A forced election may have only one of a shard's replicas, so the others can form a majority that knows nothing of it.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A node can send reports and yet receive no entry, for example if its address cannot be dialed. Its groups then

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const maxConcurrentScrapes = 8

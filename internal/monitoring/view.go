@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxListedKeyCount bounds the oldest locks and the contended keys of the whole cluster.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // receiveRequests passes those of requests that the worker owns to its queue, in runs of one group.

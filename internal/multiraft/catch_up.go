@@ -4,8 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The only running replica with the latest committed entries may be a learner or a removed one, which can win no

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // smallTiming makes checkpoints, truncation and snapshots of many chunks frequent.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var killSeedCount = flag.Uint64("kill-seeds", 8, "the number of seeds of the TestKillsNeedNoOperator tests")

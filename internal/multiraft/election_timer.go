@@ -3,8 +3,8 @@ package multiraft
 import (
 	"cmp"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // startupElectionTicks is the election timeout of the preferred node until it sees an election or

@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // guardedMachine is a StateMachine that closes the one it wraps when a read of a damaged table interrupts

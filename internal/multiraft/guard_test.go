@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // readingMachine reads its space in CanServe.

@@ -21,7 +21,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -29,6 +28,7 @@ import (
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // minQueueBudget is the memory, in bytes, for the queued requests of a node with the minimum memory limit.

@@ -1,8 +1,8 @@
 package multiraft
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // incarnation orders the replicas that one node has held for one group. A replica ID contains a log index, and

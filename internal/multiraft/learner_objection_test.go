@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Node 4 is a learner with values that node 1 lacks and cannot copy. Only an operator may discard them.

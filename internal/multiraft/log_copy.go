@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A replica that can take no checkpoint copies its entries to the end of the write-ahead log, so that the records

@@ -3,8 +3,8 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // logPrefix collects, during replay, the retained entries that precede a replica's checkpoint. The replica does not need

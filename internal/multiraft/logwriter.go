@@ -6,11 +6,11 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxRetainedBufferSize is the largest encoding buffer that a logWriter keeps between records. The log copies it.

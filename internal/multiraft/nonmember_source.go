@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A removed replica that still has its checkpoint may hold the only readable copy of a range. Neither the configuration nor

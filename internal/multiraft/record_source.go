@@ -5,9 +5,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

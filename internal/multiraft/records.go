@@ -3,9 +3,9 @@ package multiraft
 import (
 	"bytes"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The keys of all records lie in [recordsStart, recordsEnd).

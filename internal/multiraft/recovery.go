@@ -3,9 +3,9 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file connects a replica to package recovery, which has the rules for restarts and lost disks.

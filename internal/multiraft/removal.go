@@ -3,9 +3,9 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A voter that has not learned that a removal is committed still counts the removed replica in its

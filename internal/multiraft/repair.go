@@ -3,7 +3,7 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A replica whose space has a damaged table closes its state machine, but stays a full member of its

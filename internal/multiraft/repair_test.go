@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // corrupt makes the stored values of a node's replica unreadable, without telling the node.

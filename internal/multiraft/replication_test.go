@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var threeNodes = []uint32{1, 2, 3}

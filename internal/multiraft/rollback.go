@@ -3,8 +3,8 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // recordAcknowledgement tells the recovery state of a leader that the member id has acknowledged matchIndex.

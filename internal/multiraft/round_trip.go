@@ -3,8 +3,8 @@ package multiraft
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file adapts the timeouts of an election to the distance between the voters. Below a third of the election

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // electionFault makes group 0 elect a leader. Node 1 leads until then.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var linkSeedCount = flag.Uint64("link-seeds", 1, "number of seeds for each case of TestSnapshotUsesItsLinkWithoutDelayingHeartbeats")

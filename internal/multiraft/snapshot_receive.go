@@ -3,9 +3,9 @@ package multiraft
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // incomingSnapshot writes a transfer into a fresh space, which takes effect once it has a stateKey.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // startLaggingCluster returns a cluster whose node 3 is down and needs a snapshot.

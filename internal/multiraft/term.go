@@ -1,8 +1,8 @@
 package multiraft
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // GetTerm implements Replica. The term is that of the last Ready, before which no vote is sent.

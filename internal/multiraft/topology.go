@@ -3,8 +3,8 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // topology is an immutable, indexed cluster map.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file moves leaderships between live replicas. See journal/slow-nodes.md.

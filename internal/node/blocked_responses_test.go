@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 

@@ -3,9 +3,9 @@ package node
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // listNamedMembers returns those of results whose cluster joinPeers name, for the empty node at ownAddress. A node

@@ -3,11 +3,11 @@ package node
 import (
 	"cmp"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // delegateWorker serves the lightly loaded clients of all shards that the node leads. One per node,

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestResultsThatWaitForTheDelegateAreBounded(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Shard 2 has lost its lock. The only metadata voter that shard 1 reaches is the former leader, which is paused

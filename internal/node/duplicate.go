@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Two processes have one node ID if a node was started on a copy of its directory while its former process still

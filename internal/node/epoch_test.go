@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/oracle"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func (c *cluster) recoverNode(number int, unixTimeMs uint64) *wire.Error {

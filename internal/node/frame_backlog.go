@@ -3,7 +3,7 @@ package node
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // RunAfterFrame calls done, on any goroutine, once the loops have handled frame, which HandleFrame has received.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // newPreparation returns the request that prepares a cluster on the nodes of numbers.

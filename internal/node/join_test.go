@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // startEmptyNode starts a node on an empty disk, with the nodes of joinNumbers as its Join. It stops any that runs there.

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // loopbackSender delivers the requests of one loop to its own node in memory, and passes all other

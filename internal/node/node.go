@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -29,6 +28,7 @@ import (
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Node implements rpc.Handler and rpc.Receiver.

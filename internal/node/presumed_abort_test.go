@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // shardOutageRouter fails every call to shard 1 after a second.

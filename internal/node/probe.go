@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // forwardedProbeTimeout ends before the joinTimeout of the node that has asked for the probe.

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // mapCollectionTimeout is how long a recovery waits for the cluster map of another node.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func (c *outcomeCluster) isVisibleOnShard3(ts keyspace.Timestamp) bool {

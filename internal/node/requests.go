@@ -3,11 +3,11 @@ package node
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // handleGetClusterMap answers with the node's map and the leaders that its own replicas know.

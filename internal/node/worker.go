@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -13,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // worker is the part of a node that runs on one loop.

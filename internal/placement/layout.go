@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // layout is a cluster map with the counts that placement decisions compare.

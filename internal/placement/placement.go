@@ -12,8 +12,8 @@ import (
 	"net"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Limits on the size of a cluster.

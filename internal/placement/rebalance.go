@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Health is a node's state as judged from its reports.

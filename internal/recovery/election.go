@@ -3,8 +3,8 @@ package recovery
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // minProbedVoterCount is the smallest configuration whose votes a candidate must confirm with a probe. A

@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/primakv/primakv/api/wire"
+import "github.com/primakv/primakv/internal/wire"
 
 // A forced election makes its voters recovering until they have the winner's first entry, and the winner accepts only
 // the runs that have voted. A crash of a voter in that interval therefore needs another forced election.

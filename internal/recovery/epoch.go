@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The high bits of a Raft term are its epoch. It is 0 until the group's first forced election.

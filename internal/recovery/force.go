@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // inquiry asks the group's nodes for evidence against a forced election. It outlasts a campaign, because it

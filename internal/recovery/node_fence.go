@@ -3,8 +3,8 @@ package recovery
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A node that has moved may leave a running process behind, whose replica is trusted. Each fence therefore names the

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Peer is what a leader knows of the rejoin of another member during one term.

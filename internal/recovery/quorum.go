@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // tally counts the votes of one set of voters.

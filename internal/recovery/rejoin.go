@@ -3,7 +3,7 @@ package recovery
 import (
 	"fmt"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // rejoin is the progress of a follower that is not trusted.

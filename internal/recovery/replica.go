@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/primakv/primakv/api/wire"
+import "github.com/primakv/primakv/internal/wire"
 
 // Position names a log entry, and so the log that ends with it.
 type Position struct{ Term, Index uint64 }

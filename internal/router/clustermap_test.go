@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // addSilentNodes returns the addresses of count new nodes that answer nothing.

@@ -3,7 +3,7 @@ package router
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // nodeCheckInterval is the least time between two checks for new nodes. Jitter doubles it at most.

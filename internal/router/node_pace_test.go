@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // newFleet returns the router of a node in a cluster of nodeCount nodes and groupCount groups, which are all on a, b and c.

@@ -3,8 +3,8 @@ package router
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Poll sends request once to the presumed leader of its group, which may hold it until shortly before

@@ -1,9 +1,9 @@
 package router
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The replicas that a recovery has replaced may form a majority with outdated data. This file refuses such an oracle,

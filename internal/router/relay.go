@@ -3,9 +3,9 @@ package router
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // If the link from a client or a node to a group's leader fails, its router sends the group's requests through

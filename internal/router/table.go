@@ -3,7 +3,7 @@ package router
 import (
 	"math/rand/v2"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A request ID consists of the prefix (8 bits), a sequence number (36 bits) and the index of its

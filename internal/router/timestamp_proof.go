@@ -3,8 +3,8 @@ package router
 import (
 	"bytes"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // recordTimestampProof keeps the proof of response unless the router has a higher one.

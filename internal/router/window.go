@@ -3,9 +3,9 @@ package router
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // GetWindow returns the window that counts the calls to group, which must exist. The router itself

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // entryDataField is the number of wire.RaftEntry.data.

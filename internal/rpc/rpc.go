@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // MaxWait is the longest that a leader holds a request behind a lock or in a retry queue before it

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // loopbackResolver resolves every name to 127.0.0.1.

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/gateway"
 	"github.com/primakv/primakv/internal/monitoring"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file admits prewrites within the node's budget for locks. A large prewrite that must wait would itself hold the

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Apply implements multiraft.StateMachine.

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // benchmarkPeer stands in for the Raft replica, the oracle and the clients.

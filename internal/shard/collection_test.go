@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestOnlyLargeReadsWaitForACollectionAboveTheHeapLimit(t *testing.T) {

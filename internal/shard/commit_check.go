@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Any client may send a Commit, so the primary's leader proposes one only if every participant holds its locks, with a

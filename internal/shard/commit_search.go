@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // commitEvidence is what the other secondaries of a transaction know of its commit.

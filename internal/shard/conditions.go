@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"math"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Only the leader evaluates conditions, so the log holds no expected value and a follower reads

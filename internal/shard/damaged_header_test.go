@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestOnlyReplicaOpensWithDamagedHeader(t *testing.T) {

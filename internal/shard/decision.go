@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file serves the three commands that can decide a record: Commit, Abort and Finalize.

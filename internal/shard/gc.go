@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // SetWatermarks replicates the metadata group's watermarks if this replica leads and they rose.

@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Only the leader gets heartbeats. It replicates the time for which a lock has had none, so that leader changes

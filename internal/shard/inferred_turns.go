@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The fastest attempt uses an open turn, so those do not help a slow retry loop without a ticket. Its retrySeries

@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxLateAbortCount bounds the size of lateAborts. Above it, some records are kept longer than required.

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // leaseSpan is how far a lease reaches past a timestamp of the oracle: 16 million oracle

@@ -3,7 +3,7 @@ package shard
 import (
 	"iter"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // handleListLocks answers a request with keys or ranges at once. Its answer is advisory, so it needs no confirmation of leadership.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A checkpoint moves the values of large prepared transactions from memory to the engine. A replica cannot refuse an

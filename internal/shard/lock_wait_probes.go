@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A prewrite that waits for a range turn may belong to a transaction with locks outside the ranges, for which the turn's holder

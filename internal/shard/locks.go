@@ -10,11 +10,11 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxFreeTxnCount bounds the memory that an idle shard keeps for reuse.

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A forced election may discard a primary record, or its commit, after other shards have applied that commit. A caller

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxIntentCount bounds the cost of checking a read against the intents.

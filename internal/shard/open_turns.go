@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A caller with its own retry loop has no ticket, because nothing links its attempts. After its conflict, the key's

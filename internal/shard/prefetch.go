@@ -4,9 +4,9 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/prefetch"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Serving a request or applying a command is a chain of dependent cache misses. Each loop in this

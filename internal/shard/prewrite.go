@@ -3,11 +3,11 @@ package shard
 import (
 	"math"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxPreparedTxnCount is the number of prepared transactions from which a leader refuses prewrites. It never

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // handleQuery serves GetStatus, InspectLock and ListLocks. They have no timestamp for the read

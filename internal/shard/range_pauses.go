@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A range turn delays all writers of its ranges, so a pause follows it, in which scanners run without one.

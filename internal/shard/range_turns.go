@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A transaction that scans a range conflicts on another key each time while others insert there, so no key's

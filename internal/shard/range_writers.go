@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A write in the range of a turn has no conflict of its own, and its caller may have no retry loop. It therefore waits for

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxResponseSize is the number of key and value bytes after which a response ends.

@@ -3,10 +3,10 @@ package shard
 import (
 	"fmt"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // RecordFormat implements multiraft.RecordFormat for the checkpoints of a Shard.

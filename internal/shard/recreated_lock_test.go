@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A forced election discards a lock, a read passes its key, and a repeated prewrite creates the lock again.

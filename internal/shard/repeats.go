@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A waiter for which the node has no memory keeps its position and its ID, but not its body. Its sender still has that, and

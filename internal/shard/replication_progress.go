@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A leader whose replication is the bottleneck must not accept more than it can finish before its senders time out, nor

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // These bound the memory that an idle leader keeps for read responses.

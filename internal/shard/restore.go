@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.

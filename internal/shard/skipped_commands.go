@@ -7,11 +7,11 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A logged command may need a damaged table that no peer can replace. The replica then skips it, and the state of its

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const randomKeyCount = 40

@@ -3,10 +3,10 @@ package shard
 import (
 	"math"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

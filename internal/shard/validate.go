@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // handleValidate succeeds if no other transaction has committed, or can still commit, a write to

@@ -3,8 +3,8 @@ package shard
 import (
 	"cmp"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file serves early reads, which have no timestamp because their transaction is still waiting for

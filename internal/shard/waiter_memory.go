@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file bounds the memory of the requests that wait on the leaders of a node. A request is charged when it starts to

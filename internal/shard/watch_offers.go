@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file serves the watches that wait for a free entry. The leader offers each entry to one watch,

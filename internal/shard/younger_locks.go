@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A blind write or an add conflicts with no earlier commit, even one with a higher start timestamp. Such a

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // authenticate returns the role of a connection's peer. Without TLS, every peer has a node's rights.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func createTLSConfigs(t *testing.T) (server *tls.Config, byRole map[security.Role]*tls.Config) {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/subprocess"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // latencyRecorder is the rpc.Receiver of requests whose IDs start at 1.

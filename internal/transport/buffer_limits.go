@@ -3,8 +3,8 @@ package transport
 import (
 	"io"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

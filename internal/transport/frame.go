@@ -19,8 +19,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/decode"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // MaxFrameSize is the limit on the encoded size of a wire.Frame, and so of one message.

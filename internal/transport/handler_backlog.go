@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A Handler may pass a frame to another goroutine. Clients can send faster than that goroutine runs, so their frames are

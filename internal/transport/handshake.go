@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Path is where a node's HTTP listener serves the Server.

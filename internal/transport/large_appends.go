@@ -3,8 +3,8 @@ package transport
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Raft limits the appends in flight only for each group, and a commit does not wait for the slowest follower. The large

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // refusalLogInterval limits the log of refused handshakes, which each peer repeats several times a second.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // testNode is a Pool and a Server that share connections.

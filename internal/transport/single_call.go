@@ -3,8 +3,8 @@ package transport
 import (
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // CallOnNewConnection sends request on a connection of its own, and so reaches the process that address leads to now.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func newAppend(group uint32, index uint64, data []byte) *wire.RaftMessage {

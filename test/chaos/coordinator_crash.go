@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/history"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // requireDiagnosis returns a fault that, unless the run is quick, also requires the status, the status page and

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const outageBaselineDuration = 3 * time.Second

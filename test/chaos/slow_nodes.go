@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/bench"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/diskfault/syncfault"
 	"github.com/primakv/primakv/test/partition"
 )

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/history"
 )
 

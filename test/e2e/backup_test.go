@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func dialAdmin(t *testing.T, endpoints []string) *admin.Client {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/partition"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"io"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // frameReader passes each frame of source to onFrame before Read returns any byte of that frame, or of its

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func (r *latencyRun) listDesiredMachines(group keyspace.GroupID) (machines []*machine) {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/history"
 )
 

@@ -6,9 +6,9 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Coverage counts events by name, which shows that runs reach the rare branches.

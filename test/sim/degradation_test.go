@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var degradationSeedCount = flag.Uint64("degradation-seeds", 1, "number of seeds for each case of a latency test")

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // groupHistory is what the Raft messages of one group have shown.

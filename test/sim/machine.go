@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/node"
@@ -15,6 +14,7 @@ import (
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // disk is the storage of a machine.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (

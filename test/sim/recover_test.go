@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 var (

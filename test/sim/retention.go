@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // maxStartTSAge is how long before its transaction a StartTS may be issued: a second on the slowest

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/shard"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // addTableDamage returns the faults of a run that also damages tables: in each group either a large part

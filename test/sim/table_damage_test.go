@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/api/wire"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // A wrong false makes restoreLastCopies excuse a group that should have recovered, so no simulation would fail.

@@ -2452,7 +2452,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\a\n" +
-	"\x03ADD\x10\x02B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x03ADD\x10\x02B*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_txn_proto_rawDescOnce sync.Once

@@ -404,7 +404,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\rDELAY_STORAGE\x10\x04\x12\x10\n" +
 	"\fDELAY_ORACLE\x10\x05\x12\x15\n" +
 	"\x11DELAY_CERTIFICATE\x10\x06\x12\x13\n" +
-	"\x0fDELAY_RESPONSES\x10\aB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x0fDELAY_RESPONSES\x10\aB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_health_proto_rawDescOnce sync.Once

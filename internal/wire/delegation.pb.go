@@ -206,7 +206,7 @@ const file_wire_delegation_proto_rawDesc = "" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"`\n" +
 	"\x0fShardValidation\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.primakv.wire.ValidateRequestR\arequestB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\arequest\x18\x02 \x01(\v2\x1d.primakv.wire.ValidateRequestR\arequestB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_delegation_proto_rawDescOnce sync.Once

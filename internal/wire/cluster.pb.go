@@ -4175,7 +4175,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vPHASE_EMPTY\x10\x00\x12\x12\n" +
 	"\x0ePHASE_PREPARED\x10\x01\x12\x17\n" +
 	"\x13PHASE_BOOTSTRAPPING\x10\x02\x12\x15\n" +
-	"\x11PHASE_INITIALIZED\x10\x03B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x11PHASE_INITIALIZED\x10\x03B*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_cluster_proto_rawDescOnce sync.Once

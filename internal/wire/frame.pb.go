@@ -1442,7 +1442,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x10CONDITION_FAILED\x10\x11\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x18\x12\x16\n" +
-	"\x12RESTORE_INCOMPLETE\x10\x1eB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x12RESTORE_INCOMPLETE\x10\x1eB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_frame_proto_rawDescOnce sync.Once

@@ -468,7 +468,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\tLateAbort\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x02 \x01(\x04R\tsafePointB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"safe_point\x18\x02 \x01(\x04R\tsafePointB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_shard_proto_rawDescOnce sync.Once

@@ -237,7 +237,7 @@ const file_wire_lock_wait_probe_proto_rawDesc = "" +
 	"\n" +
 	"BlockedTxn\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12&\n" +
-	"\x0fparked_start_ts\x18\x02 \x01(\x04R\rparkedStartTsB%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x0fparked_start_ts\x18\x02 \x01(\x04R\rparkedStartTsB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_lock_wait_probe_proto_rawDescOnce sync.Once

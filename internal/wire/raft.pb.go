@@ -2029,7 +2029,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\rROLE_FOLLOWER\x10\x00\x12\x12\n" +
 	"\x0eROLE_CANDIDATE\x10\x01\x12\x0f\n" +
 	"\vROLE_LEADER\x10\x02\x12\x10\n" +
-	"\fROLE_LEARNER\x10\x03B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\fROLE_LEARNER\x10\x03B*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_raft_proto_rawDescOnce sync.Once

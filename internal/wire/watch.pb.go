@@ -347,7 +347,7 @@ const file_wire_watch_proto_rawDesc = "" +
 	"\tWatchKind\x12\x10\n" +
 	"\fWATCH_CHANGE\x10\x00\x12\x0f\n" +
 	"\vWATCH_ENTRY\x10\x01\x12\x13\n" +
-	"\x0fWATCH_DUE_ENTRY\x10\x02B%Z#github.com/primakv/primakv/api/wireb\x06proto3"
+	"\x0fWATCH_DUE_ENTRY\x10\x02B*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_watch_proto_rawDescOnce sync.Once
