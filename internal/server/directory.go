@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/durable"
 )
 
@@ -19,7 +20,7 @@ const (
 	lockFileName   = "LOCK"
 	formatFileName = "FORMAT"
 	formatTemplate = "primakv data format %d\n"
-	formatVersion  = 3
+	formatVersion  = int(clusterversion.Oldest)
 )
 
 // dataDirectory is a locked directory of the current format:

@@ -13,7 +13,7 @@ import (
 )
 
 func TestDirectoryOfAnEarlierFormatIsUpgraded(t *testing.T) {
-	for _, version := range []int{1, 2} {
+	for _, version := range []int{1, 2, 3} {
 		formatPath := filepath.Join(t.TempDir(), formatFileName)
 		require.NoError(t, os.WriteFile(formatPath, fmt.Appendf(nil, "primakv data format %d\n", version), 0o600))
 		directory, err := openDataDirectory(filepath.Dir(formatPath))
@@ -21,7 +21,7 @@ func TestDirectoryOfAnEarlierFormatIsUpgraded(t *testing.T) {
 		require.NoError(t, directory.lock.Close())
 		content, err := os.ReadFile(formatPath)
 		require.NoError(t, err)
-		require.Equal(t, "primakv data format 3\n", string(content))
+		require.Equal(t, "primakv data format 4\n", string(content))
 	}
 }
 

@@ -23,7 +23,7 @@ const SenderHeader = "Primakv-Sender"
 
 const (
 	// protocol is the value of the Upgrade header. It contains the version of the wire format.
-	protocol        = "primakv/3"
+	protocol        = "primakv/4"
 	clusterIDHeader = "Primakv-Cluster-Id"
 	// dialedAddressHeader contains the address that the connecting side has dialed, before any name lookup.
 	dialedAddressHeader = "Primakv-Dialed-Address"
