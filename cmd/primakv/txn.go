@@ -22,7 +22,7 @@ func newTxnCommand() *cobra.Command {
 		Long: `Read one operation per line from standard input and commit them as one serializable transaction:
 
   get KEY
-  put KEY VALUE    VALUE is the rest of the line, without surrounding spaces and tabs
+  put KEY VALUE    VALUE is the rest of the line; unless it is quoted, spaces and tabs around it are refused
   add KEY DELTA    adds to an 8-byte little-endian integer; an absent key counts as 0
   delete KEY
   put-if KEY EXPECTED VALUE
@@ -33,6 +33,9 @@ The last three fail the transaction, with exit code 5, if their condition on KEY
 
 A key or value in double quotes can hold spaces and the escapes of Go strings, such as \n, \" and
 \x00. Blank lines and lines that start with # are ignored.
+
+A script that starts with the line "begin" must end with the line "commit", so that truncated input
+changes nothing.
 
 Nothing runs unless every line is valid. A conflict is retried until --timeout. After the commit, each
 get prints one line: the value, quoted if it is not printable, or an empty line if the key is absent.`,

@@ -48,31 +48,58 @@ func parseScript(script string, encoding encoding) ([]operation, error) {
 	if strings.HasPrefix(script, "\xff\xfe") || strings.HasPrefix(script, "\xfe\xff") {
 		return nil, newUsageError("the input is UTF-16; convert it to UTF-8")
 	}
-	var operations []operation
+	parser := scriptParser{encoding: encoding}
 	lineNumber := 0
 	for line := range strings.Lines(script) {
 		lineNumber++
-		// Concatenated files have a byte order mark at the start of each.
-		line = strings.Trim(strings.TrimPrefix(line, byteOrderMark), fieldSeparators+"\r\n")
-		// In a file with CR line endings, all later lines would be part of the first value or comment.
-		if strings.Contains(line, "\r") {
-			return nil, newUsageError(`line %d: unexpected carriage return; end lines with LF or CRLF, `+
-				`and write \r in a quoted string; nothing was changed`, lineNumber)
-		}
-		if line == "" || line[0] == '#' {
-			continue
-		}
-		parsed, err := parseOperation(line, encoding)
-		if err != nil {
+		if err := parser.parseLine(line); err != nil {
 			return nil, newUsageError("line %d: %w; nothing was changed", lineNumber, err)
 		}
-		operations = append(operations, parsed)
 	}
-	return operations, nil
+	if parser.hasBegin && !parser.hasCommit {
+		return nil, newUsageError("line %d: the input ends without commit, although it starts with begin; nothing was changed", lineNumber)
+	}
+	return parser.operations, nil
+}
+
+type scriptParser struct {
+	encoding            encoding
+	operations          []operation
+	hasBegin, hasCommit bool
+}
+
+func (p *scriptParser) parseLine(line string) error {
+	// Concatenated files have a byte order mark at the start of each.
+	line = strings.TrimRight(strings.TrimLeft(strings.TrimPrefix(line, byteOrderMark), fieldSeparators), "\r\n")
+	switch statement := strings.TrimRight(line, fieldSeparators); {
+	case strings.Contains(line, "\r"):
+		// In a file with CR line endings, all later lines would be part of the first value or comment.
+		return errors.New(`unexpected carriage return; end lines with LF or CRLF, and write \r in a quoted string`)
+	case line == "" || line[0] == '#':
+	case p.hasCommit:
+		return fmt.Errorf("unexpected %.40q after commit", statement)
+	case strings.EqualFold(statement, "begin"):
+		if p.hasBegin || len(p.operations) > 0 {
+			return errors.New("begin must be the first operation")
+		}
+		p.hasBegin = true
+	case strings.EqualFold(statement, "commit"):
+		if !p.hasBegin {
+			return errors.New("commit without begin")
+		}
+		p.hasCommit = true
+	default:
+		parsed, err := parseOperation(line, p.encoding)
+		if err != nil {
+			return err
+		}
+		p.operations = append(p.operations, parsed)
+	}
+	return nil
 }
 
 func parseOperation(line string, encoding encoding) (operation, error) {
-	verb, arguments := cutWord(line)
+	verb, arguments := cutWord(strings.TrimRight(line, fieldSeparators))
 	parsed := operation{kind: operationKind(strings.ToLower(verb))}
 	syntax, known := operationSyntax[parsed.kind]
 	if !known {
@@ -97,6 +124,9 @@ func parseOperation(line string, encoding encoding) (operation, error) {
 	}
 	switch parsed.kind {
 	case operationPut, operationPutIf, operationPutIfAbsent:
+		if encoding == encodingText && operand[0] != '"' && hasSurroundingSpace(line, operand) {
+			return operation{}, fmt.Errorf("the unquoted value %.40q has spaces or tabs around it; remove them, or quote the value to keep them", operand)
+		}
 		parsed.value, err = parseValue(operand, encoding)
 	case operationAdd:
 		if parsed.delta, err = strconv.ParseInt(operand, 10, 64); err != nil {
@@ -104,6 +134,12 @@ func parseOperation(line string, encoding encoding) (operation, error) {
 		}
 	}
 	return parsed, err
+}
+
+// hasSurroundingSpace reports whether value, the last operand of line, follows more than one separator or precedes any.
+func hasSurroundingSpace(line, value string) bool {
+	prefix, isAtEnd := strings.CutSuffix(line, value)
+	return !isAtEnd || len(prefix)-len(strings.TrimRight(prefix, fieldSeparators)) > 1
 }
 
 // cutExpectedValue decodes the first field of text. An empty value is not nil, which would mean absent.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestParseScript(t *testing.T) {
-	script := "\ufeffget a\r\n\r\n  # comment\n\tPUT  b  two  words \nadd c -5\n" +
+	script := "\ufeffget a\r\n\r\n  # comment\n\tPUT  b two  words\nadd c  -5 \n" +
 		`put "d \x00\xff" ""` + "\n" + `put e {"json": "a\nb"}` + "\ndelete \"\\\"\""
 	operations, err := parseScript(script, encodingText)
 	require.NoError(t, err)
@@ -35,6 +35,10 @@ func TestParseScriptWithConditions(t *testing.T) {
 
 func TestParseScriptRefusesInvalidLines(t *testing.T) {
 	for line, expected := range map[string]string{
+		"put a b ":                            "spaces or tabs around it",
+		"put a b\t42\t\r":                     "spaces or tabs around it",
+		"put a  b":                            "spaces or tabs around it",
+		"put-if a b \tc":                      "spaces or tabs around it",
 		"set a b":                             `unknown operation "set"`,
 		"get":                                 `expected "get KEY"`,
 		`get ""`:                              "key is empty",
@@ -74,4 +78,34 @@ func TestFormattedDataIsPrintableAndParsesBack(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, value, string(operations[0].value))
 	})
+}
+
+func TestWhiteSpaceThatCannotBePartOfAValueIsIgnored(t *testing.T) {
+	for script, encoding := range map[string]encoding{"put a  \"b\" \t\r\n": encodingText, "put a\tb\r\n": encodingText, "put 61  62 \n": encodingHex} {
+		operations, err := parseScript(script, encoding)
+		require.NoError(t, err)
+		require.Equal(t, []operation{{kind: operationPut, key: []byte("a"), value: []byte("b")}}, operations)
+	}
+}
+
+func TestScriptThatStartsWithBeginNeedsCommit(t *testing.T) {
+	const start, script = "# transfer\r\nBEGIN", "# transfer\r\nBEGIN \r\nadd a -100\r\nadd b 100\r\ncommit"
+	operations, err := parseScript(script+"\r\n\r\n# end\r\n", encodingText)
+	require.NoError(t, err)
+	require.Len(t, operations, 2)
+	for length := len(start); length < len(script); length++ {
+		_, err := parseScript(script[:length], encodingText)
+		require.Error(t, err, "%q", script[:length])
+		require.Equal(t, exitUsage, getExitCode(err))
+	}
+	for script, expected := range map[string]string{
+		"begin\nput a 1\n":         "the input ends without commit",
+		"put a 1\nbegin\ncommit":   "line 2: begin must be the first",
+		"begin\nbegin\ncommit":     "line 2: begin must be the first",
+		"put a 1\ncommit":          "line 2: commit without begin",
+		"begin\ncommit\nput a 1\n": `line 3: unexpected "put a 1" after commit`,
+	} {
+		_, err := parseScript(script, encodingText)
+		require.ErrorContains(t, err, expected)
+	}
 }
