@@ -16,6 +16,16 @@ the replacement of a dead node usually has that node in its list.
 **Without a metadata leader**, only the wiped metadata voters were probed, so any other node still joined the foreign cluster.
 `TestWipedNonVoterJoinsNoOtherClusterWhileItsOwnHasNoMetadataLeader` failed with `Should not be: "other"`. After each failed report, a voter now probes all nodes.
 
-**Remains.** If no metadata voter of the node's own cluster can reach it during those 6 s, it cannot be told from a new node.
+**That was still a guess.** With its own cluster down for over 6 s, a wiped node joined the foreign one and served its values
+(`TestWipedNodeJoinsNoOtherClusterWhileItsOwnIsDown`). No timeout can fix that, so the 6 s are gone.
 
-**Test.** `TestWipedNodeWaitsForItsSilentJoinPeerBesideAnotherCluster`; `TestNewNodeJoinsBesideADeadJoinPeer`.
+| option | result |
+| --- | --- |
+| Wait for every address. | Safe, but a wiped node beside a dead seed, and the replacement of that seed, would need an operator. |
+| In a mix, prefer the cluster that has the node's address (the earlier rule). | Wrong for a new node that reuses a dead member's address. A mix is now refused. |
+| Accept a silent peer only if the cluster's map has it, and add `--cluster-id`. | Chosen. A new node beside a dead member also no longer waits 6 s. |
+
+`--cluster-id` needed almost no code: it sets the ID that handshakes already compare, from the start of the process.
+
+**Limit.** Addresses are the only evidence without `--cluster-id`. If another cluster still lists all silent peers as members, and `--join` names one of
+its live nodes or it has the node's own address, the flags describe that cluster exactly. A dead seed that `--join` names by an alias needs `--cluster-id`.

@@ -100,7 +100,8 @@ reloads node.crt and node.key.`,
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "host:port `address` to listen on")
 	flags.StringVar(&config.Advertise, "advertise", "", "host:port `address` by which others reach this node (default: --listen)")
 	flags.Var(&addressList{target: &config.Join}, "join", "comma-separated `addresses` of a few nodes of the cluster; may include this one")
-	flags.StringVar(&config.Zone, "zone", "", "`name` of the failure domain; a shard's replicas are spread over zones")
+	flags.StringVar(&config.ClusterID, "cluster-id", "", "`ID` of the cluster, from init or status: an empty node joins no other, and needs only one node in --join to answer")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of the failure domain; a shard's replicas are spread over zones; set it on all nodes or on none")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow a non-loopback address without TLS: whoever reaches it has full access")
 	settings := addNodeSettings(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -72,6 +72,11 @@ func (c *Client) createCluster(ctx context.Context, found []*wire.ProbeResponse,
 	for index := range nodes {
 		nodes[index] = &wire.Node{Address: found[index].Address, Zone: found[index].Zone}
 	}
+	for _, node := range found {
+		if err := placement.CheckZone(node.Address, node.Zone, nodes...); err != nil {
+			return err
+		}
+	}
 	clusterMap := placement.CreateMap(strings.ToLower(rand.Text()), nodes, shardCount)
 	addresses := listAddresses(clusterMap)
 	for _, node := range found[nodeCount:] {

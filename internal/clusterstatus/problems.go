@@ -41,7 +41,7 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 	}
 	groups := ListGroups(status)
 	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
-		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain))
+		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain), diagnoseZones(status.Nodes))
 }
 
 func describeMissingReport(node *wire.NodeStatus) string {

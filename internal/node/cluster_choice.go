@@ -1,51 +1,59 @@
 package node
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/primakv/primakv/internal/placement"
-	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// listNamedMembers returns those of results whose cluster joinPeers name, for the empty node at ownAddress. A node
-// outside joinPeers may only know ownAddress from one that had it earlier. It counts if no join peer is
-// initialized, and either there is none or its map has all of them.
-func listNamedMembers(results []router.SurveyResult, joinPeers []string, ownAddress string) []router.SurveyResult {
-	isJoinPeer := func(result router.SurveyResult) bool { return slices.Contains(joinPeers, result.Address) }
-	hasJoinPeer := slices.ContainsFunc(results, isJoinPeer)
-	return slices.DeleteFunc(slices.Clone(results), func(result router.SurveyResult) bool {
-		if hasJoinPeer {
-			return !isJoinPeer(result)
+// An empty node has only its flags as evidence of its cluster. Without --cluster-id, it joins a cluster only if that
+// accounts for every peer in --join. No timeout relaxes this rule.
+
+// joinPeer is the result of a probe of one address in --join.
+type joinPeer struct {
+	address     string
+	hasAnswered bool
+	clusterID   string // Empty unless the peer belongs to a cluster or has begun to join one.
+}
+
+// findNamedCluster returns the ID of the cluster that peers belong to, or "" if none belongs to one.
+func findNamedCluster(peers []joinPeer) (string, error) {
+	var first joinPeer
+	for _, peer := range peers {
+		if first.clusterID == "" {
+			first = peer
+		} else if peer.clusterID != "" && peer.clusterID != first.clusterID {
+			return "", fmt.Errorf("--join names more than one cluster: %s is in cluster %s, %s is in cluster %s; correct it, or set --cluster-id",
+				first.address, first.clusterID, peer.address, peer.clusterID)
 		}
-		return len(joinPeers) > 0 && !hasAllPeers(result.ClusterMap, joinPeers, ownAddress)
-	})
+	}
+	return first.clusterID, nil
 }
 
-// hasAllPeers reports whether clusterMap has ownAddress and one of joinPeers, and has or has removed the others.
-func hasAllPeers(clusterMap *wire.ClusterMap, joinPeers []string, ownAddress string) bool {
+// checkJoinPeers returns an error unless peers show that the node at ownAddress belongs to the cluster of clusterMap.
+// No peer may be in another cluster.
+func checkJoinPeers(peers []joinPeer, clusterMap *wire.ClusterMap, ownAddress string) error {
 	isMember := func(address string) bool { return placement.FindAddress(clusterMap, address) != nil }
-	isUnknown := func(address string) bool {
-		return !slices.ContainsFunc(clusterMap.Nodes, func(node *wire.Node) bool { return node.Address == address })
+	isNamed := slices.ContainsFunc(peers, func(peer joinPeer) bool { return peer.clusterID == clusterMap.ClusterId })
+	// A cluster that has only announced itself may know ownAddress from a node that had it earlier.
+	hasMemberPeer := slices.ContainsFunc(peers, func(peer joinPeer) bool { return isMember(peer.address) })
+	if !isNamed && len(peers) > 0 && (!isMember(ownAddress) || !hasMemberPeer) {
+		return fmt.Errorf("--join names no node of cluster %s", clusterMap.ClusterId)
 	}
-	return isMember(ownAddress) && slices.ContainsFunc(joinPeers, isMember) && !slices.ContainsFunc(joinPeers, isUnknown)
-}
-
-// chooseCluster returns those of members that are in the only cluster, or else in the only one whose map has
-// ownAddress. It returns nil if there is no such cluster.
-func chooseCluster(members []router.SurveyResult, ownAddress string) []router.SurveyResult {
-	isOneCluster := func() bool {
-		return !slices.ContainsFunc(members, func(member router.SurveyResult) bool {
-			return member.ClusterMap.ClusterId != members[0].ClusterMap.ClusterId
-		})
+	var unknownAddresses []string
+	for _, peer := range peers {
+		// The address of a removed node is likely to be reused, so it is evidence only for a wiped member.
+		isInMap := slices.ContainsFunc(clusterMap.Nodes, func(node *wire.Node) bool { return node.Address == peer.address })
+		if isKnown := isNamed && peer.hasAnswered || isMember(peer.address) || isInMap && isMember(ownAddress); !isKnown {
+			unknownAddresses = append(unknownAddresses, peer.address)
+		}
 	}
-	if !isOneCluster() {
-		members = slices.DeleteFunc(slices.Clone(members), func(member router.SurveyResult) bool {
-			return placement.FindAddress(member.ClusterMap, ownAddress) == nil
-		})
+	if len(unknownAddresses) > 0 {
+		return fmt.Errorf("cluster %s does not have %s, which --join names and which may be in another cluster",
+			clusterMap.ClusterId, strings.Join(unknownAddresses, ", "))
 	}
-	if !isOneCluster() {
-		return nil
-	}
-	return members
+	return nil
 }

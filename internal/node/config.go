@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/metadata"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
@@ -20,6 +22,8 @@ type Config struct {
 	Address string   // The advertised host:port.
 	Zone    string   // The failure domain. May be empty.
 	Join    []string // The nodes to probe until this one is initialized. May include Address.
+	// ClusterID, unless it is empty, is the only cluster that the node talks to.
+	ClusterID string
 
 	Loops       []eventloop.Loop // From 1 to 255.
 	Log         wal.Log
@@ -53,6 +57,26 @@ type Config struct {
 	MaxPinAge        time.Duration
 	ReportInterval   time.Duration
 	ReplaceAfter     time.Duration
+}
+
+// checkIdentity returns an error if c contradicts the cluster that record belongs to.
+func (c Config) checkIdentity(record *wire.NodeIdentity) error {
+	if record.Phase <= wire.InitPhase_PHASE_PREPARED {
+		return nil
+	}
+	if storedID := record.ClusterMap.ClusterId; c.ClusterID != "" && c.ClusterID != storedID {
+		return fmt.Errorf("%w: it belongs to cluster %s, but --cluster-id is %q", ErrWrongDirectory, storedID, c.ClusterID)
+	}
+	return c.checkZone(record.ClusterMap)
+}
+
+// checkZone returns an error if the node needs a zone in clusterMap. A member needs one once it has had one, so a
+// rolling restart can introduce zones.
+func (c Config) checkZone(clusterMap *wire.ClusterMap) error {
+	if member := placement.FindAddress(clusterMap, c.Address); member != nil {
+		return placement.CheckZone(c.Address, c.Zone, member)
+	}
+	return placement.CheckZone(c.Address, c.Zone, clusterMap.Nodes...)
 }
 
 func (c Config) getSettings() metadata.Settings {

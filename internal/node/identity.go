@@ -24,7 +24,7 @@ type identity struct {
 	waiters   []func() // For a write that has not started.
 
 	processID uint64 // See getProcessID.
-	// joinedClusterID is nil until the process begins to join a cluster. It then talks to no other.
+	// joinedClusterID is nil until Config.ClusterID or the start of a join selects a cluster. It then talks to no other.
 	joinedClusterID atomic.Pointer[string]
 	// isIDUnconfirmed means that the node ID is from a peer's map, and that no metadata leader has answered since.
 	isIDUnconfirmed bool

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +19,6 @@ const (
 	joinTimeout   = 5 * time.Second
 	// leaderWaitTimeout is how long a wiped node waits for the metadata leader, whose election may need its vote.
 	leaderWaitTimeout = time.Second
-	// announcementIntervalCount report intervals suffice for a cluster to miss a node and announce itself to it.
-	announcementIntervalCount = 6
 )
 
 // joiner is the state of a node that is not initialized.
@@ -27,7 +26,6 @@ type joiner struct {
 	contacts    []string // The empty nodes that probed this one, the most recent last.
 	ownAliases  []string // The addresses in Join that lead to this process.
 	announcer   string   // The latest initialized node outside Join that has answered a poll.
-	startedAt   time.Duration
 	pollCount   int
 	isJoining   bool       // An attempt to join is in progress.
 	lastWarning string     // Why the latest attempt failed.
@@ -55,9 +53,6 @@ func (j *joiner) addContact(address string) {
 func (n *Node) pollPeers() {
 	if !n.canJoin() {
 		return
-	}
-	if n.joiner.pollCount == 0 {
-		n.joiner.startedAt = n.loop.Now()
 	}
 	peers := slices.Concat(n.config.Join, n.joiner.contacts)
 	if nodes := n.identity.record.ClusterMap.GetNodes(); len(nodes) > 0 {
@@ -106,42 +101,69 @@ func (n *Node) probePeer(address string) {
 // beginJoin makes one attempt to join, after a peer has turned out to be initialized.
 func (n *Node) beginJoin() {
 	n.joiner.isJoining = true
-	addresses := n.listJoinPeers()
-	if n.joiner.announcer != "" {
-		addresses = append(addresses, n.joiner.announcer)
-	}
-	n.router.SurveyClusters(addresses, func(results []router.SurveyResult) {
-		results = slices.DeleteFunc(results, func(result router.SurveyResult) bool { return placement.CheckMap(result.ClusterMap) != nil })
-		named := listNamedMembers(results, n.listJoinPeers(), n.config.Address)
-		switch members := chooseCluster(named, n.config.Address); {
-		case !n.canJoin() || len(results) == 0:
-			n.joiner.isJoining = false
-		case len(named) == 0:
-			n.postponeJoin(fmt.Sprintf("%s, which --join does not name; if this node belongs to it, add a running node to --join", router.DescribeSurvey(results)))
-		case len(members) == 0:
-			n.config.OnFailure(fmt.Errorf("--join names more than one cluster: %s", router.DescribeSurvey(named)))
-		case n.mayBelongElsewhere(members[0].ClusterMap, results):
-			n.postponeJoin(fmt.Sprintf("a node in --join does not answer, and may be in another cluster: %s", router.DescribeSurvey(results)))
-		default:
-			n.verifyOwnAddress(members)
+	n.probeJoinPeers(func(peers []joinPeer) {
+		clusterID, err := findNamedCluster(peers)
+		if err != nil && n.config.ClusterID == "" && n.canJoin() {
+			n.config.OnFailure(err)
+			return
 		}
+		clusterID = cmp.Or(n.config.ClusterID, clusterID)
+		var addresses []string
+		for _, peer := range peers {
+			if peer.clusterID != "" {
+				addresses = append(addresses, peer.address)
+			}
+		}
+		if n.joiner.announcer != "" {
+			addresses = append(addresses, n.joiner.announcer)
+		}
+		if len(addresses) == 0 {
+			n.joiner.isJoining = false
+			return
+		}
+		n.router.SurveyClusters(addresses, func(results []router.SurveyResult) {
+			n.checkCluster(peers, slices.DeleteFunc(results, func(result router.SurveyResult) bool {
+				return placement.CheckMap(result.ClusterMap) != nil || clusterID != "" && result.ClusterMap.ClusterId != clusterID
+			}))
+		})
 	})
 }
 
-// mayBelongElsewhere reports whether the node, which would be new in chosen, may be a wiped node of the cluster of a
-// silent join peer. Such a cluster announces itself soon, and then the node waits until that peer answers.
-func (n *Node) mayBelongElsewhere(chosen *wire.ClusterMap, results []router.SurveyResult) bool {
-	joinPeers := n.listJoinPeers()
-	isSilent := func(address string) bool {
-		return !slices.ContainsFunc(results, func(result router.SurveyResult) bool { return result.Address == address })
+// probeJoinPeers calls done once each other node in Join has answered a probe or failed to.
+func (n *Node) probeJoinPeers(done func([]joinPeer)) {
+	addresses := n.listJoinPeers()
+	peers, pendingCount := make([]joinPeer, len(addresses)), len(addresses)
+	if pendingCount == 0 {
+		done(nil)
 	}
-	if placement.FindAddress(chosen, n.config.Address) != nil || !slices.ContainsFunc(joinPeers, isSilent) {
-		return false
-	}
-	return n.loop.Now()-n.joiner.startedAt < announcementIntervalCount*n.settings.ReportInterval ||
-		slices.ContainsFunc(results, func(result router.SurveyResult) bool {
-			return hasAllPeers(result.ClusterMap, joinPeers, n.config.Address)
+	for index, address := range addresses {
+		n.router.CallNode(address, newProbe(n.config.Address), joinTimeout, func(response *wire.Response) {
+			probe := response.GetAdmin().GetProbe()
+			peers[index] = joinPeer{address: address, hasAnswered: probe != nil}
+			if probe.GetPhase() > wire.InitPhase_PHASE_PREPARED && probe.ProcessId != n.getProcessID() {
+				peers[index].clusterID = probe.ClusterId
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(peers)
+			}
 		})
+	}
+}
+
+// checkCluster continues the join if the node belongs to the cluster of members, and has a zone if that needs one.
+func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult) {
+	if !n.canJoin() || len(members) == 0 {
+		n.joiner.isJoining = false
+		return
+	}
+	clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
+	if err := checkJoinPeers(peers, clusterMap, n.config.Address); err != nil && n.config.ClusterID == "" {
+		n.postponeJoin(fmt.Sprintf("%v; start the nodes in --join or correct it, or set --cluster-id %s if this node belongs to that cluster", err, clusterMap.ClusterId))
+	} else if err := n.config.checkZone(clusterMap); err != nil {
+		n.config.OnFailure(err)
+	} else {
+		n.verifyOwnAddress(members)
+	}
 }
 
 // postponeJoin ends an attempt to join. A later poll starts the next.

@@ -84,12 +84,12 @@ func TestWipedNodeJoinsTheClusterOfItsDeadJoinPeer(t *testing.T) {
 	c.waitUntilMember(2, "test")
 }
 
-func TestWipedNodeJoinsItsOwnClusterDespiteAnOutdatedJoinPeer(t *testing.T) {
+func TestWipedNodeWithAnOutdatedJoinPeerNeedsItsClusterID(t *testing.T) {
 	c := startCluster(t, 3, 2, Config{})
 	c.startOtherCluster()
 	for _, join := range [][]int{{11, 2, 3}, {3, 11}, {11, 12, 13, 3}} {
 		c.startEmptyNode(2, join...)
-		c.waitUntilMember(2, "test")
+		c.requireRefusalUntilClusterID(2, join...)
 		c.waitUntilReady()
 	}
 }
@@ -253,7 +253,7 @@ func TestWipedNodeWaitsForItsSilentJoinPeerBesideAnotherCluster(t *testing.T) {
 	c.scheduler.Advance(time.Minute)
 	require.NotEqual(t, "other", c.getNode(2).ClusterID())
 	c.restartNode(3)
-	c.waitUntilMember(2, "test")
+	c.requireRefusalUntilClusterID(2, 1, 2, 3)
 }
 
 // The metadata leader is the only node that misses the reports of one that is no metadata voter.
@@ -276,7 +276,7 @@ func TestWipedNonVoterJoinsNoOtherClusterWhileItsOwnHasNoMetadataLeader(t *testi
 	for _, voter := range voters[:3] {
 		c.restartNode(int(voter))
 	}
-	c.waitUntilMember(wiped, "test")
+	c.requireRefusalUntilClusterID(wiped, 1, int(voters[0]))
 }
 
 func TestNewNodeJoinsBesideADeadJoinPeer(t *testing.T) {
@@ -284,4 +284,54 @@ func TestNewNodeJoinsBesideADeadJoinPeer(t *testing.T) {
 	c.stopNode(1)
 	c.startEmptyNode(4, 1, 2)
 	c.waitUntilMember(4, "test")
+}
+
+func TestWipedNodeJoinsNoOtherClusterWhileItsOwnIsDown(t *testing.T) {
+	c := startCluster(t, 3, 2, Config{})
+	c.startOtherCluster()
+	c.stopNode(2)
+	c.stopNode(3)
+	c.startEmptyNode(1, 1, 2, 3, 11)
+	c.scheduler.Advance(time.Minute)
+	require.Empty(t, c.getNode(1).ClusterID())
+	c.restartNode(2)
+	c.restartNode(3)
+	c.requireRefusalUntilClusterID(1, 1, 2, 3, 11)
+}
+
+// requireRefusalUntilClusterID requires that the node stops because joinNumbers are in two clusters, and that it
+// joins the cluster "test" once it has that ID.
+func (c *cluster) requireRefusalUntilClusterID(number int, joinNumbers ...int) {
+	c.t.Helper()
+	c.waitUntil(100*time.Millisecond, func() bool { return c.getNode(number).failure != nil })
+	require.ErrorContains(c.t, c.getNode(number).failure, "--join names more than one cluster")
+	require.Empty(c.t, c.getNode(number).ClusterID())
+	c.config.ClusterID = "test"
+	c.startEmptyNode(number, joinNumbers...)
+	c.config.ClusterID = ""
+	c.waitUntilMember(number, "test")
+}
+
+func TestNewNodesThatNameEachOtherJoinTheClusterOfTheirOtherPeer(t *testing.T) {
+	c := startCluster(t, 3, 2, Config{})
+	c.startEmptyNode(4, 4, 5, 1)
+	c.scheduler.Advance(time.Minute)
+	require.Empty(t, c.getNode(4).ClusterID())
+	c.startEmptyNode(5, 4, 5, 1)
+	c.waitUntilMember(4, "test")
+	c.waitUntilMember(5, "test")
+}
+
+func TestClusterIDSelectsTheOnlyClusterOfANode(t *testing.T) {
+	c := startCluster(t, 3, 2, Config{})
+	c.config.ClusterID = "test"
+	c.startEmptyNode(4, 1, 99)
+	c.waitUntilMember(4, "test")
+	c.restartNode(4)
+
+	c.config.ClusterID = "other"
+	require.ErrorIs(t, c.startNode(4, c.stopNode(4)), ErrWrongDirectory)
+	c.startEmptyNode(4, 1)
+	c.scheduler.Advance(time.Minute)
+	require.Nil(t, c.getNode(4).ClusterMap())
 }

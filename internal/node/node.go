@@ -82,8 +82,14 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := config.checkIdentity(record); err != nil {
+		return nil, err
+	}
 	n := newNode(config)
 	n.identity.record = record
+	if config.ClusterID != "" {
+		n.identity.joinedClusterID.Store(&config.ClusterID)
+	}
 	if record.Phase == wire.InitPhase_PHASE_INITIALIZED {
 		n.publishClusterMap(record.ClusterMap)
 		if err := n.openHost(record); err != nil {

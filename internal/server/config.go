@@ -8,7 +8,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 )
 
 // ErrInvalidConfig matches the errors of Start for a Config that no retry can make usable.
@@ -21,6 +24,7 @@ type Config struct {
 	Advertise     string   // The host:port by which others reach the node. Defaults to Listen.
 	Zone          string   // The failure domain. May be empty.
 	Join          []string // Some nodes of the cluster. May include this one.
+	ClusterID     string   // The only cluster that the node may belong to. May be empty.
 
 	// RuntimeDirectory holds the restart marker, in a subdirectory of the user. It must not be copied or restored
 	// with DataDirectory. If it is empty, every restart counts as a reboot.
@@ -45,7 +49,10 @@ type Config struct {
 func (c *Config) complete() error {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, GetDefaultMemoryLimit())
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Zone, c.ClusterID = trimName(c.Zone), trimName(c.ClusterID)
 	switch {
+	case !utf8.ValidString(c.Zone) || strings.ContainsFunc(c.Zone, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("zone %q has a character that is not printable", c.Zone)
 	case c.DataDirectory == "":
 		return errors.New("no data directory is set")
 	case c.RuntimeDirectory != "" && isWithin(c.RuntimeDirectory, c.DataDirectory):
@@ -53,6 +60,9 @@ func (c *Config) complete() error {
 	}
 	return CheckMemoryLimit(c.MemoryLimit)
 }
+
+// trimName removes the white space and the byte order mark that a name from a file can have.
+func trimName(name string) string { return strings.TrimSpace(strings.TrimPrefix(name, "\ufeff")) }
 
 // CheckMemoryLimit returns an error if no node can start with a limit of byteCount.
 func CheckMemoryLimit(byteCount int64) error {

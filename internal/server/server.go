@@ -129,6 +129,7 @@ func (s *Server) startNode() error {
 		Address:             s.address,
 		Zone:                s.config.Zone,
 		Join:                s.config.Join,
+		ClusterID:           s.config.ClusterID,
 		Loops:               loops,
 		Log:                 s.store.log,
 		Engine:              s.store.engine,
