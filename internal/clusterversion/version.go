@@ -6,14 +6,69 @@
 // previous binary. docs/architecture.md has the rules for a change of a format.
 package clusterversion
 
-// Version identifies the formats that a cluster may use.
-type Version uint32
-
-// Base is the first version that nodes negotiate. A log, a checkpoint or a cluster map that names no version has it.
-const Base Version = 4
-
-// Oldest and Latest are the bounds of the versions at which this binary can run.
-const (
-	Oldest         = Base
-	Latest Version = 4
+import (
+	"fmt"
+	"runtime/debug"
 )
+
+// Version identifies the formats that a cluster may use.
+type Version = uint32
+
+const (
+	// Base is the first version that nodes negotiate. A log, a checkpoint or a cluster map that names no version has it.
+	Base Version = 4
+	// Oldest is the lowest version at which this binary can run, and Latest the highest.
+	Oldest = Base
+	Latest = 4 + testVersionCount
+)
+
+// Range is a closed interval of versions.
+type Range struct{ Oldest, Latest Version }
+
+// Supported is the range of this binary.
+var Supported = Range{Oldest, Latest}
+
+// Contains reports whether version is in r.
+func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Latest }
+
+// Negotiate returns the highest version that is in both r and peer, or a *MismatchError.
+func (r Range) Negotiate(peer Range) (Version, error) {
+	version := min(r.Latest, peer.Latest)
+	if version < max(r.Oldest, peer.Oldest) {
+		return 0, &MismatchError{Local: r, Peer: peer}
+	}
+	return version, nil
+}
+
+// String returns "version 4" or "versions 4 to 5".
+func (r Range) String() string {
+	if r.Oldest == r.Latest {
+		return fmt.Sprintf("version %d", r.Latest)
+	}
+	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Latest)
+}
+
+// MismatchError reports that the two sides of a connection accept no common version. A node accepts none below
+// the version of its cluster.
+type MismatchError struct{ Local, Peer Range }
+
+// IsLocalOutdated reports whether this process is the one that needs a later release.
+func (e *MismatchError) IsLocalOutdated() bool { return e.Local.Latest < e.Peer.Oldest }
+
+func (e *MismatchError) Error() string {
+	outdated := "the peer"
+	if e.IsLocalOutdated() {
+		outdated = "this program"
+	}
+	return fmt.Sprintf("the peer needs cluster %v, but this program needs %v: upgrade %s to a later release of PrimaKV", e.Peer, e.Local, outdated)
+}
+
+// Release is the version of the main module, which the Go toolchain derives from the tag or the commit.
+var Release = readRelease()
+
+func readRelease() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

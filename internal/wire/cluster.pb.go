@@ -1093,9 +1093,13 @@ type ClusterMap struct {
 	// Above every timestamp of earlier epochs, and below every timestamp of this one.
 	OracleFloor uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
 	// The highest epoch that each shard has announced, if any, in ascending order of shard.
-	ShardEpochs   []*ShardEpoch `protobuf:"bytes,12,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardEpochs []*ShardEpoch `protobuf:"bytes,12,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
+	// The formats that the cluster may use; see package clusterversion. It only rises, and 0 means clusterversion.Base.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Unless 0: the next cluster_version, which takes effect once every node's data directory refuses earlier binaries.
+	PendingClusterVersion uint32 `protobuf:"varint,91,opt,name=pending_cluster_version,json=pendingClusterVersion,proto3" json:"pending_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -1182,6 +1186,20 @@ func (x *ClusterMap) GetShardEpochs() []*ShardEpoch {
 		return x.ShardEpochs
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetPendingClusterVersion() uint32 {
+	if x != nil {
+		return x.PendingClusterVersion
+	}
+	return 0
 }
 
 type Node struct {
@@ -1322,6 +1340,7 @@ type AdminRequest struct {
 	//	*AdminRequest_RegisterNode
 	//	*AdminRequest_SetNodeState
 	//	*AdminRequest_GetClusterStatus
+	//	*AdminRequest_FinalizeUpgrade
 	Body          isAdminRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1463,6 +1482,15 @@ func (x *AdminRequest) GetGetClusterStatus() *GetClusterStatusRequest {
 	return nil
 }
 
+func (x *AdminRequest) GetFinalizeUpgrade() *FinalizeUpgradeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Body interface {
 	isAdminRequest_Body()
 }
@@ -1513,6 +1541,10 @@ type AdminRequest_GetClusterStatus struct {
 	GetClusterStatus *GetClusterStatusRequest `protobuf:"bytes,10,opt,name=get_cluster_status,json=getClusterStatus,proto3,oneof"`
 }
 
+type AdminRequest_FinalizeUpgrade struct {
+	FinalizeUpgrade *FinalizeUpgradeRequest `protobuf:"bytes,90,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 func (*AdminRequest_Probe) isAdminRequest_Body() {}
 
 func (*AdminRequest_PrepareCluster) isAdminRequest_Body() {}
@@ -1534,6 +1566,8 @@ func (*AdminRequest_RegisterNode) isAdminRequest_Body() {}
 func (*AdminRequest_SetNodeState) isAdminRequest_Body() {}
 
 func (*AdminRequest_GetClusterStatus) isAdminRequest_Body() {}
+
+func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Body() {}
 
 type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1768,8 +1802,9 @@ type ProbeResponse struct {
 	// A random number that changes when the node restarts.
 	ProcessId uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// In PHASE_PREPARED: the size of the cluster.
-	NodeCount     uint32 `protobuf:"varint,8,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	ShardCount    uint32 `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	NodeCount     uint32       `protobuf:"varint,8,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	ShardCount    uint32       `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Version       *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1900,13 @@ func (x *ProbeResponse) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 // PrepareClusterRequest is the first step of init. The first node of cluster_map receives it before the others.
@@ -2132,8 +2174,9 @@ type NodeReport struct {
 	// The node's advertised address. The metadata leader refuses it if its map has another for node_id.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// As in ProbeResponse.
-	ProcessId     uint64      `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Health        *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	ProcessId     uint64       `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Health        *NodeHealth  `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	Version       *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2217,6 +2260,13 @@ func (x *NodeReport) GetHealth() *NodeHealth {
 	return nil
 }
 
+func (x *NodeReport) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -2293,6 +2343,7 @@ type ShardReport struct {
 	OldestLocks    []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
 	ContendedKeys  []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
 	AnnouncedEpoch uint64            `protobuf:"varint,40,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
+	ClusterVersion uint32            `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2456,6 +2507,13 @@ func (x *ShardReport) GetContendedKeys() []*ContendedKey {
 func (x *ShardReport) GetAnnouncedEpoch() uint64 {
 	if x != nil {
 		return x.AnnouncedEpoch
+	}
+	return 0
+}
+
+func (x *ShardReport) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -2782,6 +2840,7 @@ type RegisterNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Version       *NodeVersion           `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2828,6 +2887,13 @@ func (x *RegisterNodeRequest) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *RegisterNodeRequest) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 // SetNodeStateRequest is refused for REMOVED while the node holds a replica.
@@ -3151,7 +3217,8 @@ type ClusterStatus struct {
 	// The metadata leader or a node is too new for that node's first report, so it may be live after all.
 	AwaitsReports bool `protobuf:"varint,12,opt,name=awaits_reports,json=awaitsReports,proto3" json:"awaits_reports,omitempty"`
 	// See RestoreState.
-	IsRestoreIncomplete bool `protobuf:"varint,13,opt,name=is_restore_incomplete,json=isRestoreIncomplete,proto3" json:"is_restore_incomplete,omitempty"`
+	IsRestoreIncomplete bool           `protobuf:"varint,13,opt,name=is_restore_incomplete,json=isRestoreIncomplete,proto3" json:"is_restore_incomplete,omitempty"`
+	Upgrade             *UpgradeStatus `protobuf:"bytes,90,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -3256,6 +3323,13 @@ func (x *ClusterStatus) GetIsRestoreIncomplete() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetUpgrade() *UpgradeStatus {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3271,7 +3345,9 @@ type NodeStatus struct {
 	// The metadata group has or should have a replica on the node.
 	HoldsMetadata bool `protobuf:"varint,8,opt,name=holds_metadata,json=holdsMetadata,proto3" json:"holds_metadata,omitempty"`
 	// Absent unless the node is live.
-	Health        *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	Health *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	// Absent if the node is down.
+	Version       *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3365,6 +3441,13 @@ func (x *NodeStatus) GetHoldsMetadata() bool {
 func (x *NodeStatus) GetHealth() *NodeHealth {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
 	}
 	return nil
 }
@@ -3860,7 +3943,7 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\"\xd3\x01\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\x1a\x12wire/upgrade.proto\"\xd3\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
@@ -3936,7 +4019,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\x120\n" +
 	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
-	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xc5\x02\n" +
+	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xa6\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3948,7 +4031,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\x12;\n" +
-	"\fshard_epochs\x18\f \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\"s\n" +
+	"\fshard_epochs\x18\f \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x126\n" +
+	"\x17pending_cluster_version\x18[ \x01(\rR\x15pendingClusterVersion\"s\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3956,7 +4041,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"L\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xb5\x06\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x88\a\n" +
 	"\fAdminRequest\x122\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1a.primakv.wire.ProbeRequestH\x00R\x05probe\x12N\n" +
 	"\x0fprepare_cluster\x18\x02 \x01(\v2#.primakv.wire.PrepareClusterRequestH\x00R\x0eprepareCluster\x12Q\n" +
@@ -3969,7 +4054,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rregister_node\x18\b \x01(\v2!.primakv.wire.RegisterNodeRequestH\x00R\fregisterNode\x12I\n" +
 	"\x0eset_node_state\x18\t \x01(\v2!.primakv.wire.SetNodeStateRequestH\x00R\fsetNodeState\x12U\n" +
 	"\x12get_cluster_status\x18\n" +
-	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatusB\x06\n" +
+	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatus\x12Q\n" +
+	"\x10finalize_upgrade\x18Z \x01(\v2$.primakv.wire.FinalizeUpgradeRequestH\x00R\x0ffinalizeUpgradeB\x06\n" +
 	"\x04body\"\xb9\x03\n" +
 	"\rAdminResponse\x123\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1b.primakv.wire.ProbeResponseH\x00R\x05probe\x12;\n" +
@@ -3984,7 +4070,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x04body\"\\\n" +
 	"\fProbeRequest\x12%\n" +
 	"\x0esender_address\x18\x01 \x01(\tR\rsenderAddress\x12%\n" +
-	"\x0etarget_address\x18\x02 \x01(\tR\rtargetAddress\"\xb8\x02\n" +
+	"\x0etarget_address\x18\x02 \x01(\tR\rtargetAddress\"\xed\x02\n" +
 	"\rProbeResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12-\n" +
@@ -3998,7 +4084,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\b \x01(\rR\tnodeCount\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\rR\n" +
-	"shardCount\"R\n" +
+	"shardCount\x123\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"R\n" +
 	"\x15PrepareClusterRequest\x129\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"7\n" +
@@ -4015,7 +4102,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\"/\n" +
 	"\x14GetNodeReportRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xfe\x01\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xb3\x02\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -4026,10 +4113,11 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x14 \x01(\x06R\tprocessId\x120\n" +
-	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"u\n" +
+	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x123\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xd2\x05\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xfb\x05\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -4052,7 +4140,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rwrite_latency\x18\x10 \x01(\v2\x1e.primakv.wire.LatencyHistogramR\fwriteLatency\x128\n" +
 	"\foldest_locks\x18\x11 \x03(\v2\x15.primakv.wire.OldLockR\voldestLocks\x12A\n" +
 	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\x12'\n" +
-	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\"A\n" +
+	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"A\n" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
 	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"=\n" +
@@ -4076,10 +4165,11 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"clusterMap\x12!\n" +
 	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\x12\x1b\n" +
 	"\tproof_key\x18\x15 \x01(\fR\bproofKey\x12*\n" +
-	"\x11watermarks_ttl_ns\x18\x16 \x01(\x03R\x0fwatermarksTtlNs\"C\n" +
+	"\x11watermarks_ttl_ns\x18\x16 \x01(\x03R\x0fwatermarksTtlNs\"x\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\"]\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x123\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"]\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"K\n" +
@@ -4096,7 +4186,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fChecksumPage\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xc7\x03\n" +
+	"\x17GetClusterStatusRequest\"\xfe\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -4111,7 +4201,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"watermarks\x121\n" +
 	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\x12%\n" +
 	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\x122\n" +
-	"\x15is_restore_incomplete\x18\r \x01(\bR\x13isRestoreIncomplete\"\xae\x02\n" +
+	"\x15is_restore_incomplete\x18\r \x01(\bR\x13isRestoreIncomplete\x125\n" +
+	"\aupgrade\x18Z \x01(\v2\x1b.primakv.wire.UpgradeStatusR\aupgrade\"\xe3\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -4122,7 +4213,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12%\n" +
 	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\x120\n" +
-	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\"\xa1\x02\n" +
+	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x123\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"\xa1\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12%\n" +
@@ -4243,8 +4335,11 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*NodeDowntime)(nil),             // 48: primakv.wire.NodeDowntime
 	(*RetentionState)(nil),           // 49: primakv.wire.RetentionState
 	(*TimestampSample)(nil),          // 50: primakv.wire.TimestampSample
-	(*NodeHealth)(nil),               // 51: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 52: primakv.wire.ReplicaStatus
+	(*FinalizeUpgradeRequest)(nil),   // 51: primakv.wire.FinalizeUpgradeRequest
+	(*NodeVersion)(nil),              // 52: primakv.wire.NodeVersion
+	(*NodeHealth)(nil),               // 53: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 54: primakv.wire.ReplicaStatus
+	(*UpgradeStatus)(nil),            // 55: primakv.wire.UpgradeStatus
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	4,  // 0: primakv.wire.GetTimestampsRequest.leader_epochs:type_name -> primakv.wire.ShardEpoch
@@ -4267,54 +4362,60 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	35, // 17: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
 	36, // 18: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
 	41, // 19: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	21, // 20: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	27, // 21: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	38, // 22: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	40, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	34, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	15, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	15, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	15, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	28, // 31: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	51, // 32: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	52, // 33: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	29, // 34: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	30, // 35: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	32, // 36: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	33, // 37: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	31, // 38: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	31, // 39: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	31, // 40: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	13, // 41: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	15, // 42: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	1,  // 43: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	52, // 44: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	43, // 45: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 46: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 47: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	13, // 48: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 49: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	1,  // 50: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	51, // 51: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	52, // 52: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	29, // 53: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	15, // 54: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 55: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	10, // 56: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 57: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	48, // 58: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	13, // 59: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	50, // 60: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	50, // 61: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	9,  // 62: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	51, // 20: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	21, // 21: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	27, // 22: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	38, // 23: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	40, // 24: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	34, // 25: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	15, // 26: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 27: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 28: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	52, // 29: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	15, // 30: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 31: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	15, // 32: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	28, // 33: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	53, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	52, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	54, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	29, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	30, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	32, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	33, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	31, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	31, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	31, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	13, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	15, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	52, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	54, // 48: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	43, // 49: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 50: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 51: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	13, // 52: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 53: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	55, // 54: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	1,  // 55: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	53, // 56: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	52, // 57: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	54, // 58: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	29, // 59: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	15, // 60: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 61: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	10, // 62: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	47, // 63: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	48, // 64: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	13, // 65: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	50, // 66: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	50, // 67: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	9,  // 68: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4324,6 +4425,7 @@ func file_wire_cluster_proto_init() {
 	}
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
+	file_wire_upgrade_proto_init()
 	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
@@ -4336,6 +4438,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_RegisterNode)(nil),
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
+		(*AdminRequest_FinalizeUpgrade)(nil),
 	}
 	file_wire_cluster_proto_msgTypes[16].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),

@@ -79,8 +79,10 @@ type ShardCommand struct {
 	// If set, a successful prewrite commits at this timestamp.
 	OnePhaseCommitTs uint64          `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
 	IdleTimes        []*LockIdleTime `protobuf:"bytes,8,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Raises ShardState.cluster_version.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardCommand) Reset() {
@@ -167,6 +169,13 @@ func (x *ShardCommand) GetIdleTimes() []*LockIdleTime {
 		return x.IdleTimes
 	}
 	return nil
+}
+
+func (x *ShardCommand) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // LockIdleTime is the time for which leaders have had no heartbeat of a prepared transaction. The next leader deducts it from the TTL.
@@ -294,9 +303,11 @@ type ShardState struct {
 	LateAborts   []*LateAbort    `protobuf:"bytes,4,rep,name=late_aborts,json=lateAborts,proto3" json:"late_aborts,omitempty"`
 	StoredValues []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
 	// Of the transactions in prepared. It omits those with 0.
-	IdleTimes     []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleTimes []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
+	// The version under which the shard applies its next command. 0 means clusterversion.Base.
+	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -371,6 +382,13 @@ func (x *ShardState) GetIdleTimes() []*LockIdleTime {
 	return nil
 }
 
+func (x *ShardState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // LateAbort keeps the primary records from start_ts onward until the outcome horizon exceeds safe_point.
 type LateAbort struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -432,7 +450,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0ewire/txn.proto\"D\n" +
 	"\n" +
 	"ShardEntry\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xac\x03\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xd5\x03\n" +
 	"\fShardCommand\x129\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1d.primakv.wire.PrewriteRequestR\bprewrite\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.primakv.wire.CommitRequestR\x06commit\x129\n" +
@@ -444,14 +462,15 @@ const file_wire_shard_proto_rawDesc = "" +
 	"watermarks\x12-\n" +
 	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\x129\n" +
 	"\n" +
-	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\"B\n" +
+	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"B\n" +
 	"\fLockIdleTime\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\rR\x06idleMs\"h\n" +
 	"\fStoredValues\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
 	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd4\x02\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xfd\x02\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -464,7 +483,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rstored_values\x18\n" +
 	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\x129\n" +
 	"\n" +
-	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\"E\n" +
+	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12'\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"E\n" +
 	"\tLateAbort\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,5 @@
+//go:build !nextversion
+
+package clusterversion
+
+const testVersionCount Version = 0
