@@ -62,12 +62,10 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	c.clusterID.Store(&clusterMap.ClusterId)
 	shardCount := len(clusterMap.Groups) - 1
 	loadShare := coordinator.NewLoadShare(min(countMembers(clusterMap), shardCount))
-	turnLeases := new(coordinator.TurnLeases)
 	for index := range c.workers {
 		w := &c.workers[index]
 		w.coordinator = coordinator.New(coordinator.Config{
 			Loop: w.loop, Router: w.router, ShardCount: shardCount, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId), LoadShare: loadShare,
-			TurnLeases: turnLeases,
 		})
 	}
 	c.startBalancer()

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,7 +43,6 @@ type commit struct {
 
 	node            listNode[commit]
 	ttl             time.Duration
-	prewrittenAt    time.Duration // When the first prewrite was sent, or 0.
 	nextHeartbeatAt time.Duration
 	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
 	onLockWait      func()        // Only in a Delegate. See callWithLockWaitReport.
@@ -189,9 +187,7 @@ func (m *commit) findPrimary() int {
 func (m *commit) sendPrewrite(p *participant) {
 	id, body := m.prepared.ID, p.body.Prewrite
 	body.StartTs, body.Primary, body.Participants, body.TtlMs = id.StartTS, id.Primary, m.prepared.Participants, countMilliseconds(m.ttl)
-	if p.isSent = true; m.sentCount == 0 {
-		m.prewrittenAt = m.loop.Now()
-	}
+	p.isSent = true
 	m.scheduleHeartbeats()
 	m.sentCount++
 	m.pendingCount++
@@ -350,7 +346,6 @@ func (m *commit) report(state txnState, err error) {
 	m.txn.leaveClientWindow()
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
-		m.txn.requestOpenTurns(err, m.loop.Now()-cmp.Or(m.prewrittenAt, m.loop.Now()))
 		m.txn.canRecycleWrites = state == stateCommitted && m.pendingCount == 0
 		done(err)
 	}

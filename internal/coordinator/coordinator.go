@@ -9,7 +9,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -55,8 +54,6 @@ type Config struct {
 	ClusterTag ClusterTag // Of the cluster that Router reaches.
 	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
-	// TurnLeases is shared by the coordinators of one client. It may be nil.
-	TurnLeases *TurnLeases
 }
 
 // Task is an operation in progress.
@@ -98,11 +95,10 @@ type Coordinator struct {
 
 	watchSessions btree.Map[keyspace.GroupID, *watchSession]
 
-	finalize   finalizeMessage // Reused for each Finalize that expects no response.
-	pin        pin
-	turnLeases *TurnLeases
-	onDrained  func() // Set by Drain until it is called.
-	isClosed   bool
+	finalize  finalizeMessage // Reused for each Finalize that expects no response.
+	pin       pin
+	onDrained func() // Set by Drain until it is called.
+	isClosed  bool
 }
 
 // New returns a coordinator. It sends nothing until it is used.
@@ -114,7 +110,7 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
-		turnLeases: cmp.Or(config.TurnLeases, new(TurnLeases)), directRouter: directRouter,
+		directRouter: directRouter,
 	}
 	c.clientWindow.SetReadCounter(c.countWaitingReads)
 	return c

@@ -100,9 +100,6 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		err = t.failure // ErrTxnAborted would advise a rerun.
 	}
 	if err != nil {
-		if t.state == stateOpen {
-			t.requestOpenTurns(err, 0)
-		}
 		t.Discard(err)
 		done(err)
 		return finishedTask{}

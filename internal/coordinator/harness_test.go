@@ -65,9 +65,6 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	if finalize := request.GetFinalize(); finalize != nil {
 		name += "(" + finalize.State.String() + ")"
 	}
-	if request.GetAcquireTurn().GetOpen() {
-		name = "openturn"
-	}
 	h.exchanges = append(h.exchanges, &exchange{fmt.Sprintf("%s@%d", name, request.Group), request, done})
 }
 

@@ -85,7 +85,6 @@ func (t *Txn) bufferWrite(operation wire.Operation, key, value []byte, condition
 		return err
 	}
 	t.queueScans.recordMutation(mutation)
-	t.addRenewedKeys(key)
 	if t.primary == nil {
 		t.primary = bytes.Clone(key)
 	}

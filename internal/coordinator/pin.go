@@ -59,7 +59,6 @@ func (c *Coordinator) renewPin() {
 	} else {
 		c.releasePin()
 	}
-	c.renewTurnLeases()
 	c.pin.isScheduled = false
 	c.schedulePinRenewal()
 }

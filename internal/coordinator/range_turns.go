@@ -157,13 +157,3 @@ func (c *Coordinator) sendRangeReleases(retry RetryState) {
 		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
 	}
 }
-
-// listOpenTurnRanges returns the Ranges of an open request: the one with conflictKey, and the first of the others.
-func (t *Txn) listOpenTurnRanges(conflictKey []byte) (ranges []*wire.KeyRange) {
-	for _, scanned := range t.listScannedRanges() {
-		if len(ranges) < maxUnprovenKeyCount || scanned.contains(aliasString(conflictKey)) {
-			ranges = append(ranges, &wire.KeyRange{Start: bytes.Clone(scanned.Start), End: bytes.Clone(scanned.End)})
-		}
-	}
-	return ranges
-}

@@ -59,7 +59,6 @@ func (t *Txn) NewRead(keys [][]byte) (*Read, error) {
 	if err := cmp.Or(t.checkOpen(), checkKeys(keys)); err != nil {
 		return nil, err
 	}
-	t.addRenewedKeys(keys...)
 	r := &Read{txn: t, items: make([]readItem, len(keys))}
 	buffer, slots := slices.Concat(keys...), make([]shardSlot, 0, len(keys))
 	for index, key := range keys {

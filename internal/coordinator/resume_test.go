@@ -74,7 +74,7 @@ func TestResumedFailureTakesOutcomeFromPrimary(t *testing.T) {
 		expectedErr   []error
 		expectedSent  []string
 	}{
-		"aborted":     {abortedResponse, []error{ErrConflict}, []string{"finalize(ABORTED)@2", "openturn@2"}},
+		"aborted":     {abortedResponse, []error{ErrConflict}, []string{"finalize(ABORTED)@2"}},
 		"committed":   {newRefusal(wire.ErrorCode_TXN_COMMITTED, committedResponse), nil, []string{"finalize(COMMITTED)@2"}},
 		"too old":     {newFailure(wire.ErrorCode_TXN_TOO_OLD), []error{ErrOutcomeUnknown, ErrTxnTooOld}, nil},
 		"unavailable": {newFailure(wire.ErrorCode_UNAVAILABLE), []error{ErrOutcomeUnknown}, nil},

@@ -32,11 +32,7 @@ func TestPredictedConflict(t *testing.T) {
 				h.expectSent("prewrite@1", "prewrite@2", "prewrite@3")
 				return
 			}
-			if test.usesRetry {
-				h.expectSent()
-			} else {
-				require.Equal(t, [][]byte{key1, key3}, h.expectSent("openturn@2")[0].GetAcquireTurn().OtherKeys)
-			}
+			h.expectSent()
 			conflict, _ := errors.AsType[*conflictError](committed.err)
 			require.Equal(t, test.expected, conflict.key)
 		})

@@ -79,7 +79,6 @@ func (t *Txn) NewScan(keyRange KeyRange, options ScanOptions) (*Scan, error) {
 		t.queueScans.startScan(s, &t.keys)
 	}
 	if !s.keyRange.isEmpty() {
-		t.addRenewedRange(keyRange)
 		s.stored.open(t, s.keyRange, options)
 		s.buffered.open(&t.keys, s.keyRange, options.Reverse)
 	}

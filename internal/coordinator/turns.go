@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/primakv/primakv/internal/rpc"
@@ -9,9 +8,6 @@ import (
 )
 
 // This file acquires and releases an attempt's turns in the retry queues of contended keys.
-
-// maxUnprovenKeyCount bounds the keys without a sign of contention for which a conflict requests open turns.
-const maxUnprovenKeyCount = 16
 
 // attemptsPerTimeoutStep is the number of attempts that raise the limit of a MayKeepTurns timeout by rpc.MinTurnTimeout.
 const attemptsPerTimeoutStep = 4
@@ -178,38 +174,4 @@ func (c *Coordinator) sendTurnReleases(retry RetryState, keys [][]byte) {
 		body := &wire.ReleaseTurnRequest{Key: key, Ticket: retry.Ticket, Attempt: uint32(retry.Attempt)}
 		c.router.Send(&wire.Request{Group: c.locateKey(key), Body: &wire.Request_ReleaseTurn{ReleaseTurn: body}})
 	}
-}
-
-// hasLinkedAttempts reports whether a rerun of t has a RetryState.
-func (t *Txn) hasLinkedAttempts() bool { return t.options.UsesRetry || t.options.Retry.Attempt > 0 }
-
-// requestOpenTurns follows an attempt that failed with err, commitDuration after its first prewrite. After a conflict, it lets a caller that may
-// rerun it without a RetryState pass the retry queues. It reads the caller's fields of t.
-func (t *Txn) requestOpenTurns(err error, commitDuration time.Duration) {
-	if t.hasLinkedAttempts() {
-		return
-	}
-	conflictKey := getConflictKey(err)
-	if conflictKey == nil {
-		return
-	}
-	body, unprovenCount := &wire.AcquireTurnRequest{Key: bytes.Clone(conflictKey), Ticket: t.startTS.Load(), Open: true}, 0
-	body.Ranges, body.CommitDurationUs = t.listOpenTurnRanges(conflictKey), uint32(min(commitDuration, time.Hour).Microseconds())
-	t.keys.iterate(func(key string, use keyUse) bool {
-		if key == string(conflictKey) || !t.needsUnchangedKey(use) {
-			return true
-		}
-		if !t.isContended(use) {
-			unprovenCount++
-		}
-		if t.isContended(use) || unprovenCount <= maxUnprovenKeyCount {
-			body.OtherKeys = append(body.OtherKeys, []byte(key))
-		}
-		return len(body.OtherKeys) < rpc.MaxOtherKeyCount
-	})
-	c := t.coordinator
-	c.loop.Post(func() {
-		t.recordLongFailure(body)
-		c.router.Send(&wire.Request{Group: c.locateKey(body.Key), Body: &wire.Request_AcquireTurn{AcquireTurn: body}})
-	})
 }

@@ -74,15 +74,13 @@ type Txn struct {
 	ranges     []*scannedRange
 	queueScans queueScanTable
 	// canRecycleWrites means that the transaction has committed and that all its prewrites are answered.
-	canRecycleWrites  bool
-	renewedRangeCount int // The length that renewedRanges will have.
+	canRecycleWrites bool
 
 	// These fields belong to the loop.
 
 	pinNode          listNode[Txn]
 	pinnedAt         time.Duration
 	turn             turn
-	renewedRanges    []*wire.KeyRange // See addRenewedRange.
 	reservedKeys     [][]byte
 	reservationOwner uint64 // See getReservationOwner.
 	pendingReads     list[wire.Request]

@@ -72,5 +72,3 @@ func commitScanBesideInserts(t *testing.T, usesToken bool) {
 }
 
 func TestScanWithRetryTokenCommitsBesideInserts(t *testing.T) { commitScanBesideInserts(t, true) }
-
-func TestScanWithoutRetryTokenCommitsBesideInserts(t *testing.T) { commitScanBesideInserts(t, false) }

@@ -7,7 +7,3 @@ const MinTurnTimeout = 100 * time.Millisecond
 
 // MaxOtherKeyCount is the limit on wire.AcquireTurnRequest.OtherKeys.
 const MaxOtherKeyCount = 256
-
-// MaxUnleasedDuration is the longest attempt whose inferred turn needs no renewal. A gateway transaction, which
-// renews nothing, cannot be longer.
-const MaxUnleasedDuration = 10 * time.Second

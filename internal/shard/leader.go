@@ -39,11 +39,8 @@ type leader struct {
 	announcement announcement
 	intents      intentTable
 	turns        turnTable
-	openTurns    recentKeyTable[openTurn]
 	rangeTurns   []*rangeTurn // In ascending order of ticket.
 	rangePauses  rangePauseTable
-	retrySeries  seriesTable
-	timestamps   timestampHistory
 	reservations reservationTable
 	watches      watchTable
 	contention   contentionSummary
@@ -144,7 +141,6 @@ func (l *leader) dispatch(r request) {
 	case *wire.Request_Read:
 		l.handleRead(r, body.Read)
 	case *wire.Request_Scan:
-		l.addInferredHolder(body.Scan)
 		l.handleScan(r, body.Scan)
 	case *wire.Request_Prewrite:
 		l.handlePrewrite(r, body.Prewrite)

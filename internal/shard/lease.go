@@ -31,7 +31,6 @@ type lease struct {
 func (l *leader) observeTimestamp(ts keyspace.Timestamp) {
 	if ts > l.lease.maxTS {
 		l.lease.maxTS = ts
-		l.timestamps.recordTimestamp(ts, l.config.Loop.Now())
 		l.scheduleOracleSync()
 	}
 }

@@ -32,15 +32,6 @@ func (l *leader) handleSetTurnHolder(r request, holder *wire.SetTurnHolderReques
 	r.Reply(new(wire.Response))
 }
 
-// addInferredHolder counts the sender of scan as a holder of each inferred turn that it overlaps, since no coordinator knows of those.
-func (l *leader) addInferredHolder(scan *wire.ScanRequest) {
-	for _, turn := range l.rangeTurns {
-		if turn.inferred != nil && haveOverlap(turn.ranges, []*wire.KeyRange{scan.Range}) {
-			turn.addHolder(scan.Ts)
-		}
-	}
-}
-
 // probeTargets lists the transactions whose lock waiters each shard must examine.
 type probeTargets map[keyspace.GroupID][]*wire.BlockedTxn
 

@@ -44,12 +44,12 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}
-	ticket := l.getTurnTicket(prewrite)
+	ticket := prewrite.TurnTicket
 	if l.excludeFromRangeTurns(r, prewrite, ticket) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
-		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(prewrite, ticket) {
+		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(ticket) {
 			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))
 			return
 		}

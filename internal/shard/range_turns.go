@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -32,7 +31,6 @@ type rangeTurn struct {
 	// parkedShards has the other participants of each prewrite that has waited and is not admitted.
 	parkedShards map[keyspace.Timestamp][]keyspace.GroupID
 	holders      []keyspace.Timestamp // The start timestamps of the transactions that may hold the turn.
-	inferred     *inferredTurn        // Nil if a coordinator holds the turn.
 }
 
 func containsKey(keyRange *wire.KeyRange, key []byte) bool {
@@ -181,7 +179,7 @@ func (l *leader) answerAcquires(turn *rangeTurn) {
 
 func (l *leader) sweepRangeTurns() {
 	now := l.config.Loop.Now()
-	l.endRangeTurns(func(turn *rangeTurn) bool { return turn.expiresAt <= now || turn.inferred.hasLeaseExpired(now) })
+	l.endRangeTurns(func(turn *rangeTurn) bool { return turn.expiresAt <= now })
 	for _, turn := range l.rangeTurns {
 		if len(turn.acquires) > 0 && !l.hasWriteInProgress(turn) {
 			l.answerAcquires(turn)
@@ -190,8 +188,5 @@ func (l *leader) sweepRangeTurns() {
 		l.probeLockWaits(turn)
 		l.expireWaiters(&turn.acquires)
 		l.expireWaiters(&turn.waiters)
-		if turn.inferred != nil {
-			l.sampleOracle(min(turn.inferred.minAge, rpc.MaxUnleasedDuration) / oracleSamplesPerMinAge)
-		}
 	}
 }

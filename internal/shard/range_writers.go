@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -23,8 +20,6 @@ func (l *leader) excludeFromRangeTurns(r request, prewrite *wire.PrewriteRequest
 		switch {
 		case key == nil, turn.isAdmitted[prewrite.StartTs]:
 			continue
-		case turn.isInferredOnKey(key):
-			l.refuse(r, newConflictError(prewrite.StartTs, key, "is needed by an older transaction that has a turn"))
 		default:
 			turn.isAdmitted[prewrite.StartTs] = false
 			turn.parkedShards[prewrite.StartTs] = l.listOtherShards(prewrite.Participants)
@@ -33,13 +28,6 @@ func (l *leader) excludeFromRangeTurns(r request, prewrite *wire.PrewriteRequest
 		return true
 	}
 	return false
-}
-
-// isInferredOnKey reports whether t stands for the turn of the single key, which refuses writers as its retry queue does.
-func (t *rangeTurn) isInferredOnKey(key []byte) bool {
-	return t.inferred != nil && slices.ContainsFunc(t.ranges, func(keyRange *wire.KeyRange) bool {
-		return bytes.Equal(keyRange.Start, key) && bytes.Equal(keyRange.End, keyspace.Successor(key))
-	})
 }
 
 // requestAdmissions lets each transaction with an undecided lock in the ranges of turn pass that turn on its other shards.

@@ -94,10 +94,6 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		if isCommitted && isPrimary {
 			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)
 		}
-		if isCommitted {
-			s.leader.endOpenTurns(&txn.prewrite.PrewriteRequest)
-			s.leader.endInferredTurns(&txn.prewrite.PrewriteRequest)
-		}
 		s.leader.notifyDecision(txn, record.CommitTS)
 		s.leader.wakeWaiters(txn)
 	}

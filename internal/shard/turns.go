@@ -19,8 +19,6 @@ type turnQueue struct {
 	attempt   uint32 // Of the holder.
 	expiresAt time.Duration
 	waiters   []request // Invariant: in ascending order of ticket.
-	// open is nil unless the current turn is an open one, and nextOpen unless the next is.
-	open, nextOpen *openTurn
 }
 
 // turnTable holds the keys whose turn is taken.
@@ -32,10 +30,7 @@ const minExclusiveAttempt = 3
 
 // admits reports whether prewrite, which holds a turn with ticket unless that is 0, may write the key of q. A ticket that is older than the holder's
 // passes, so the oldest transaction is refused by no queue, and eventually overtaken in none.
-func (q *turnQueue) admits(prewrite *wire.PrewriteRequest, ticket uint64) bool {
-	if q.open != nil {
-		return q.open.admits(prewrite)
-	}
+func (q *turnQueue) admits(ticket uint64) bool {
 	return ticket != 0 && (ticket <= q.holder || q.attempt < minExclusiveAttempt)
 }
 
@@ -47,19 +42,9 @@ func (q *turnQueue) findWaiter(ticket uint64) (index int, isWaiting bool) {
 
 func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) {
 	switch {
-	case acquire.IsRenewal:
-		l.renewInferredTurns(acquire.Ticket, acquire.Ranges)
-		r.Reply(new(wire.Response))
-	case acquire.Inferred != nil:
-		l.applyInferred(acquire)
-		r.Reply(new(wire.Response))
-	case acquire.Open:
-		l.requestOpenTurn(acquire)
-		r.Reply(new(wire.Response))
 	case len(acquire.Ranges) > 0:
 		l.acquireRangeTurn(r, acquire)
 	default:
-		l.retrySeries.removeAttempt(acquire.Ticket)
 		if !l.waitForRangeTurn(r, acquire) {
 			l.acquireKeyTurn(r, acquire)
 		}
@@ -68,16 +53,9 @@ func (l *leader) handleAcquireTurn(r request, acquire *wire.AcquireTurnRequest) 
 
 func (l *leader) acquireKeyTurn(r request, acquire *wire.AcquireTurnRequest) {
 	queue, exists := l.turns.Get(aliasKey(acquire.Key))
-	if exists && queue.nextOpen.isRequestedBy(acquire.Ticket) {
-		queue.nextOpen = nil
-	}
 	switch {
 	case !exists && !acquire.Shared:
 		l.grantTurn(l.createTurnQueue(acquire.Key), r)
-	case exists && queue.open.isRequestedBy(acquire.Ticket):
-		// The rerun has a ticket after all.
-		queue.open.isUsed = true
-		l.replaceTurn(queue, r)
 	case exists && queue.holder == acquire.Ticket && queue.attempt < acquire.Attempt:
 		// The release of the previous attempt is late or lost.
 		l.replaceTurn(queue, r)
@@ -95,7 +73,7 @@ func (l *leader) acquireKeyTurn(r request, acquire *wire.AcquireTurnRequest) {
 
 // replaceTurn ends the current turn, and serves r ahead of the waiters.
 func (l *leader) replaceTurn(queue *turnQueue, r request) {
-	queue.waiters, queue.nextOpen = slices.Insert(queue.waiters, 0, r), nil
+	queue.waiters = slices.Insert(queue.waiters, 0, r)
 	l.waiterCount++
 	l.endTurn(aliasKey(r.Request.GetAcquireTurn().Key), queue)
 }
@@ -125,7 +103,7 @@ func (l *leader) handleReleaseTurn(r request, release *wire.ReleaseTurnRequest) 
 		if isWaiting && queue.waiters[index].Request.GetAcquireTurn().Attempt <= release.Attempt {
 			l.withdrawWaiter(queue.waiters[index], release)
 			queue.waiters = slices.Delete(queue.waiters, index, index+1)
-		} else if queue.open == nil && queue.holder == release.Ticket && queue.attempt <= release.Attempt {
+		} else if queue.holder == release.Ticket && queue.attempt <= release.Attempt {
 			l.endTurn(aliasKey(release.Key), queue)
 		}
 	}
@@ -139,17 +117,9 @@ func (l *leader) withdrawWaiter(waiter request, release *wire.ReleaseTurnRequest
 	l.waiterCount--
 }
 
-// endTurn starts a requested open turn, or grants turns to the waiters up to and including the first exclusive
+// endTurn grants turns to the waiters up to and including the first exclusive
 // one. Shared waiters take no turn, or a single conflict on a busy counter would serialize all later adds.
 func (l *leader) endTurn(key string, queue *turnQueue) {
-	if queue.open != nil {
-		queue.open.recordEnd(l.config.Loop.Now())
-		queue.open = nil
-	}
-	if queue.nextOpen != nil {
-		l.startOpenTurn(queue)
-		return
-	}
 	for len(queue.waiters) > 0 {
 		next := queue.waiters[0]
 		queue.waiters[0], queue.waiters = request{}, queue.waiters[1:]

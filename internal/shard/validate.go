@@ -33,9 +33,6 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 		l.waitForIntents(r)
 		return
 	}
-	for _, key := range validate.Keys {
-		l.markOpenTurnUsed(key)
-	}
 	l.validateUncachedKeys(r, uncachedKeys, false)
 }
 

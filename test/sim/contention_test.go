@@ -185,7 +185,13 @@ func (c *contenderCall) handleFailure(txn *coordinator.Txn, err error) {
 	case !txn.IsRetryable():
 		c.endCall(err)
 	case c.ownRetryDelay > 0:
-		c.After(c.ownRetryDelay, func() { c.runCall(c.onEnd) })
+		options := coordinator.Options{Retry: txn.GetNextRetryState()}
+		options.Retry.TurnDuration = c.functionTime
+		c.After(c.ownRetryDelay, func() {
+			if !c.isStopped {
+				c.beginAttempt(func(done func(error)) *coordinator.Txn { return c.coordinator.Begin(options, done) })
+			}
+		})
 	default:
 		c.beginAttempt(txn.Retry)
 	}

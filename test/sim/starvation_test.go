@@ -9,7 +9,6 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/rpc"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // newInserter returns a contender that puts a new key under each of prefixes.
@@ -99,23 +98,6 @@ func TestSlowCallersAndTheirContendersKeepCommitting(t *testing.T) {
 	}
 }
 
-func TestAbandonedRetryLoopDelaysOthersByOneAttempt(t *testing.T) {
-	const functionTime = 2500 * time.Millisecond
-	s, keys := startContentionCluster(t), makeCounterKeys(1)
-	workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 50 * time.Millisecond}).startWorkers(2)
-	slow := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: functionTime, ownRetryDelay: 10 * time.Millisecond}
-	slow.startCall()
-	s.scheduler.Advance(time.Second)
-	// The loop ends after the sixth attempt, whose failure starts its turn.
-	for slow.attemptCount < 6 {
-		s.scheduler.Advance(time.Millisecond)
-	}
-	slow.isStopped = true
-	pause := workers.measureLongestPause(10 * time.Second)
-	require.Greater(t, pause, functionTime)
-	require.Less(t, pause, functionTime*3/2)
-}
-
 // Each stalled attempt is another caller's only one. An open turn may last 2 s, on a clock that runs slower.
 func TestStalledAttemptsStopNobody(t *testing.T) {
 	for _, meanInterval := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
@@ -175,58 +157,6 @@ func TestRetryLoopOutsideTheInferredBoundsCommits(t *testing.T) {
 	})
 }
 
-func TestTurnOfALongAttemptEndsWithItsLease(t *testing.T) {
-	for name, isOpenAtFirst := range map[string]bool{"loop ends before the attempt": false, "attempt is rolled back": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, keys := startContentionCluster(t), makeCounterKeys(1)
-			workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 500 * time.Millisecond}).startWorkers(2)
-			var latest *coordinator.Txn
-			slow := &contender{client: s.startClientWithShare(alwaysDelegate), keys: keys, functionTime: 30 * time.Second, ownRetryDelay: 10 * time.Millisecond}
-			slow.onAttempt = func(txn *coordinator.Txn) { latest = txn }
-			s.scheduler.Advance(time.Second)
-			// The failure of the sixth attempt starts the turn.
-			for slow.startCall(); slow.attemptCount < 6; {
-				s.scheduler.Advance(time.Millisecond)
-			}
-			if isOpenAtFirst {
-				require.Greater(t, workers.measureLongestPause(12*time.Second), 11*time.Second)
-				latest.Discard(errCancelled)
-			}
-			slow.isStopped = true
-			pause := workers.measureLongestPause(15 * time.Second)
-			t.Logf("the workers paused for %v after the end of the loop", pause)
-			require.Greater(t, pause, 3*time.Second)
-			require.Less(t, pause, 8*time.Second)
-		})
-	}
-}
-
-func TestTransactionOnAnotherKeyDoesNotRenewATurn(t *testing.T) {
-	for name, otherKey := range map[string]string{"same shard": "{tag}other", "any shard": "other"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, keys := startContentionCluster(t), [][]byte{[]byte("{tag}counter")}
-			workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 500 * time.Millisecond}).startWorkers(2)
-			slow := &contender{client: s.startClientWithShare(alwaysDelegate), keys: keys, functionTime: 30 * time.Second, ownRetryDelay: 10 * time.Millisecond}
-			// The failure of the sixth attempt starts the turn.
-			beginCount := 0
-			slow.onAttempt = func(*coordinator.Txn) {
-				if beginCount++; beginCount == 7 {
-					slow.keys = [][]byte{[]byte(otherKey)}
-				}
-			}
-			s.scheduler.Advance(time.Second)
-			for slow.startCall(); beginCount < 7; {
-				s.scheduler.Advance(time.Millisecond)
-			}
-			pause := workers.measureLongestPause(15 * time.Second)
-			require.Greater(t, pause, 3*time.Second)
-			require.Less(t, pause, 8*time.Second)
-		})
-	}
-}
-
 func TestTurnOfAPeriodicLoopDoesNotCoverItsDelay(t *testing.T) {
 	s, keys := startContentionCluster(t), makeCounterKeys(1)
 	workers := &contender{client: s.startClientWithShare(neverDelegate), keys: keys, functionTime: 100 * time.Millisecond, ownRetryDelay: 10 * time.Millisecond}
@@ -237,12 +167,11 @@ func TestTurnOfAPeriodicLoopDoesNotCoverItsDelay(t *testing.T) {
 	require.NotZero(t, slow.commitCount)
 }
 
-// A leader receives the same requests from this loop as from the callers of TestStalledAttemptsStopNobody.
 func TestSlowRetryLoopWithIrregularDelaysCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: time.Second, functionTime: 5 * time.Second}
 	slow.onAttempt = func(*coordinator.Txn) { slow.ownRetryDelay = time.Second + drawDuration(slow.Rand(), 5*time.Second) }
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 }
 
 func TestLongAttemptThatOnlyWritesItsKeyCommits(t *testing.T) {
@@ -269,7 +198,6 @@ func TestLongAttemptWithManyKeysCommits(t *testing.T) {
 	}
 }
 
-// Until its write, such an attempt is indistinguishable from that of TestTransactionOnAnotherKeyDoesNotRenewATurn.
 func TestLongAttemptThatUsesItsKeyLateCommits(t *testing.T) {
 	keys := makeCounterKeys(1)
 	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Second}
@@ -277,7 +205,7 @@ func TestLongAttemptThatUsesItsKeyLateCommits(t *testing.T) {
 		slow.After(15*time.Second, func() { mustSucceed(txn.Delete(key)) })
 		return nil
 	}
-	knownbug.Expect(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
+	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 500 * time.Millisecond}, 5*time.Minute))
 }
 
 // startUnrelatedConflicts runs two concurrent transactions from Begin on a new key with prefix once per interval. One
