@@ -74,6 +74,7 @@ func (r *Router) dispatch(call *call) {
 	call.enterWindow()
 	if route.leader == "" {
 		call.address = ""
+		route.acceptsClosed = route.acceptsClosed || call.request.GetSettlement() != nil || call.request.GetFence() != nil
 		r.startSearch(route)
 		return
 	}

@@ -34,6 +34,7 @@ type route struct {
 	lastCause          string        // The latest failure since a leader answered.
 
 	isSearching    bool   // Invariant: implies isAwaited.
+	acceptsClosed  bool   // A call that a closed shard serves waits for the search.
 	redirect       string // The presumed leader, which is pinged next.
 	pingedRedirect string // The latest redirect that was pinged.
 	pingCount      int    // The rounds of the current search.

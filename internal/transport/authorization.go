@@ -45,7 +45,7 @@ func authorizeFrame(frame *wire.Frame, role security.Role, responder rpc.Respond
 // authorizeClientRequest also covers a relayed request, which its relay passes on with the rights of a node.
 func authorizeClientRequest(request *wire.Request) *wire.Error {
 	switch body := request.Body.(type) {
-	case *wire.Request_Admin:
+	case *wire.Request_Admin, *wire.Request_Settlement:
 		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "administrative requests need an admin or node certificate, but the role is client")
 	case *wire.Request_Fence:
 		// A client could otherwise depose every leader of a shard.

@@ -273,6 +273,7 @@ type Request struct {
 	//	*Request_ListLocks
 	//	*Request_Watch
 	//	*Request_Fence
+	//	*Request_Settlement
 	//	*Request_Forward
 	//	*Request_DelegateCommit
 	//	*Request_GetTimestamps
@@ -514,6 +515,15 @@ func (x *Request) GetFence() *FenceRequest {
 	return nil
 }
 
+func (x *Request) GetSettlement() *SettlementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetForward() *ForwardRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Forward); ok {
@@ -672,6 +682,11 @@ type Request_Fence struct {
 	Fence *FenceRequest `protobuf:"bytes,31,opt,name=fence,proto3,oneof"`
 }
 
+type Request_Settlement struct {
+	// Refused on a connection that has only a client certificate.
+	Settlement *SettlementRequest `protobuf:"bytes,70,opt,name=settlement,proto3,oneof"`
+}
+
 type Request_Forward struct {
 	Forward *ForwardRequest `protobuf:"bytes,41,opt,name=forward,proto3,oneof"`
 }
@@ -750,6 +765,8 @@ func (*Request_Watch) isRequest_Body() {}
 
 func (*Request_Fence) isRequest_Body() {}
 
+func (*Request_Settlement) isRequest_Body() {}
+
 func (*Request_Forward) isRequest_Body() {}
 
 func (*Request_DelegateCommit) isRequest_Body() {}
@@ -771,7 +788,9 @@ func (*Request_Admin) isRequest_Body() {}
 // PingRequest finds a group's leader, which replies at once. Any response other than NOT_LEADER or
 // UNAVAILABLE identifies its sender as the leader.
 type PingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, the leader of a shard that a recovery has closed answers UNAVAILABLE.
+	AcceptsClosed bool `protobuf:"varint,1,opt,name=accepts_closed,json=acceptsClosed,proto3" json:"accepts_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +825,13 @@ func (*PingRequest) Descriptor() ([]byte, []int) {
 	return file_wire_frame_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *PingRequest) GetAcceptsClosed() bool {
+	if x != nil {
+		return x.AcceptsClosed
+	}
+	return false
+}
+
 // Response has an error, a body, or neither if the request has no result. A refused commit or
 // abort has both: the body is the outcome that was decided instead.
 type Response struct {
@@ -831,6 +857,7 @@ type Response struct {
 	//	*Response_Watch
 	//	*Response_RestoreState
 	//	*Response_Fence
+	//	*Response_Settlement
 	//	*Response_DelegateCommit
 	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -1002,6 +1029,15 @@ func (x *Response) GetFence() *FenceResponse {
 	return nil
 }
 
+func (x *Response) GetSettlement() *SettlementResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_DelegateCommit); ok {
@@ -1068,6 +1104,10 @@ type Response_Fence struct {
 	Fence *FenceResponse `protobuf:"bytes,31,opt,name=fence,proto3,oneof"`
 }
 
+type Response_Settlement struct {
+	Settlement *SettlementResponse `protobuf:"bytes,70,opt,name=settlement,proto3,oneof"`
+}
+
 type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -1098,6 +1138,8 @@ func (*Response_Watch) isResponse_Body() {}
 func (*Response_RestoreState) isResponse_Body() {}
 
 func (*Response_Fence) isResponse_Body() {}
+
+func (*Response_Settlement) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1330,7 +1372,7 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x1awire/lock_wait_probe.proto\x1a\x0fwire/raft.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x1awire/lock_wait_probe.proto\x1a\x0fwire/raft.proto\x1a\x15wire/settlement.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
@@ -1338,7 +1380,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb4\x0e\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xf7\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1364,7 +1406,10 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
 	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x122\n" +
-	"\x05fence\x18\x1f \x01(\v2\x1a.primakv.wire.FenceRequestH\x00R\x05fence\x128\n" +
+	"\x05fence\x18\x1f \x01(\v2\x1a.primakv.wire.FenceRequestH\x00R\x05fence\x12A\n" +
+	"\n" +
+	"settlement\x18F \x01(\v2\x1f.primakv.wire.SettlementRequestH\x00R\n" +
+	"settlement\x128\n" +
 	"\aforward\x18) \x01(\v2\x1c.primakv.wire.ForwardRequestH\x00R\aforward\x12N\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2#.primakv.wire.DelegateCommitRequestH\x00R\x0edelegateCommit\x12K\n" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
@@ -1374,8 +1419,9 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\bget_term\x18\x16 \x01(\v2\x1c.primakv.wire.GetTermRequestH\x00R\agetTerm\x12L\n" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
-	"\x04body\"\r\n" +
-	"\vPingRequest\"\xf4\x06\n" +
+	"\x04body\"4\n" +
+	"\vPingRequest\x12%\n" +
+	"\x0eaccepts_closed\x18\x01 \x01(\bR\racceptsClosed\"\xb8\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1395,7 +1441,10 @@ const file_wire_frame_proto_rawDesc = "" +
 	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
 	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12A\n" +
 	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x123\n" +
-	"\x05fence\x18\x1f \x01(\v2\x1b.primakv.wire.FenceResponseH\x00R\x05fence\x12O\n" +
+	"\x05fence\x18\x1f \x01(\v2\x1b.primakv.wire.FenceResponseH\x00R\x05fence\x12B\n" +
+	"\n" +
+	"settlement\x18F \x01(\v2 .primakv.wire.SettlementResponseH\x00R\n" +
+	"settlement\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
 	"\x04body\"l\n" +
@@ -1487,24 +1536,26 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
 	(*WatchRequest)(nil),               // 26: primakv.wire.WatchRequest
 	(*FenceRequest)(nil),               // 27: primakv.wire.FenceRequest
-	(*DelegateCommitRequest)(nil),      // 28: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 29: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 30: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 31: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 32: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 33: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 34: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 35: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 36: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 37: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 38: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 39: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 40: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 41: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 42: primakv.wire.ReplicaTerm
-	(*WatchResponse)(nil),              // 43: primakv.wire.WatchResponse
-	(*FenceResponse)(nil),              // 44: primakv.wire.FenceResponse
-	(TxnState)(0),                      // 45: primakv.wire.TxnState
+	(*SettlementRequest)(nil),          // 28: primakv.wire.SettlementRequest
+	(*DelegateCommitRequest)(nil),      // 29: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 30: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 31: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 32: primakv.wire.RestoreState
+	(*GetTermRequest)(nil),             // 33: primakv.wire.GetTermRequest
+	(*GetClusterMapRequest)(nil),       // 34: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 35: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 36: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 37: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 38: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 39: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 40: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 41: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 42: primakv.wire.AdminResponse
+	(*ReplicaTerm)(nil),                // 43: primakv.wire.ReplicaTerm
+	(*WatchResponse)(nil),              // 44: primakv.wire.WatchResponse
+	(*FenceResponse)(nil),              // 45: primakv.wire.FenceResponse
+	(*SettlementResponse)(nil),         // 46: primakv.wire.SettlementResponse
+	(TxnState)(0),                      // 47: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1529,36 +1580,38 @@ var file_wire_frame_proto_depIdxs = []int32{
 	25, // 19: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
 	26, // 20: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
 	27, // 21: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
-	6,  // 22: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
-	28, // 23: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	29, // 24: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	30, // 25: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	31, // 26: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 27: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	32, // 28: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	33, // 29: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	34, // 30: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	8,  // 31: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	35, // 32: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	36, // 33: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	37, // 34: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	38, // 35: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	39, // 36: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	40, // 37: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 38: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	42, // 39: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	43, // 40: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	31, // 41: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	44, // 42: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
-	7,  // 43: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	45, // 44: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 45: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 46: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 22: primakv.wire.Request.settlement:type_name -> primakv.wire.SettlementRequest
+	6,  // 23: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
+	29, // 24: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	30, // 25: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	31, // 26: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	32, // 27: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 28: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	33, // 29: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
+	34, // 30: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	35, // 31: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 32: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	36, // 33: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	37, // 34: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	38, // 35: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	39, // 36: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	40, // 37: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	41, // 38: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 39: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	43, // 40: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
+	44, // 41: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	32, // 42: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	45, // 43: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	46, // 44: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
+	7,  // 45: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	47, // 46: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 47: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 48: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1570,6 +1623,7 @@ func file_wire_frame_proto_init() {
 	file_wire_delegation_proto_init()
 	file_wire_lock_wait_probe_proto_init()
 	file_wire_raft_proto_init()
+	file_wire_settlement_proto_init()
 	file_wire_txn_proto_init()
 	file_wire_watch_proto_init()
 	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
@@ -1591,6 +1645,7 @@ func file_wire_frame_proto_init() {
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Fence)(nil),
+		(*Request_Settlement)(nil),
 		(*Request_Forward)(nil),
 		(*Request_DelegateCommit)(nil),
 		(*Request_GetTimestamps)(nil),
@@ -1613,6 +1668,7 @@ func file_wire_frame_proto_init() {
 		(*Response_Watch)(nil),
 		(*Response_RestoreState)(nil),
 		(*Response_Fence)(nil),
+		(*Response_Settlement)(nil),
 		(*Response_DelegateCommit)(nil),
 		(*Response_Forwarded)(nil),
 	}

@@ -1,0 +1,118 @@
+package settlement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// batchRecordCount is the approximate number of records in the pages of all shards. A scan holds a small multiple of it,
+// and one request may have that many transactions.
+const batchRecordCount = 32 << 10
+
+// scan merges the unsettled transactions of all shards by start timestamp.
+type scan struct {
+	*calls
+	completeThroughTS []keyspace.Timestamp // As in wire.ListUnsettledRequest.
+	// buffers holds, for each shard, the transactions that no batch has taken.
+	buffers map[keyspace.GroupID]*wire.UnsettledPage
+	visit   func(batch []*evidence, resume func())
+	done    func()
+}
+
+// scanUnsettled passes each transaction that has a lock, or whose prewrite a participant may have lost, to visit
+// once. The batches are in ascending order of start timestamp, and the next follows the call of resume.
+func (s *Settlement) scanUnsettled(visit func(batch []*evidence, resume func()), done func()) {
+	current := &scan{
+		calls: &s.calls, buffers: map[keyspace.GroupID]*wire.UnsettledPage{}, visit: visit, done: done,
+		completeThroughTS: slices.Repeat([]keyspace.Timestamp{math.MaxUint64}, s.config.ShardCount),
+	}
+	// No shard has a lock below its record floor, or can have lost one.
+	minStartTS := keyspace.Timestamp(math.MaxUint64)
+	for shard, sealed := range s.sealed {
+		minStartTS, current.completeThroughTS[shard-1] = min(minStartTS, sealed.RecordFloor), sealed.CompleteThroughTs
+	}
+	for shard := range s.sealed {
+		current.buffers[shard] = &wire.UnsettledPage{NextStartTs: minStartTS}
+	}
+	current.fillBuffers()
+}
+
+func (s *scan) fillBuffers() {
+	pageSize := max(batchRecordCount/s.config.ShardCount, 1)
+	s.callShards(func(shard keyspace.GroupID) *wire.SettlementRequest {
+		buffer := s.buffers[shard]
+		if buffer.NextStartTs == math.MaxUint64 || countRecords(buffer.Txns) >= pageSize {
+			return nil
+		}
+		list := &wire.ListUnsettledRequest{MinStartTs: buffer.NextStartTs, CompleteThroughTs: s.completeThroughTS, PageSize: uint32(pageSize)}
+		return &wire.SettlementRequest{Step: &wire.SettlementRequest_ListUnsettled{ListUnsettled: list}}
+	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
+		buffer := s.buffers[shard]
+		buffer.Txns, buffer.NextStartTs = append(buffer.Txns, response.Unsettled.Txns...), response.Unsettled.NextStartTs
+	}, func() {
+		batch, isLast := s.takeBatch()
+		resume := s.fillBuffers
+		if isLast {
+			resume = s.done
+		}
+		s.getRecords(batch, func() { s.visit(batch, resume) })
+	})
+}
+
+func countRecords(txns []*wire.AuditedTxn) (count int) {
+	for _, txn := range txns {
+		count += len(txn.Participants)
+	}
+	return count
+}
+
+// takeBatch removes the transactions that no later page can list from the buffers.
+func (s *scan) takeBatch() (batch []*evidence, isLast bool) {
+	endTS := keyspace.Timestamp(math.MaxUint64)
+	for _, buffer := range s.buffers {
+		endTS = min(endTS, buffer.NextStartTs)
+	}
+	var txns []*wire.AuditedTxn
+	for _, shard := range s.shards {
+		buffer := s.buffers[shard]
+		count, _ := slices.BinarySearchFunc(buffer.Txns, endTS, func(txn *wire.AuditedTxn, ts keyspace.Timestamp) int { return cmp.Compare(txn.StartTs, ts) })
+		txns, buffer.Txns = append(txns, buffer.Txns[:count]...), buffer.Txns[count:]
+	}
+	// Of the copies of a transaction, one that names the primary's shard comes first.
+	slices.SortFunc(txns, func(a, b *wire.AuditedTxn) int {
+		return cmp.Or(compareTxns(a, b), cmp.Compare(b.PrimaryShard, a.PrimaryShard))
+	})
+	for _, txn := range slices.CompactFunc(txns, func(a, b *wire.AuditedTxn) bool { return compareTxns(a, b) == 0 }) {
+		batch = append(batch, &evidence{AuditedTxn: txn, records: make([]*wire.AuditedRecord, len(txn.Participants))})
+	}
+	return batch, endTS == math.MaxUint64
+}
+
+func compareTxns(a, b *wire.AuditedTxn) int {
+	return cmp.Or(cmp.Compare(a.StartTs, b.StartTs), cmp.Compare(a.PrimaryHash, b.PrimaryHash), cmp.Compare(a.Digest, b.Digest))
+}
+
+// getRecords sets the records of batch, with one request to each participant.
+func (s *scan) getRecords(batch []*evidence, done func()) {
+	queries, destinations := map[keyspace.GroupID][]*wire.AuditedTxn{}, map[keyspace.GroupID][]**wire.AuditedRecord{}
+	for _, txn := range batch {
+		query := &wire.AuditedTxn{StartTs: txn.StartTs, PrimaryHash: txn.PrimaryHash, Digest: txn.Digest, PrimaryShard: txn.PrimaryShard}
+		for index, shard := range txn.Participants {
+			queries[shard], destinations[shard] = append(queries[shard], query), append(destinations[shard], &txn.records[index])
+		}
+	}
+	s.callShards(func(shard keyspace.GroupID) *wire.SettlementRequest {
+		if len(queries[shard]) == 0 {
+			return nil
+		}
+		return &wire.SettlementRequest{Step: &wire.SettlementRequest_GetRecords{GetRecords: &wire.GetRecordsRequest{Txns: queries[shard]}}}
+	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
+		for index, record := range response.Records {
+			*destinations[shard][index] = record
+		}
+	}, done)
+}

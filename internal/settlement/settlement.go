@@ -1,0 +1,144 @@
+// Package settlement restores the agreement between shards after a recovery, in which the log of any shard may have
+// lost its end. It seals the shards, audits their records, decides every transaction that has a lock, and reopens them.
+//
+// A sealed shard serves no transaction, and a reopened one refuses all that began earlier. No message from before the
+// recovery can therefore contradict a decision, however long it is delayed, and no step needs a timeout.
+//
+// The package keeps no durable state, and runs on one event loop. After a crash at any point, a run with a
+// higher generation reaches the same decisions. See journal/settlement.md.
+package settlement
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// maxReportedTxnCount bounds wire.AuditReport.PartialTxns.
+const maxReportedTxnCount = 1000
+
+// Config holds the parameters of one run.
+type Config struct {
+	Loop       eventloop.Loop
+	Caller     rpc.Caller // Needs the rights of a node or an administrator.
+	ShardCount int
+	Generation uint64 // Of the terms in which the shards have restarted.
+	// OracleFloor exceeds every timestamp and read lease of earlier generations, and no timestamp of this one. A deposed
+	// leader that still runs can therefore serve no transaction that a reopened shard accepts.
+	OracleFloor keyspace.Timestamp
+}
+
+// Settlement is one run. The caller invokes Seal, Audit and Settle in that order, each after the success of the
+// previous one. A step waits for unreachable shards until Cancel. Its failure ends the run.
+type Settlement struct {
+	calls
+	sealed  map[keyspace.GroupID]*wire.SealedShard
+	horizon keyspace.Timestamp // The highest of any shard.
+}
+
+// New returns a run that has sent nothing yet.
+func New(config Config) *Settlement {
+	s := &Settlement{calls: calls{config: config}, sealed: map[keyspace.GroupID]*wire.SealedShard{}}
+	for index := range config.ShardCount {
+		s.shards = append(s.shards, keyspace.GroupID(index+1))
+	}
+	return s
+}
+
+// Seal calls done once each shard has logged the generation.
+func (s *Settlement) Seal(done func(*wire.Error)) {
+	s.onFailure = done
+	s.callShards(func(keyspace.GroupID) *wire.SettlementRequest {
+		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Seal{Seal: new(wire.SealRequest)}}
+	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
+		s.sealed[shard], s.horizon = response.Sealed, max(s.horizon, response.Sealed.Horizon)
+	}, func() { done(nil) })
+}
+
+// isBehindHorizon reports whether a replica of shard has once reported a higher record floor than its sealed log has.
+// That proves a loss, and lets the other shards drop the records of the lost transactions.
+func (s *Settlement) isBehindHorizon(shard keyspace.GroupID) bool {
+	return s.sealed[shard].RecordFloor < s.horizon
+}
+
+// Audit reports what reopening all shards would lose, and changes nothing. It passes every partly applied
+// transaction that it can identify to visit, in ascending order of start timestamp. visit may be nil.
+func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditReport, *wire.Error)) {
+	s.onFailure = func(failure *wire.Error) { done(nil, failure) }
+	report := &wire.AuditReport{LostAfterTs: make([]keyspace.Timestamp, s.config.ShardCount), LastTs: s.config.OracleFloor}
+	isStale := map[keyspace.GroupID]bool{}
+	s.scanUnsettled(func(batch []*evidence, resume func()) {
+		for _, txn := range batch {
+			result := decideTxn(txn, s.describePrimary(txn, nil))
+			for _, shard := range result.staleShards {
+				isStale[shard] = true
+			}
+			if len(result.lostShards) == 0 {
+				continue
+			}
+			partial := &wire.PartialTxn{StartTs: txn.StartTs, CommitTs: result.commitTS, Participants: txn.Participants, LostShards: result.lostShards}
+			if report.PartialTxnCount++; report.PartialTxnCount <= maxReportedTxnCount {
+				report.PartialTxns = append(report.PartialTxns, partial)
+			}
+			if visit != nil {
+				visit(partial)
+			}
+		}
+		resume()
+	}, func() {
+		for _, shard := range s.shards {
+			if report.LostAfterTs[shard-1] = s.sealed[shard].LostAfterTs; isStale[shard] || s.isBehindHorizon(shard) {
+				report.StaleShards = append(report.StaleShards, shard)
+			}
+		}
+		done(report, nil)
+	})
+}
+
+func (s *Settlement) describePrimary(txn *evidence, closed []keyspace.GroupID) primaryShard {
+	sealed := s.sealed[txn.PrimaryShard]
+	return primaryShard{staysClosed: slices.Contains(closed, txn.PrimaryShard), mayLackRecord: sealed.GetRecordFloor() <= txn.StartTs}
+}
+
+// Settle decides the transactions, and reopens all shards but closed. A lock whose primary is on one of those stays
+// until a later run, unless its commit is known. Settle erases the evidence of a loss on the shards that it reopens, so
+// the caller first stores the report of Audit.
+func (s *Settlement) Settle(closed []keyspace.GroupID, done func(*wire.Error)) {
+	s.onFailure = done
+	s.scanUnsettled(func(batch []*evidence, resume func()) {
+		decisions := map[keyspace.GroupID][]*wire.SettledTxn{}
+		for _, txn := range batch {
+			result := decideTxn(txn, s.describePrimary(txn, closed))
+			settled := &wire.SettledTxn{Txn: txn.AuditedTxn, CommitTs: result.commitTS, IsOutcomeUnknown: result.isOutcomeUnknown}
+			// A closed shard keeps its evidence. Its other locks cannot wait, because their primary records expire.
+			isEvidence := len(result.staleShards)+len(result.lostShards) > 0
+			for _, shard := range result.undecidedShards {
+				if !isEvidence || !slices.Contains(closed, shard) {
+					decisions[shard] = append(decisions[shard], settled)
+				}
+			}
+		}
+		s.callShards(func(shard keyspace.GroupID) *wire.SettlementRequest {
+			if len(decisions[shard]) == 0 {
+				return nil
+			}
+			return &wire.SettlementRequest{Step: &wire.SettlementRequest_Decide{Decide: &wire.DecideRequest{Txns: decisions[shard]}}}
+		}, nil, resume)
+	}, func() { s.reopenShards(closed, func() { done(nil) }) })
+}
+
+func (s *Settlement) reopenShards(closed []keyspace.GroupID, done func()) {
+	s.callShards(func(shard keyspace.GroupID) *wire.SettlementRequest {
+		if slices.Contains(closed, shard) {
+			return nil
+		}
+		reopen := &wire.ReopenRequest{MinStartTs: s.config.OracleFloor}
+		if s.isBehindHorizon(shard) {
+			reopen.LostOutcomeHorizon = s.horizon
+		}
+		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Reopen{Reopen: reopen}}
+	}, nil, done)
+}
