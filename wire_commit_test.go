@@ -1,18 +1,17 @@
 package primakv_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const wireTxnDigest = 7
@@ -130,14 +129,13 @@ func TestWireClientCannotAddAParticipantAfterTheCommit(t *testing.T) {
 	require.NotNil(t, failure)
 }
 
-func TestWireClientCannotCommitAfterAbortingASecondary(t *testing.T) {
+func TestWireClientCannotAbortASecondaryWithoutThePrimary(t *testing.T) {
 	w := newWireTxn(t)
 	primary, secondary := w.sendPrewrite(0, w.shards), w.sendPrewrite(1, w.shards)
-	failure := w.finalizeSecondary(&wire.FinalizeRequest{State: wire.TxnState_ABORTED, Digest: wireTxnDigest})
-	var violation error
-	if w.sendCommit(w.getTimestamp(), primary, secondary).GetState() == wire.TxnState_COMMITTED && failure == nil {
-		violation = errors.New("the transaction has committed, although one of its participants has aborted it")
-	}
-	// A leader asks the participants until it has the watermarks.
-	knownbug.ExpectRace(t, violation)
+	// In wire protocol 3, the transaction's digest in field 6 replaced the decision of the primary.
+	finalize := &wire.FinalizeRequest{State: wire.TxnState_ABORTED}
+	finalize.ProtoReflect().SetUnknown(protowire.AppendFixed64(protowire.AppendTag(nil, 6, protowire.Fixed64Type), wireTxnDigest))
+	require.Equal(t, wire.ErrorCode_INVALID_REQUEST, w.finalizeSecondary(finalize).GetCode())
+	require.Equal(t, wire.TxnState_COMMITTED, w.sendCommit(w.getTimestamp(), primary, secondary).GetState())
+	w.expectValues(w.keys, []byte("value"))
 }

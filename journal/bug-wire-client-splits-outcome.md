@@ -1,4 +1,4 @@
-# A wire client could split an outcome or hide commits (partly open)
+# A wire client could split an outcome or hide commits
 
 **Found by** the developers, who had [documented it](request-timestamps.md).
 
@@ -20,3 +20,17 @@ Without TLS, every peer has a node's rights, and can obtain the key.
 
 **Tests.** Before the fix, `TestWireClientCannotSplitAnOutcome` found keys missing and logged `invariant violation`, `TestWireClientCannotCommitOnlyTheSecondaries` failed with
 `Should be empty, but was [[84 101 ...`, and `TestWireClientCannotHideCommitsWithAFutureTimestamp` read nil after an acknowledged put. The script `proofs` in `internal/shard` covers the fallbacks.
+
+## Deleting the abort by digest
+
+The digest was a second way to decide a secondary, and a sender that used it and then sent `Commit` got a partial commit. No shard can check the promise
+"I will send no `Commit`", so the field is gone: a secondary follows the primary's decision and nothing else. What no server can check, such as a
+coordinator's validations, is settled by making the protocol private to the Go client and the nodes.
+
+**Cost.** The secondaries of a failed commit stay locked for one more replication round, or for the outage of the primary's shard. The caller still gets its error at once.
+
+**A wrong guess** was that this is all. A rerun now starts before the `Finalize` is sent, so its `SkipLocked` scan would skip the job that its own failed attempt
+has locked on a secondary: [a fixed bug](bug-rerun-skips-its-own-job.md), which no existing test noticed. A transaction with such a scan therefore reports its failure after the primary's answer,
+unless a shard is unavailable. Waiting in every transaction would add that round to each conflict, where other reruns overlap it with their start.
+
+**Tests.** `TestWireClientCannotAbortASecondaryWithoutThePrimary` and `TestRerunOfAQueueScanFollowsTheFinalize`.

@@ -46,6 +46,8 @@ func (m *commit) fail(cause error) {
 	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
 		// The record belongs to another commit, which an Abort would destroy.
 		m.stop(stateInDoubt, cause)
+	case !m.isShared && m.mayHideEntriesFromRerun(cause):
+		m.abortParticipants(cause, func() { m.stop(stateAborted, cause) })
 	case !m.isShared:
 		m.abortAlone(cause)
 	case !m.ownsRecord && (errors.Is(cause, ErrUnavailable) || m.sentCount == 0):
@@ -63,23 +65,37 @@ func (m *commit) cancelPrewrites() {
 	}
 }
 
-// abortAlone ends a commit that nobody else can complete. It waits for no response, so that an
-// unreachable primary delays neither the caller nor the other shards. It addresses all participants,
-// because a duplicate of a refused prewrite can still succeed.
+// abortAlone ends a commit that nobody else can complete, so the caller need not wait for the primary.
 func (m *commit) abortAlone(cause error) {
 	if m.sentCount > 0 {
-		m.cancelPrewrites()
-		// After the TTL, the primary's leader aborts the transaction by itself.
-		deadline := m.loop.Now() + m.ttl
-		isCancelled := func() bool { return m.isClosed || m.loop.Now() > deadline }
-		m.abortCount++
-		m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(*wire.Response) {
-			m.abortCount--
-			m.checkDrained()
-		})
-		m.finalizeSecondaries(presumeAborted(m.prepared.ID, m.getDigest()))
+		m.abortParticipants(cause, func() {})
 	}
 	m.stop(stateAborted, cause)
+}
+
+// mayHideEntriesFromRerun reports whether the caller must learn of cause only after the Finalize requests are sent. A
+// SkipLocked scan of its rerun would otherwise overtake them, and skip the entries that this attempt has locked.
+func (m *commit) mayHideEntriesFromRerun(cause error) bool {
+	return m.txn.queueScans.first != nil && m.sentCount > 1 && !errors.Is(cause, ErrUnavailable) && !m.router.IsUnreachable(m.primaryShard)
+}
+
+// abortParticipants aborts at the primary, passes its decision to the secondaries and calls done. It addresses
+// all of them, because a duplicate of a refused prewrite can still succeed.
+func (m *commit) abortParticipants(cause error, done func()) {
+	m.isStopped = true
+	m.cancelPrewrites()
+	// After the TTL, the leaders resolve the locks by themselves.
+	deadline := m.loop.Now() + m.ttl
+	isCancelled := func() bool { return m.isClosed || m.loop.Now() > deadline }
+	m.abortCount++
+	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
+		if decided, ok := readDecision(m.prepared.ID, response); ok {
+			m.finalizeSecondaries(decided)
+		}
+		done()
+		m.abortCount--
+		m.checkDrained()
+	})
 }
 
 // abortShared lets the primary decide, because another coordinator may have committed: cause may

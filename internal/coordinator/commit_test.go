@@ -104,7 +104,8 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		h.skipSent()
 		h.answer(newFailure(code), "prewrite@2")
 		committed.expect(expected)
-		h.expectSent("abort@1", "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+		h.expectSent("abort@1")
+		h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
 		require.Equal(t, code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
 	}
 }
@@ -115,11 +116,12 @@ func TestOracleFailureAfterPrewriteAborts(t *testing.T) {
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
 	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
 	committed.expect(ErrUnavailable)
-	h.expectSent("prewrite@1", "prewrite@2", "abort@1", "finalize(ABORTED)@2")
+	h.expectSent("prewrite@1", "prewrite@2", "abort@1")
 
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
 	h.advance(minResendDelay)
 	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 }
 
 func TestUndecidedCommitResponseIsNeverAnAbort(t *testing.T) {
@@ -179,7 +181,8 @@ func TestCancelBeforeCommitAborts(t *testing.T) {
 	h.skipSent()
 	task.Cancel(context.Canceled)
 	h.expectNoPending("validate@3")
-	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 	committed.expect(context.Canceled)
 	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
 }
@@ -195,7 +198,8 @@ func TestValidationThatSucceedsAfterCancelSendsNoCommit(t *testing.T) {
 	task.Cancel(context.Canceled)
 	h.loop.Advance(0) // Cancel takes effect on the loop.
 	finishValidation(emptyResponse)
-	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 	committed.expect(context.Canceled)
 	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
 }

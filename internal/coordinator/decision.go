@@ -30,14 +30,12 @@ type Outcome struct {
 	CommitTS keyspace.Timestamp
 }
 
-// decision is a terminal outcome, and the only source of Finalize requests. Only readDecision and
-// presumeAborted construct one.
+// decision is a terminal outcome, and the only source of Finalize requests. Only readDecision constructs one.
 type decision struct {
 	id          TxnID
 	outcome     Outcome
 	abortReason *wire.AbortReason // May be nil.
-	// proof or, if the abort is presumed, digest authorizes the Finalize.
-	proof, digest uint64
+	proof       uint64            // See wire.FinalizeRequest.DecisionProof.
 }
 
 // readDecision returns the decision in a response of the primary's shard, if it holds one.
@@ -51,12 +49,6 @@ func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, o
 	return decision{}, false
 }
 
-// presumeAborted returns a decision without asking the primary. It is valid only if nobody has sent
-// Commit for id and nobody ever will.
-func presumeAborted(id TxnID, digest uint64) decision {
-	return decision{id: id, outcome: Outcome{State: Aborted}, digest: digest}
-}
-
 // finalizeMessage embeds the parts of a request to save allocations.
 type finalizeMessage struct {
 	request  wire.Request
@@ -67,7 +59,7 @@ type finalizeMessage struct {
 // set stores decided in the message, and returns its request, which still needs a Group.
 func (f *finalizeMessage) set(decided decision) *wire.Request {
 	f.finalize = wire.FinalizeRequest{
-		StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED, DecisionProof: decided.proof, Digest: decided.digest,
+		StartTs: decided.id.StartTS, Primary: decided.id.Primary, State: wire.TxnState_ABORTED, DecisionProof: decided.proof,
 	}
 	if decided.outcome.State == Committed {
 		f.finalize.State, f.finalize.CommitTs = wire.TxnState_COMMITTED, decided.outcome.CommitTS

@@ -72,7 +72,8 @@ func TestCommitWithoutReadAbortsIfOracleFails(t *testing.T) {
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
 	committed, _ := h.commit(h.put(h.beginLazily(), key1, key2))
 	committed.expect(ErrUnavailable)
-	h.expectSent("prewrite@1", "prewrite@2", "abort@1", "finalize(ABORTED)@2")
+	h.expectSent("prewrite@1", "prewrite@2", "abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 
 	committed, _ = h.commit(h.put(h.beginLazily(), key1, key2))
 	committed.expect(ErrUnavailable)

@@ -41,7 +41,8 @@ func TestFailedConditionIsReportedOnceTheReadsAreValidated(t *testing.T) {
 	h.answer(emptyResponse, "validate@3")
 	committed.expect(ErrConditionFailed)
 	require.False(t, txn.IsRetryable())
-	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 }
 
 func TestOtherFailuresPrecedeAFailedCondition(t *testing.T) {
@@ -63,7 +64,8 @@ func TestCancelledCommitReportsNoUnconfirmedCondition(t *testing.T) {
 	task.Cancel(context.Canceled)
 	h.expectNoPending("validate@1", "validate@3")
 	committed.expect(context.Canceled)
-	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 }
 
 func TestValidationThatSucceedsAfterCancelReportsNoCondition(t *testing.T) {
@@ -75,7 +77,8 @@ func TestValidationThatSucceedsAfterCancelReportsNoCondition(t *testing.T) {
 	h.loop.Advance(0) // Cancel takes effect on the loop.
 	finishValidation(emptyResponse)
 	committed.expect(context.Canceled)
-	h.expectSent("abort@1", "finalize(ABORTED)@2")
+	h.expectSent("abort@1")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 }
 
 func TestFailedConditionWithoutReadsNeedsNoValidation(t *testing.T) {
@@ -108,7 +111,8 @@ func TestRefusedAddIsConfirmedAtAFreshTimestamp(t *testing.T) {
 		require.Equal(t, txn.ID().StartTS, read.HolderStartTs, "a wait for a younger transaction could deadlock")
 		h.answer(newValues(test.latest), "read@2")
 		committed.expect(test.expected)
-		h.expectSent("abort@1", "finalize(ABORTED)@2")
+		h.expectSent("abort@1")
+		h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 		require.Equal(t, IsRetryable(test.expected), txn.IsRetryable())
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// Any client may send a Finalize, so a secondary's leader applies one only if it is the primary's decision.
+// A secondary's leader applies a Finalize only if it is the primary's decision, so no coordinator can split an outcome.
 
 // buildRecordResponse returns a response with the record of id and err, which may be nil.
 func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
@@ -34,8 +34,7 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
 	switch record := l.getRecord(id.StartTS); {
 	// The participants of a record include this shard, so the primary has checked these locks before a commit.
-	case !l.mayBeLostCommit(finalize) && l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof),
-		l.isAbortByCoordinator(finalize):
+	case !l.mayBeLostCommit(finalize) && l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof):
 		l.dispatch(r)
 	case l.holdsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id): // finalize can change nothing.
 		l.dispatch(r)
@@ -44,22 +43,6 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 	default:
 		l.confirmFinalize(r, id)
 	}
-}
-
-// isAbortByCoordinator reports whether finalize is an abort that, if dispatched now, removes no lock
-// of a prewrite with another digest. See wire.FinalizeRequest.Digest.
-func (l *leader) isAbortByCoordinator(finalize *wire.FinalizeRequest) bool {
-	if finalize.State != wire.TxnState_ABORTED || finalize.Digest == 0 {
-		return false
-	}
-	if txn := l.locks.getTxn(finalize.StartTs); txn != nil {
-		return txn.record.Digest == finalize.Digest
-	}
-	if position, isProposed := l.proposals.prewrites[finalize.StartTs]; isProposed {
-		return position.entry.commands[position.index].Prewrite.Digest == finalize.Digest
-	}
-	_, isDeciding := l.deciding[finalize.StartTs] // A prewrite could overtake a request that waits there.
-	return !isDeciding
 }
 
 // mayBeLostCommit reports whether a forced election of the primary's shard may have discarded the commit in

@@ -393,7 +393,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "abort":
 		request.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: primary}}
 	case "finalize":
-		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS, Digest: a.getNumber("digest")}}
+		request.Body = &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: a.getOutcome(), CommitTs: commitTS}}
 	case "status":
 		request.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: startTS, Primary: primary}}
 	case "inspect":

@@ -106,9 +106,9 @@ func TestOnlyADecidedPrimaryRecordHasADecisionProof(t *testing.T) {
 	require.Equal(t, expected, h.callLeader(newPrewriteRequest(10, local)).GetStatus().GetDecisionProof())
 	require.Equal(t, expected, inspect(10, local).DecisionProof)
 
-	aborted := h.callLeader(&wire.Request{Body: &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{
-		StartTs: 20, Primary: remote, State: wire.TxnState_ABORTED, Digest: 7,
-	}}}).GetStatus()
+	finalize := &wire.FinalizeRequest{StartTs: 20, Primary: remote, State: wire.TxnState_ABORTED}
+	finalize.DecisionProof = h.signer.SignDecision(describeFinalize(finalize, nil))
+	aborted := h.callLeader(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}).GetStatus()
 	require.Equal(t, wire.TxnState_ABORTED, aborted.GetState())
 	require.Zero(t, aborted.DecisionProof)
 }

@@ -326,9 +326,13 @@ type ReadRequest struct {
 	// If set, the sender is this transaction and may hold locks, so the read waits only for the locks that a validation waits for.
 	HolderStartTs uint64 `protobuf:"varint,4,opt,name=holder_start_ts,json=holderStartTs,proto3" json:"holder_start_ts,omitempty"`
 	// If set, the response has a lock_digest.
-	WatchedRange  *KeyRange `protobuf:"bytes,5,opt,name=watched_range,json=watchedRange,proto3" json:"watched_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WatchedRange *KeyRange `protobuf:"bytes,5,opt,name=watched_range,json=watchedRange,proto3" json:"watched_range,omitempty"`
+	// The leader, which is that of the primary, keeps this gateway read token of the transaction at ts in its memory.
+	RegisteredToken []byte `protobuf:"bytes,15,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
+	// The response has registered_tokens.
+	ListsRegisteredTokens bool `protobuf:"varint,16,opt,name=lists_registered_tokens,json=listsRegisteredTokens,proto3" json:"lists_registered_tokens,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -396,15 +400,31 @@ func (x *ReadRequest) GetWatchedRange() *KeyRange {
 	return nil
 }
 
+func (x *ReadRequest) GetRegisteredToken() []byte {
+	if x != nil {
+		return x.RegisteredToken
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetListsRegisteredTokens() bool {
+	if x != nil {
+		return x.ListsRegisteredTokens
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The values of a non-empty prefix of the keys. The sender requests the remainder again.
 	Values   []*Value  `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	Validity *Validity `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
 	// A hash of the set of undecided transactions that started below ts and hold a lock in watched_range, or 0 if it is empty.
-	LockDigest    uint64 `protobuf:"fixed64,3,opt,name=lock_digest,json=lockDigest,proto3" json:"lock_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockDigest uint64 `protobuf:"fixed64,3,opt,name=lock_digest,json=lockDigest,proto3" json:"lock_digest,omitempty"`
+	// The tokens of the transaction at ts that the leader still has.
+	RegisteredTokens [][]byte `protobuf:"bytes,15,rep,name=registered_tokens,json=registeredTokens,proto3" json:"registered_tokens,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -456,6 +476,13 @@ func (x *ReadResponse) GetLockDigest() uint64 {
 		return x.LockDigest
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetRegisteredTokens() [][]byte {
+	if x != nil {
+		return x.RegisteredTokens
+	}
+	return nil
 }
 
 // Validity is a closed interval of timestamps at which the keys of a response have the returned values.
@@ -1525,9 +1552,6 @@ type FinalizeRequest struct {
 	CommitTs uint64   `protobuf:"varint,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// From the primary's TxnStatus. Without a valid one, the leader asks the primary before it changes a lock.
 	DecisionProof uint64 `protobuf:"fixed64,5,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
-	// Replaces decision_proof with ABORTED: the transaction's only coordinator, which has sent no Commit and
-	// will send none, identifies itself with PrewriteRequest.digest.
-	Digest        uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,13 +1617,6 @@ func (x *FinalizeRequest) GetCommitTs() uint64 {
 func (x *FinalizeRequest) GetDecisionProof() uint64 {
 	if x != nil {
 		return x.DecisionProof
-	}
-	return 0
-}
-
-func (x *FinalizeRequest) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
 	}
 	return 0
 }
@@ -2281,18 +2298,21 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
 	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\x12,\n" +
-	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\xb1\x01\n" +
+	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\x94\x02\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
 	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\x12&\n" +
 	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\x12;\n" +
-	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\"\x90\x01\n" +
+	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\x12)\n" +
+	"\x10registered_token\x18\x0f \x01(\fR\x0fregisteredToken\x126\n" +
+	"\x17lists_registered_tokens\x18\x10 \x01(\bR\x15listsRegisteredTokens\"\xbd\x01\n" +
 	"\fReadResponse\x12+\n" +
 	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\x122\n" +
 	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x1f\n" +
 	"\vlock_digest\x18\x03 \x01(\x06R\n" +
-	"lockDigest\"[\n" +
+	"lockDigest\x12+\n" +
+	"\x11registered_tokens\x18\x0f \x03(\fR\x10registeredTokens\"[\n" +
 	"\bValidity\x12\x19\n" +
 	"\bfirst_ts\x18\x01 \x01(\x04R\afirstTs\x12\x17\n" +
 	"\alast_ts\x18\x02 \x01(\x04R\x06lastTs\x12\x1b\n" +
@@ -2380,14 +2400,13 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x120\n" +
 	"\x14needs_current_leader\x18\x03 \x01(\bR\x12needsCurrentLeader\x120\n" +
-	"\x14detects_lost_outcome\x18\x04 \x01(\bR\x12detectsLostOutcome\"\xd0\x01\n" +
+	"\x14detects_lost_outcome\x18\x04 \x01(\bR\x12detectsLostOutcome\"\xbe\x01\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\x12%\n" +
-	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProof\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\x9a\x01\n" +
+	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProofJ\x04\b\x06\x10\a\"\x9a\x01\n" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
