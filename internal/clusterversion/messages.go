@@ -17,14 +17,19 @@ func GetRequired(clusterMap *wire.ClusterMap) Version {
 // GetRange returns the versions that node supports. For nil, it contains none of them.
 func GetRange(node *wire.NodeVersion) Range { return Range{node.GetOldest(), node.GetLatest()} }
 
-// Check returns an error that matches wire.ErrUnsupportedFormat unless a binary with the range r can run at version.
-func (r Range) Check(version Version) error {
-	switch {
-	case version > r.Latest:
+// CheckReadable returns an error that matches wire.ErrUnsupportedFormat if version is too new for a binary with the range r.
+func (r Range) CheckReadable(version Version) error {
+	if version > r.Latest {
 		return fmt.Errorf("%w: the cluster was finalized at version %d, but the binary supports only %v", wire.ErrUnsupportedFormat, version, r)
-	case version < r.Oldest:
+	}
+	return nil
+}
+
+// CheckRunnable is CheckReadable, and also refuses a version that such a binary can no longer write.
+func (r Range) CheckRunnable(version Version) error {
+	if version < r.Oldest {
 		return fmt.Errorf("%w: the cluster is still at version %d, but the binary supports only %v; upgrade through the releases in between",
 			wire.ErrUnsupportedFormat, version, r)
 	}
-	return nil
+	return r.CheckReadable(version)
 }

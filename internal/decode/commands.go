@@ -1,6 +1,13 @@
 package decode
 
-import "github.com/primakv/primakv/internal/wire"
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/primakv/primakv/internal/wire"
+)
 
 // The tags of wire.ShardEntry and wire.ShardCommand that have a fast path.
 const (
@@ -26,6 +33,7 @@ type commandStorage struct {
 
 // DecodeBatch returns up to limit commands from the start of entry, and the rest of entry. The
 // commands and their Prewrite, Commit and Finalize messages are valid until the next call of a method.
+// It fails at anything that wire.CheckKnown refuses, and omits retired commands.
 func (b *CommandBuffer) DecodeBatch(entry []byte, limit int) (commands []*wire.ShardCommand, rest []byte, err error) {
 	b.Reset()
 	if len(b.storage) < limit {
@@ -34,14 +42,22 @@ func (b *CommandBuffer) DecodeBatch(entry []byte, limit int) (commands []*wire.S
 	for len(entry) > 0 && len(b.commands) < limit {
 		encoded, rest, ok := cutField(entry, commandTag)
 		if !ok {
-			var decoded wire.ShardEntry
-			err := decoded.UnmarshalVTUnsafe(entry)
-			return append(b.commands, decoded.Commands...), nil, err
+			_, _, size := protowire.ConsumeField(entry)
+			if size < 0 {
+				return nil, nil, fmt.Errorf("%w: %w", wire.ErrUnsupportedFormat, protowire.ParseError(size))
+			}
+			return nil, nil, cmp.Or(wire.DecodeKnown(new(wire.ShardEntry), entry[:size]),
+				fmt.Errorf("%w: ShardEntry has the tag %#x, expected a command", wire.ErrUnsupportedFormat, entry[0]))
 		}
 		storage := &b.storage[len(b.commands)]
 		b.commands, entry = append(b.commands, &storage.command), rest
 		if err := storage.decode(encoded); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", wire.ErrUnsupportedFormat, err)
+		}
+		if isRetired, err := storage.command.CheckCommand(); err != nil {
 			return nil, nil, err
+		} else if isRetired {
+			*storage, b.commands = commandStorage{}, b.commands[:len(b.commands)-1]
 		}
 	}
 	return b.commands, entry, nil

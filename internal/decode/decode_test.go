@@ -58,13 +58,25 @@ func compareWithGeneratedDecoder(t *testing.T, sample message, decode func(data 
 		}
 		expected := sample.ProtoReflect().New().Interface().(message)
 		expectedErr := expected.UnmarshalVTUnsafe(data)
+		if entry, ok := expected.(*wire.ShardEntry); ok && expectedErr == nil {
+			expectedErr = applyStrictRules(entry)
+		}
 		actual, err := decode(data)
 		require.Equal(t, expectedErr == nil, err == nil, "input %x", data)
-		if entry, ok := expected.(*wire.ShardEntry); ok {
-			expected = &wire.ShardEntry{Commands: entry.Commands} // Without its unknown fields.
-		}
 		require.True(t, err != nil || proto.Equal(expected, actual), "input %x", data)
 	}
+}
+
+// applyStrictRules does by reflection what DecodeBatch adds to the generated decoder.
+func applyStrictRules(entry *wire.ShardEntry) error {
+	err := wire.CheckKnown(entry)
+	entry.Commands = slices.DeleteFunc(entry.Commands, func(command *wire.ShardCommand) bool {
+		if proto.Size(command) == 0 {
+			err = wire.ErrUnsupportedFormat
+		}
+		return proto.Size(command) == len(command.ProtoReflect().GetUnknown())
+	})
+	return err
 }
 
 func decodeNewFrame(data []byte) (message, error) {

@@ -66,6 +66,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) bool {
 		case r.isReplaying() && entry.GetIndex() > r.damage.replay.target.Index:
 			return false
 		case entry.GetType() != raftpb.EntryNormal:
+			r.haltIfUnsupported(checkConfigurationEntry(entry))
 			r.applyConfigurationChange(entry)
 		case r.store.locate(entry.GetIndex()).dataSize == 0, !r.machine.isOpen():
 		case r.machine.IsFull(), !r.reserveApplication(entry.GetIndex(), r.measureApplication(entry)):

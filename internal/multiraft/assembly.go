@@ -207,6 +207,7 @@ func (r *replica) handlePage(encoded []byte) {
 		r.requestFromNextSource()
 		return
 	}
+	r.haltIfUnsupported(wire.CheckKnown(page))
 	if index := page.State.AppliedIndex; index > a.target.AppliedIndex && r.store.termAt(index) == page.State.AppliedTerm {
 		a.target = page.State.CloneVT()
 		r.startCopy()

@@ -33,6 +33,9 @@ type Config struct {
 	IsShortOfMemory func(ignoredSize int64) bool
 	Logger          *slog.Logger
 	Timing          Timing
+	// Halt stops the node when a replica meets wire.ErrUnsupportedFormat, with which a StateMachine may panic. It is called
+	// on any goroutine, and must not return. The default panics.
+	Halt func(error)
 	// Dependencies run on the first loop.
 	Dependencies health.Dependencies
 }
@@ -66,6 +69,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.IsShortOfMemory == nil {
 		c.IsShortOfMemory = func(int64) bool { return false }
+	}
+	if c.Halt == nil {
+		c.Halt = func(err error) { panic(err.Error()) }
 	}
 	if c.GetRecordFormat == nil {
 		c.GetRecordFormat = func(keyspace.GroupID) RecordFormat { return nil }

@@ -25,7 +25,17 @@ type guardedMachine struct {
 
 // catch reports whether work ran to its end. It may be called outside the loop.
 func (g *guardedMachine) catch(work func()) bool {
+	hasReturned := false
+	defer func() {
+		if hasReturned {
+			return
+		}
+		if value := recover(); value != nil {
+			g.replica.handlePanic(value)
+		}
+	}()
 	err := engine.CatchDamage(work)
+	hasReturned = true
 	if err != nil {
 		g.isInterrupted.Store(true)
 	}
@@ -87,7 +97,9 @@ func (g *guardedMachine) CanServe(request *wire.Request) bool {
 }
 
 func (g *guardedMachine) HandleCall(call rpc.Call) {
-	if !g.run(func() { g.wrapped.HandleCall(call) }) {
+	if err := call.Request.CheckLoggedBody(); err != nil { // It would stop every follower.
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the request needs a later release on the nodes: %v", err))
+	} else if !g.run(func() { g.wrapped.HandleCall(call) }) {
 		g.replica.worker.redirect(call, 0)
 	}
 }

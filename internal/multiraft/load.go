@@ -63,7 +63,7 @@ func decodeState(encoded []byte) (*wire.ReplicaState, error) {
 	if err := state.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
-	return state, checkFormatVersion(state.FormatVersion)
+	return state, cmp.Or(checkFormatVersion(state.FormatVersion), wire.CheckKnown(state))
 }
 
 func checkFormatVersion(version uint32) error {
@@ -137,7 +137,7 @@ func replayLog(config *Config, storesBySpace map[engine.SpaceID]*store) (lastSpa
 			return
 		}
 		record := &wire.LogRecord{}
-		if cause := cmp.Or(record.UnmarshalVTUnsafe(encoded), checkFormatVersion(record.FormatVersion)); cause != nil {
+		if cause := cmp.Or(wire.DecodeKnown(record, encoded), checkFormatVersion(record.GetFormatVersion())); cause != nil {
 			err = fmt.Errorf("read log record at position %d: %w", position, cause)
 			return
 		}

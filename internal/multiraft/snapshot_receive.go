@@ -36,6 +36,7 @@ func (r *replica) receiveSnapshotChunk(message *wire.RaftMessage) {
 	case isSameTerm && chunk.TransferId == transfer.id && (!chunk.IsProbe || chunk.Sequence <= transfer.nextSequence):
 		r.acceptChunk(message)
 	default:
+		r.haltIfUnsupported(wire.CheckKnown(chunk.State))
 		r.abortIncomingSnapshot()
 		if chunk.Sequence != 0 || !r.worker.host.incomingSnapshots.tryAcquire() {
 			r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)

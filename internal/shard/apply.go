@@ -99,6 +99,8 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 		default:
 			origin.Reply(s.newFenceResponse())
 		}
+	case command.ClusterVersion != 0:
+		s.applyClusterVersion(command.ClusterVersion)
 	case command.IdleTimes != nil:
 		s.applyIdleTimes(command.IdleTimes)
 	case command.LeaseEnd != 0:

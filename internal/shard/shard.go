@@ -13,8 +13,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
@@ -42,6 +44,7 @@ type Config struct {
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
+	Versions   clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
 	// WatermarksTTL is the least time for which the broadcast of a recovery fence waits for a shard that it does not reach.
 	WatermarksTTL time.Duration
 }
@@ -56,6 +59,8 @@ type Shard struct {
 	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks *wire.Watermarks
 	lateAborts lateAborts
+	// clusterVersion is wire.ShardState.ClusterVersion.
+	clusterVersion atomic.Uint32
 
 	// backgroundMutex orders ApplyInBackground and the methods that the node may call at any time.
 	backgroundMutex sync.Mutex
@@ -86,12 +91,14 @@ var (
 func Open(config Config) *Shard {
 	config.Throttle = cmp.Or(config.Throttle, loadcontrol.NewThrottle(config.Loop))
 	config.Budgets = cmp.Or(config.Budgets, NewBudgets(DefaultMemoryLimit))
+	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
 	store, encodedState := mvcc.Open(config.Space, config.Budget)
 	state := new(wire.ShardState)
-	if err := state.UnmarshalVTUnsafe(encodedState); err != nil {
+	if err := wire.DecodeKnown(state, encodedState); err != nil {
 		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
 	}
 	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
+	s.applyClusterVersion(state.ClusterVersion)
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
 	s.unreportedLockBytes, s.txnCountByShare = map[lockbudget.Share]int{}, map[lockbudget.Share]int{}
 	for _, prewrite := range state.Prepared {
@@ -120,6 +127,7 @@ func (s *Shard) IsFull() bool {
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, IdleTimes: s.listIdleTimes()}
+	state.ClusterVersion = s.clusterVersion.Load()
 	s.checkpointLocks(state)
 	encodedState, err := state.MarshalVT()
 	if err != nil {
