@@ -78,6 +78,7 @@ func (c *Client) createCluster(ctx context.Context, found []*wire.ProbeResponse,
 		}
 	}
 	clusterMap := placement.CreateMap(strings.ToLower(rand.Text()), nodes, shardCount)
+	clusterMap.ClusterVersion = chooseInitialVersion(found)
 	addresses := listAddresses(clusterMap)
 	for _, node := range found[nodeCount:] {
 		addresses = append(addresses, node.Address)

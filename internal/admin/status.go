@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -117,6 +119,9 @@ func (c *Client) assembleStatus(ctx context.Context, leaderView *wire.ClusterSta
 		fetched, errs := c.fetchReports(ctx, unasked, leaderView)
 		for index, report := range fetched {
 			errorsByAddress[unasked[index]] = errors.Unwrap(errs[index]) // Without the address.
+			if mismatch, ok := errors.AsType[*clusterversion.MismatchError](errs[index]); ok && report == nil {
+				report = clusterstatus.NewIncompatibleReport(placement.FindAddress(clusterMap, unasked[index]).Id, mismatch.Peer)
+			}
 			if reportsByAddress[unasked[index]] = report; report.GetMapVersion() > newestVersion {
 				newestAddress, newestVersion = unasked[index], report.MapVersion
 			}

@@ -78,9 +78,14 @@ func (c *Caller) CallLeader(ctx context.Context, request *wire.Request, timeout 
 }
 
 // CallNode is the blocking form of router.Router.CallNode. timeout does not include the lookup of address.
+// It returns a *clusterversion.MismatchError if the node shares no version with this binary.
 func (c *Caller) CallNode(ctx context.Context, address string, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
 	c.pool.WaitForLookup(ctx, address)
-	return awaitResult(ctx, c, func(done func(*wire.Response)) { c.Router.CallNode(address, request, timeout, done) })
+	response, err := awaitResult(ctx, c, func(done func(*wire.Response)) { c.Router.CallNode(address, request, timeout, done) })
+	if mismatch := c.pool.GetVersionMismatch(address); mismatch != nil && response.GetError() != nil {
+		return nil, mismatch
+	}
+	return response, err
 }
 
 // awaitResult runs start on the loop of c, and returns what it passes to done.

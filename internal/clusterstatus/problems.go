@@ -24,10 +24,12 @@ type diagnosis struct{ condition, action string }
 
 // listProblems returns the problems of groups without a leader, of nodes, and of other groups.
 func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
-	d := diagnoser{clusterMap: clusterMap, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
+	d := diagnoser{clusterMap: clusterMap, status: status, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
 	var nodeProblems []*wire.Problem
 	for _, node := range status.Nodes {
-		if d.isLive[node.Id] = node.Live; !node.Live {
+		if d.isLive[node.Id] = node.Live; node.Version.GetIsIncompatible() {
+			nodeProblems = append(nodeProblems, describeIncompatibleNode(status, node))
+		} else if !node.Live {
 			nodeProblems = append(nodeProblems, &wire.Problem{
 				Description: describeMissingReport(node),
 				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
@@ -59,7 +61,7 @@ func describeRequestError(err error) string {
 // AddRequestErrors adds to the problem of each node that is not live why the request for its report failed.
 func AddRequestErrors(status *wire.ClusterStatus, errorsByAddress map[string]error) {
 	for _, node := range status.Nodes {
-		if err := errorsByAddress[node.Address]; err != nil && !node.Live {
+		if err := errorsByAddress[node.Address]; err != nil && !node.Live && !node.Version.GetIsIncompatible() {
 			description := describeMissingReport(node)
 			index := slices.IndexFunc(status.Problems, func(problem *wire.Problem) bool { return problem.Description == description })
 			status.Problems[index].Description += ": " + describeRequestError(err)
@@ -93,6 +95,7 @@ func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus)
 }
 
 type diagnoser struct {
+	status      *wire.ClusterStatus
 	clusterMap  *wire.ClusterMap
 	isLive      map[uint32]bool
 	targetCount int
@@ -120,6 +123,12 @@ func (d diagnoser) diagnoseRivals(group *wire.GroupStatus) diagnosis {
 func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	if group.LeaderNodeId != 0 {
 		return diagnosis{}
+	}
+	if names := d.nameNodes(listIncompatibleMembers(d.status, group)); names != "" {
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s run another version", names),
+			fmt.Sprintf("restart %s with a release that supports version %d", names, d.status.Upgrade.ClusterVersion),
+		}
 	}
 	found := d.diagnoseElection(group)
 	for _, replica := range group.Replicas {

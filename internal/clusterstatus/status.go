@@ -14,7 +14,7 @@ import (
 )
 
 // Assemble returns the status of the cluster without its watermarks. reports holds at most one
-// report per live node, in ascending order of node ID, and may have nil elements.
+// report per running node, in ascending order of node ID, and may have nil elements.
 func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.ClusterStatus {
 	status := &wire.ClusterStatus{ClusterId: clusterMap.ClusterId, MapVersion: clusterMap.Version, Ready: true}
 	nodes := make([]*wire.NodeStatus, len(clusterMap.Nodes)) // Indexed by node ID - 1.
@@ -27,7 +27,8 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	}
 	for _, report := range reports {
 		if node := placement.FindNode(clusterMap, report.GetNodeId()); node != nil {
-			nodes[node.Id-1].Live, nodes[node.Id-1].Health = true, report.Health
+			nodes[node.Id-1].Live, nodes[node.Id-1].Health = !report.Version.GetIsIncompatible(), report.Health
+			nodes[node.Id-1].Version = report.Version
 			status.Ready = status.Ready && !health.IsBlocked(report.Health)
 			addReplicas(groups, node, report)
 		}
@@ -42,6 +43,8 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	}
 	status.Metadata, status.Shards = groups[0], groups[1:]
 	status.Nodes = slices.DeleteFunc(nodes, func(node *wire.NodeStatus) bool { return node.State == wire.NodeState_REMOVED })
+	addUpgradeStatus(clusterMap, status)
+	replaceWaitReasons(status)
 	status.Problems = listProblems(clusterMap, status)
 	checkBalance(clusterMap, status)
 	return status

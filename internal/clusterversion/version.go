@@ -31,13 +31,10 @@ var Supported = Range{Oldest, Latest}
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Latest }
 
-// Negotiate returns the highest version that is in both r and peer, or a *MismatchError.
-func (r Range) Negotiate(peer Range) (Version, error) {
-	version := min(r.Latest, peer.Latest)
-	if version < max(r.Oldest, peer.Oldest) {
-		return 0, &MismatchError{Local: r, Peer: peer}
-	}
-	return version, nil
+// Negotiate returns the highest version that is in both r and peer, if there is one.
+func (r Range) Negotiate(peer Range) (version Version, ok bool) {
+	version = min(r.Latest, peer.Latest)
+	return version, version >= max(r.Oldest, peer.Oldest)
 }
 
 // String returns "version 4" or "versions 4 to 5".
@@ -50,7 +47,10 @@ func (r Range) String() string {
 
 // MismatchError reports that the two sides of a connection accept no common version. A node accepts none below
 // the version of its cluster.
-type MismatchError struct{ Local, Peer Range }
+type MismatchError struct {
+	Local, Peer   Range
+	PeerClusterID string // Empty if the peer has named none.
+}
 
 // IsLocalOutdated reports whether this process is the one that needs a later release.
 func (e *MismatchError) IsLocalOutdated() bool { return e.Local.Latest < e.Peer.Oldest }

@@ -81,6 +81,7 @@ func (l *leader) tick() {
 	l.proposeRetention()
 	l.editProposal().Downtimes = l.listDowntimes()
 	l.probeUnresponsiveNodes()
+	l.advanceClusterVersion()
 	l.rebalance()
 }
 
@@ -146,6 +147,8 @@ func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
 		l.changeMembership(call, func() *wire.Error { return l.registerNode(body.RegisterNode) })
 	case *wire.AdminRequest_SetNodeState:
 		l.changeMembership(call, func() *wire.Error { return l.setNodeState(body.SetNodeState) })
+	case *wire.AdminRequest_FinalizeUpgrade:
+		l.changeMembership(call, func() *wire.Error { return l.beginFinalization(body.FinalizeUpgrade.GetClusterVersion()) })
 	case *wire.AdminRequest_GetClusterStatus:
 		status := l.getStatus()
 		clusterstatus.SetRestoreState(status, l.state.Restore.GetIsIncomplete())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -69,6 +70,10 @@ func (l *leader) answerMapWaiter(waiter mapWaiter) bool {
 func (l *leader) registerNode(request *wire.RegisterNodeRequest) *wire.Error {
 	if _, _, err := net.SplitHostPort(request.GetAddress()); err != nil {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register a node: %v", err)
+	}
+	if version := clusterversion.GetRequired(l.latestMap); version > max(clusterversion.Base, request.GetVersion().GetLatest()) {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: its binary supports only %v, but cluster %s needs version %d",
+			request.Address, clusterversion.GetRange(request.Version), l.latestMap.ClusterId, version)
 	}
 	if placement.FindAddress(l.latestMap, request.Address) != nil {
 		return nil

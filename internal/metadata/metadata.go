@@ -8,9 +8,12 @@
 package metadata
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/multiraft"
@@ -32,6 +35,7 @@ type Config struct {
 	Signer   *proof.Signer // The node's. A leader distributes its key.
 	Settings Settings
 	Logger   *slog.Logger
+	Versions clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case
 	// no node has any but the one that init created.
 	FirstMap *wire.ClusterMap
@@ -41,6 +45,8 @@ type Config struct {
 	OnClusterMap func(*wire.ClusterMap)
 	// ProbeNode tells an unresponsive node that the cluster exists, in case it has lost its disk.
 	ProbeNode func(address string)
+	// GetVersionMismatch is that of transport.Pool. It may be nil.
+	GetVersionMismatch func(address string) *clusterversion.MismatchError
 }
 
 // Group implements multiraft.StateMachine.
@@ -53,6 +59,7 @@ type Group struct {
 // Open loads the last checkpoint in config.Space.
 func Open(config Config) *Group {
 	config.Settings = config.Settings.WithDefaults()
+	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
 	g := &Group{config: config, state: new(wire.MetadataState)}
 	if checkpoint, found := stateKey.Get(config.Space); found {
 		g.Apply(checkpoint, false)
@@ -63,11 +70,11 @@ func Open(config Config) *Group {
 // Apply implements multiraft.StateMachine.
 func (g *Group) Apply(data []byte, _ bool) {
 	update := new(wire.MetadataState)
-	if err := update.UnmarshalVT(data); err != nil {
+	if err := cmp.Or(wire.DecodeKnown(update, bytes.Clone(data)), g.config.Versions.CheckReadable(update.GetClusterMap().GetClusterVersion())); err != nil {
 		panic(fmt.Errorf("decode metadata state: %w", err))
 	}
 	if update.FormatVersion != formatVersion {
-		panic(fmt.Errorf("metadata state has format version %d, but this build supports %d", update.FormatVersion, formatVersion))
+		panic(fmt.Errorf("%w: metadata state has format version %d, but this build supports %d", wire.ErrUnsupportedFormat, update.FormatVersion, formatVersion))
 	}
 	g.state.OracleLimit = max(g.state.OracleLimit, update.OracleLimit)
 	g.state.RestoreCheckedEpoch = max(g.state.RestoreCheckedEpoch, update.RestoreCheckedEpoch)

@@ -41,6 +41,8 @@ type Config struct {
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
 	// cluster, Join names another cluster, or the cluster refuses new nodes. If it is nil, the node panics.
 	OnFailure func(error)
+	// Halt is that of multiraft.Config.
+	Halt func(error)
 	// MarkOnlyCopy, unless it is nil, is told that no peer can rebuild the node's storage. It runs outside
 	// the loops before each write of such a node's identity.
 	MarkOnlyCopy func()
@@ -50,6 +52,7 @@ type Config struct {
 	CheckCertificate func() error
 	// ProofKey is the first key of the node's proof.Signer, for a simulation that must be repeatable. Nil selects a random one.
 	ProofKey []byte
+	Upgrade  UpgradeConfig
 
 	Timing           multiraft.Timing
 	VersionRetention time.Duration

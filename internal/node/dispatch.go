@@ -53,7 +53,8 @@ func isForGroup(request *wire.Request) bool {
 		return false
 	case *wire.Request_Admin:
 		switch body.Admin.GetBody().(type) {
-		case *wire.AdminRequest_Report, *wire.AdminRequest_RegisterNode, *wire.AdminRequest_SetNodeState, *wire.AdminRequest_GetClusterStatus:
+		case *wire.AdminRequest_Report, *wire.AdminRequest_RegisterNode, *wire.AdminRequest_SetNodeState, *wire.AdminRequest_GetClusterStatus,
+			*wire.AdminRequest_FinalizeUpgrade:
 			return true
 		}
 		return false
@@ -104,6 +105,7 @@ func (n *Node) ReceiveResponses(address string, responses []*wire.Response) {
 
 // ReceiveDisconnect implements rpc.Receiver.
 func (n *Node) ReceiveDisconnect(address string, cause error) {
+	n.stopIfOutdated(address, cause)
 	if errors.Is(cause, rpc.ErrClusterMismatch) {
 		n.loop.Post(func() { n.handleForeignPeer(address, cause) }) // Before the failure of the calls to address.
 	}

@@ -37,7 +37,7 @@ func loadIdentity(storage engine.Engine, address string) (*wire.NodeIdentity, er
 	if !found {
 		return record, nil
 	}
-	if err := record.UnmarshalVT(data); err != nil {
+	if err := wire.DecodeKnown(record, data); err != nil {
 		return nil, fmt.Errorf("decode the node's identity: %w", err)
 	}
 	if record.FormatVersion != identityFormatVersion {
@@ -87,6 +87,7 @@ func (n *Node) writeIdentity() {
 		if record.NodeId != 0 && record.ClusterMap.GetReplicationFactor() == 1 && n.config.MarkOnlyCopy != nil {
 			n.config.MarkOnlyCopy()
 		}
+		n.raiseDirectoryVersion(record)
 		batch := n.config.Engine.Space(engine.NodeSpace).NewBatch()
 		batch.Set(identityKey, data)
 		batch.Commit()

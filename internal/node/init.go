@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
@@ -13,7 +15,7 @@ const maxInitCalls = 64
 // handlePrepare durably enters the node into the first map of a cluster that does not exist yet. A node that
 // clusterMap omits records it too, so that no concurrent init creates a second cluster on the remaining nodes.
 func (n *Node) handlePrepare(call rpc.Call, clusterMap *wire.ClusterMap) {
-	if err := placement.CheckMap(clusterMap); err != nil {
+	if err := cmp.Or(placement.CheckMap(clusterMap), n.checkClusterVersion(clusterMap)); err != nil {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "%v", err))
 		return
 	}
@@ -116,6 +118,10 @@ func (n *Node) bootstrap() {
 
 // initialize makes the node a member with nodeID and opens whatever replicas it has.
 func (n *Node) initialize(nodeID uint32, clusterMap *wire.ClusterMap) {
+	if err := n.checkClusterVersion(clusterMap); err != nil {
+		n.config.OnFailure(err)
+		return
+	}
 	n.saveIdentity(wire.InitPhase_PHASE_INITIALIZED, nodeID, clusterMap, func() {
 		record := n.identity.record
 		n.publishClusterMap(clusterMap)

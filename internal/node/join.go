@@ -159,7 +159,7 @@ func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult) {
 	clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
 	if err := checkJoinPeers(peers, clusterMap, n.config.Address); err != nil && n.config.ClusterID == "" {
 		n.postponeJoin(fmt.Sprintf("%v; start the nodes in --join or correct it, or set --cluster-id %s if this node belongs to that cluster", err, clusterMap.ClusterId))
-	} else if err := n.config.checkZone(clusterMap); err != nil {
+	} else if err := cmp.Or(n.checkClusterVersion(clusterMap), n.config.checkZone(clusterMap)); err != nil {
 		n.config.OnFailure(err)
 	} else {
 		n.verifyOwnAddress(members)
@@ -219,7 +219,7 @@ func (n *Node) registerWith(members []router.SurveyResult) {
 	if placement.FindAddress(n.router.ClusterMap(), n.config.Address) != nil {
 		timeout = leaderWaitTimeout
 	}
-	register := &wire.AdminRequest_RegisterNode{RegisterNode: &wire.RegisterNodeRequest{Address: n.config.Address, Zone: n.config.Zone}}
+	register := &wire.AdminRequest_RegisterNode{RegisterNode: &wire.RegisterNodeRequest{Address: n.config.Address, Zone: n.config.Zone, Version: n.describeVersion()}}
 	n.router.Call(newAdminRequest(&wire.AdminRequest{Body: register}), timeout, func(response *wire.Response) {
 		clusterMap, failure := response.GetAdmin().GetClusterMap(), response.Error
 		if n.identity.isIDUnconfirmed = failure.GetCode() == wire.ErrorCode_UNAVAILABLE; n.identity.isIDUnconfirmed {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -47,6 +48,8 @@ type Node struct {
 	host           atomic.Pointer[multiraft.Host]  // nil until the node is initialized.
 	status         atomic.Pointer[Status]
 	isShuttingDown atomic.Bool
+	// directoryVersion is wire.NodeVersion.DirectoryVersion.
+	directoryVersion atomic.Uint32
 
 	delegateWorker delegateWorker
 
@@ -86,6 +89,10 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := newNode(config)
+	if err := n.checkClusterVersion(record.ClusterMap); err != nil {
+		return nil, err
+	}
+	n.raiseDirectoryVersion(record)
 	n.identity.record = record
 	if config.ClusterID != "" {
 		n.identity.joinedClusterID.Store(&config.ClusterID)
@@ -107,6 +114,7 @@ func newNode(config Config) *Node {
 	if config.OnFailure == nil {
 		config.OnFailure = func(err error) { panic(err) }
 	}
+	config.Upgrade.Versions = cmp.Or(config.Upgrade.Versions, clusterversion.Supported)
 	n := &Node{config: config, settings: config.getSettings(), budget: mvcc.NewBudget(config.VersionMemoryLimit)}
 	for index, loop := range config.Loops {
 		n.workers = append(n.workers, &worker{
@@ -145,7 +153,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
-		GetRecordFormat: getRecordFormat, Logger: n.config.Logger, Timing: n.config.Timing,
+		GetRecordFormat: getRecordFormat, Logger: n.config.Logger, Timing: n.config.Timing, Halt: n.config.Halt,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,
@@ -166,6 +174,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	machineLoop := loop.(multiraft.MachineLoop)
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
+		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch,
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
 		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
@@ -231,6 +240,10 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 	}
 	if err := placement.CheckMap(clusterMap); err != nil {
 		n.config.Logger.Error("ignoring a malformed cluster map", "error", err)
+		return
+	}
+	if err := n.checkClusterVersion(clusterMap); err != nil {
+		n.config.OnFailure(err)
 		return
 	}
 	if placement.FindNode(clusterMap, record.NodeId).GetAddress() != n.config.Address {

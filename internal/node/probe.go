@@ -61,7 +61,7 @@ func (n *Node) handleProbe(call rpc.Call, probe *wire.ProbeRequest) {
 
 func (n *Node) describeNode() *wire.ProbeResponse {
 	record := n.identity.record
-	response := &wire.ProbeResponse{Address: n.config.Address, Zone: n.config.Zone, ProcessId: n.getProcessID()}
+	response := &wire.ProbeResponse{Address: n.config.Address, Zone: n.config.Zone, ProcessId: n.getProcessID(), Version: n.describeVersion()}
 	switch {
 	case n.host.Load() != nil:
 		response.Phase, response.ClusterId = wire.InitPhase_PHASE_INITIALIZED, n.ClusterID()

@@ -23,6 +23,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
 	clusterMap.Epoch, clusterMap.OracleFloor, clusterMap.ShardEpochs = current.Epoch, current.OracleFloor, current.ShardEpochs
+	clusterMap.ClusterVersion, clusterMap.PendingClusterVersion = current.ClusterVersion, current.PendingClusterVersion
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
 	}

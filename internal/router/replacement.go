@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 // replacedAfter is the time in which searches and map requests reach any node of the cluster that still responds.
 const replacedAfter = 3 * time.Second
 
-// foreignAddresses holds the addresses at which a node of another cluster has refused the latest
+// foreignAddresses holds the addresses at which a node of another cluster or of a later version has refused the latest
 // connection. Every response empties it, because the router's own cluster then still exists.
 type foreignAddresses struct {
 	addresses []string
@@ -25,7 +26,7 @@ func (f *foreignAddresses) recordDisconnect(address string, cause error, now tim
 		f.since = now
 	}
 	f.addresses = slices.DeleteFunc(f.addresses, func(other string) bool { return other == address })
-	if errors.Is(cause, rpc.ErrClusterMismatch) {
+	if mismatch, ok := errors.AsType[*clusterversion.MismatchError](cause); ok && mismatch.IsLocalOutdated() || errors.Is(cause, rpc.ErrClusterMismatch) {
 		f.addresses, f.cause = append(f.addresses, address), cause
 	}
 }

@@ -20,7 +20,8 @@ const (
 	lockFileName   = "LOCK"
 	formatFileName = "FORMAT"
 	formatTemplate = "primakv data format %d\n"
-	formatVersion  = int(clusterversion.Oldest)
+	// formatVersion is that of a new or converted directory. Only the version of its cluster raises it further.
+	formatVersion = int(clusterversion.Base)
 )
 
 // dataDirectory is a locked directory of the current format:
@@ -30,8 +31,9 @@ const (
 //	store/wal, store/engine          created together, in store.tmp
 //	damaged-TIME/                    a former store, which only an operator deletes
 type dataDirectory struct {
-	path string
-	lock io.Closer
+	path    string
+	lock    io.Closer
+	version int // The content of FORMAT.
 }
 
 // openDataDirectory creates the directory if needed. It writes nothing to one that it cannot use.
@@ -66,7 +68,7 @@ func (d *dataDirectory) open(path string) error {
 	if err != nil {
 		return fmt.Errorf("in use by another server: %w", err)
 	}
-	if version < formatVersion {
+	if d.version = version; version < formatVersion {
 		if err := d.upgradeFormat(version); err != nil {
 			return errors.Join(err, d.lock.Close())
 		}
@@ -81,7 +83,12 @@ func (d *dataDirectory) upgradeFormat(version int) error {
 			return err
 		}
 	}
-	return durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, formatVersion))
+	return d.writeFormatVersion(formatVersion)
+}
+
+func (d *dataDirectory) writeFormatVersion(version int) error {
+	d.version = version
+	return durable.WriteFile(vfs.Default, d.getPath(formatFileName), fmt.Appendf(nil, formatTemplate, version))
 }
 
 // readFormatVersion returns 0 for a new directory. A store whose FORMAT file is damaged, unreadable or missing counts as
@@ -96,9 +103,9 @@ func (d *dataDirectory) readFormatVersion(fileSystem vfs.FS) (int, error) {
 	var version int
 	_, err = fmt.Sscanf(string(content), formatTemplate, &version)
 	switch isValid := err == nil && version >= 1; {
-	case isValid && version > formatVersion:
-		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv; "+
-			"if no newer build has used this directory, its %s file is damaged: delete that file", version, formatVersion, formatFileName)
+	case isValid && version > int(clusterversion.Latest):
+		return 0, fmt.Errorf("format version %d is newer than version %d, which this build supports: upgrade primakv, since a finalized upgrade cannot be rolled back; "+
+			"if no newer build has used this directory, its %s file is damaged: delete that file", version, clusterversion.Latest, formatFileName)
 	case isValid:
 		return version, nil
 	case d.hasStore():

@@ -69,7 +69,7 @@ func startNetwork(listener *nodeListener, address string, config Config, onFailu
 	n.refusalLog.Interval = time.Second
 	n.pool = transport.NewPool(transport.PoolConfig{
 		Name: address, TLS: config.TLS, Receiver: n, ClusterID: n.getClusterID, Started: n.started, Logger: n.logger, HasPriority: true,
-		ListenAddress: listener.Addr().String(),
+		ListenAddress: listener.Addr().String(), GetVersions: n.getAcceptedVersions,
 	})
 	n.gateway = gateway.New(gateway.Config{Address: address, ListenAddress: listener.Addr().String(), TLS: config.TLS, MemoryLimit: config.MemoryLimit})
 	var protocols http.Protocols
@@ -100,7 +100,7 @@ func (n *network) attachNode(started *node.Node, log *wal.FileLog, monitoringCon
 		node: started,
 		transport: transport.NewServer(transport.ServerConfig{
 			Handler: frameHandler{started, log}, ClusterID: started.ClusterID, Logger: n.logger, BufferLimit: n.bufferLimit, Pool: n.pool,
-			CheckDialedAddress: started.CheckDialedAddress, RunAfterFrame: started.RunAfterFrame,
+			CheckDialedAddress: started.CheckDialedAddress, RunAfterFrame: started.RunAfterFrame, GetVersions: started.GetAcceptedVersions,
 		}),
 		mux: http.NewServeMux(),
 	}

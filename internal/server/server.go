@@ -139,6 +139,8 @@ func (s *Server) startNode() error {
 		ShardMemoryLimit:    memory.shards,
 		Logger:              s.config.Logger,
 		OnFailure:           s.reportFailure,
+		Halt:                s.haltOnFailure,
+		Upgrade:             s.newUpgradeConfig(),
 		OpenMarker:          s.openMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,

@@ -89,7 +89,7 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 }
 
 func (p *Pool) newUpgradeHeader(address string) http.Header {
-	header := NewUpgradeHeader(p.config.ClusterID())
+	header := newHandshakeHeader(p.config.ClusterID(), p.config.GetVersions())
 	header.Set(SenderHeader, p.config.Name)
 	header.Set(dialedAddressHeader, address)
 	if p.config.HasPriority || p.config.Name != "" {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -22,8 +23,6 @@ const Path = "/primakv/transport"
 const SenderHeader = "Primakv-Sender"
 
 const (
-	// protocol is the value of the Upgrade header. It contains the version of the wire format.
-	protocol        = "primakv/4"
 	clusterIDHeader = "Primakv-Cluster-Id"
 	// dialedAddressHeader contains the address that the connecting side has dialed, before any name lookup.
 	dialedAddressHeader = "Primakv-Dialed-Address"
@@ -42,6 +41,10 @@ func requestUpgrade(socket net.Conn, reader *bufio.Reader, address string, heade
 		return "", err
 	}
 	request.Header = header
+	offered, err := parseProtocols(header.Get("Upgrade"))
+	if err != nil {
+		return "", err
+	}
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}
@@ -54,12 +57,15 @@ func requestUpgrade(socket net.Conn, reader *bufio.Reader, address string, heade
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // A partial reason is still useful.
+		if mismatch := findVersionMismatch(offered, response, reason); mismatch != nil {
+			return "", mismatch
+		}
 		if details, ok := bytes.CutPrefix(bytes.TrimSpace(reason), []byte(rpc.ErrClusterMismatch.Error())); ok {
 			return "", fmt.Errorf("refused with HTTP status %s: %w%s", response.Status, rpc.ErrClusterMismatch, details)
 		}
 		return "", fmt.Errorf("refused with HTTP status %s: %s", response.Status, bytes.TrimSpace(reason))
 	}
-	if err := checkProtocol(response.Header); err != nil {
+	if _, err := negotiateVersion(offered, response.Header); err != nil {
 		return "", err
 	}
 	return response.Header.Get(clusterIDHeader), socket.SetDeadline(time.Time{})
@@ -73,14 +79,11 @@ func checkUpgrade(request *http.Request, clusterID string) (status int, err erro
 	if request.Method != http.MethodGet {
 		return http.StatusMethodNotAllowed, fmt.Errorf("method is %s, expected GET", request.Method)
 	}
-	if err := checkProtocol(request.Header); err != nil {
-		return http.StatusUpgradeRequired, err
-	}
 	return http.StatusConflict, checkClusterID(clusterID, request.Header.Get(clusterIDHeader))
 }
 
 // acceptUpgrade completes the accepting side's handshake on a hijacked socket.
-func acceptUpgrade(socket net.Conn, buffered *bufio.ReadWriter, clusterID string) error {
+func acceptUpgrade(socket net.Conn, buffered *bufio.ReadWriter, clusterID string, version clusterversion.Version) error {
 	if count := buffered.Reader.Buffered(); count > 0 {
 		return fmt.Errorf("%w: received %d bytes before the end of the handshake", errProtocol, count)
 	}
@@ -88,21 +91,18 @@ func acceptUpgrade(socket net.Conn, buffered *bufio.ReadWriter, clusterID string
 		StatusCode: http.StatusSwitchingProtocols,
 		ProtoMajor: 1,
 		ProtoMinor: 1,
-		Header:     NewUpgradeHeader(clusterID),
+		Header:     newHandshakeHeader(clusterID, clusterversion.Range{Oldest: version, Latest: version}),
 	}
 	return errors.Join(response.Write(buffered), buffered.Flush(), socket.SetDeadline(time.Time{}))
 }
 
-// NewUpgradeHeader returns the header of either side of the handshake. clusterID may be empty.
+// NewUpgradeHeader returns the header of a client's handshake. clusterID may be empty.
 func NewUpgradeHeader(clusterID string) http.Header {
-	return http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {clusterID}}
+	return newHandshakeHeader(clusterID, clusterversion.Supported)
 }
 
-func checkProtocol(header http.Header) error {
-	if offered := header.Get("Upgrade"); offered != protocol {
-		return fmt.Errorf("protocol is %q, expected %q: all nodes and clients need releases with the same wire version", offered, protocol)
-	}
-	return nil
+func newHandshakeHeader(clusterID string, versions clusterversion.Range) http.Header {
+	return http.Header{"Connection": {"Upgrade"}, "Upgrade": {formatProtocols(versions)}, clusterIDHeader: {clusterID}}
 }
 
 // checkClusterID accepts an unknown ID on either side.

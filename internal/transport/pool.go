@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -34,6 +35,8 @@ type PoolConfig struct {
 	Receiver rpc.Receiver
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
+	// GetVersions returns the versions of which a peer must support one. It is called from any goroutine. Nil selects clusterversion.Supported.
+	GetVersions func() clusterversion.Range
 	// Started, unless it is nil, delays all connections until it is closed. Messages are queued.
 	Started <-chan struct{}
 	// Logger reports the oversized messages that no response can report. It defaults to slog.Default.
@@ -62,9 +65,10 @@ type Pool struct {
 	sharedConnections atomic.Pointer[connectionMap]
 	server            atomic.Pointer[Server] // Nil unless this is a ServerConfig.Pool.
 
-	mutex    sync.Mutex
-	backoffs map[string]redialBackoff // For the addresses whose latest connection has ended.
-	isClosed bool
+	mutex      sync.Mutex
+	backoffs   map[string]redialBackoff                 // For the addresses whose latest connection has ended.
+	mismatches map[string]*clusterversion.MismatchError // See GetVersionMismatch.
+	isClosed   bool
 }
 
 var _ rpc.Sender = (*Pool)(nil)
@@ -72,10 +76,12 @@ var _ rpc.Sender = (*Pool)(nil)
 // NewPool returns a pool without connections.
 func NewPool(config PoolConfig) *Pool {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
+	config.GetVersions = orSupportedVersions(config.GetVersions)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Resolver = cmp.Or[Resolver](config.Resolver, net.DefaultResolver)
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, backoffs: map[string]redialBackoff{}}
+	p.mismatches = map[string]*clusterversion.MismatchError{}
 	p.connections.Store(&connectionMap{})
 	p.sharedConnections.Store(&connectionMap{})
 	return p
@@ -209,7 +215,7 @@ func (p *Pool) dialAndRun(connection *connection, address string) error {
 		}
 	}
 	opened, err := p.openSocket(connection, address)
-	if err != nil {
+	if p.recordDialResult(address, err); err != nil {
 		return err
 	}
 	p.watchConnection(connection, address, opened.handshakeTime)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/bufferbudget"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/security"
 	"github.com/primakv/primakv/internal/wire"
@@ -30,6 +32,8 @@ type ServerConfig struct {
 	RunAfterFrame func(frame *wire.Frame, done func())
 	// ClusterID returns "" while the ID is unknown. It is called from any goroutine, and may be nil.
 	ClusterID func() string
+	// GetVersions returns the versions of which a peer must support one. It is called from any goroutine. Nil selects clusterversion.Supported.
+	GetVersions func() clusterversion.Range
 	// CheckDialedAddress, unless it is nil, returns an error if a peer that has dialed address expects another
 	// node. It is called from any goroutine, for the handshake and for each frame.
 	CheckDialedAddress func(address string, isPeerInCluster bool) error
@@ -65,6 +69,7 @@ type Server struct {
 // NewServer returns a server without connections.
 func NewServer(config ServerConfig) *Server {
 	config.ClusterID = orUnknownClusterID(config.ClusterID)
+	config.GetVersions = orSupportedVersions(config.GetVersions)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.BufferLimit = cmp.Or(config.BufferLimit, minReceiveBudget)
 	ctx, abortAll := context.WithCancelCause(context.Background())
@@ -89,7 +94,9 @@ func (s *Server) tick() {
 	defer s.mutex.Unlock()
 	s.divideSendMemory()
 	s.updateSharedConnections()
+	versions := s.config.GetVersions()
 	for accepted := range s.connections {
+		accepted.abortIfOutdated(versions)
 		accepted.sendAcknowledgement()
 	}
 }
@@ -98,6 +105,15 @@ func (s *Server) tick() {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if status, err := checkUpgrade(request, s.config.ClusterID()); err != nil {
 		s.refuse(writer, request, status, err)
+		return
+	}
+	versions := s.config.GetVersions()
+	version, err := negotiateVersion(versions, request.Header)
+	if err != nil {
+		maps.Copy(writer.Header(), newHandshakeHeader(s.config.ClusterID(), versions))
+		// A peer from before clusterversion.Base shows this text to its user.
+		s.refuse(writer, request, http.StatusUpgradeRequired, fmt.Errorf("protocol is %q, expected %q: upgrade the side with the lower version",
+			request.Header.Get("Upgrade"), formatProtocols(versions)))
 		return
 	}
 	role, err := authenticate(request.TLS)
@@ -118,7 +134,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	accepted := s.newAcceptedConnection(newConnection(s.ctx), role)
 	accepted.peerID, accepted.dialedAddress, accepted.sharing.peerAddress = peerID, dialedAddress, s.getSharingPeer(request, role)
 	accepted.isClient = request.Header.Get(sharingHeader) == ""
-	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID())); err != nil {
+	accepted.version, accepted.remoteAddress = version, request.RemoteAddr
+	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID(), version)); err != nil {
 		accepted.abort(err)
 		s.logDisconnect(socket, err)
 		return
@@ -192,6 +209,8 @@ type acceptedConnection struct {
 	isClient bool
 	// dialedAddress is the value of dialedAddressHeader.
 	dialedAddress string
+	remoteAddress string
+	version       clusterversion.Version // The result of the handshake.
 }
 
 func (s *Server) newAcceptedConnection(c *connection, role security.Role) *acceptedConnection {

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/node"
+)
+
+func (s *Server) newUpgradeConfig() node.UpgradeConfig {
+	return node.UpgradeConfig{
+		RaiseDirectoryVersion: s.raiseDirectoryVersion,
+		CountOutdatedClients:  s.network.countOutdatedClients,
+		GetVersionMismatch:    s.network.pool.GetVersionMismatch,
+	}
+}
+
+func (s *Server) raiseDirectoryVersion(version clusterversion.Version) {
+	if int(version) <= s.directory.version {
+		return
+	}
+	if err := s.directory.writeFormatVersion(int(version)); err != nil {
+		s.haltOnFailure(fmt.Errorf("raise the data directory to format version %d: %w", version, err))
+	}
+	s.config.Logger.Info("the data directory now refuses earlier releases", "cluster_version", version)
+}
+
+func (n *network) getAcceptedVersions() clusterversion.Range {
+	if attached := n.attached.Load(); attached != nil {
+		return attached.node.GetAcceptedVersions()
+	}
+	return clusterversion.Supported
+}
+
+func (n *network) countOutdatedClients() (clientCount int, address string) {
+	if attached := n.attached.Load(); attached != nil {
+		return attached.transport.CountOutdatedClients()
+	}
+	return 0, ""
+}
