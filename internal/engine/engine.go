@@ -25,6 +25,8 @@ type Engine interface {
 	NewView(id SpaceID) View
 	// ListSpaces returns the non-empty or damaged spaces in ascending order.
 	ListSpaces() []SpaceID
+	// MeasureSpace returns about the bytes of disk that the space id occupies. It may block.
+	MeasureSpace(id SpaceID) int64
 	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.
 	DropSpace(id SpaceID)
 	// GetDamage returns the first *DamageError that a read, a compaction or the scrub has found in the

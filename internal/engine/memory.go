@@ -88,6 +88,17 @@ func (m *Memory) ListSpaces() []SpaceID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.visible)), func(id SpaceID) bool { return m.visible[id].Len() == 0 })
 }
 
+// MeasureSpace implements Engine.
+func (m *Memory) MeasureSpace(id SpaceID) (size int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.visible.getTree(id).Scan(func(entry memoryEntry) bool {
+		size += int64(len(entry.key) + len(entry.value))
+		return true
+	})
+	return size
+}
+
 // DropSpace implements Engine.
 func (m *Memory) DropSpace(id SpaceID) {
 	batch := m.Space(id).NewBatch()

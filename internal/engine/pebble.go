@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/primakv/primakv/internal/durable"
+	"github.com/primakv/primakv/internal/volume"
 )
 
 // ErrCorrupt matches the errors that report damage to the whole engine, such as a damaged or missing manifest.
@@ -45,10 +46,12 @@ type PebbleConfig struct {
 	// OnFailure receives each failed read, write or sync, on any goroutine, and must not return.
 	// The engine cannot be closed afterward.
 	OnFailure func(error)
+	// Volume, unless it is nil, holds Directory. Its size then scales the tables and the levels.
+	Volume *volume.Volume
 
 	fileSystem      vfs.FS        // Replaced by tests.
 	reclaimDelay    time.Duration // Likewise.
-	maxManifestSize int64         // Likewise. 0 is Pebble's default.
+	maxManifestSize int64         // Likewise.
 }
 
 // Pebble is an Engine on disk.
@@ -60,6 +63,7 @@ type Pebble struct {
 	damageSet
 
 	config        PebbleConfig
+	diskSize      int64 // In bytes, at opening. It is 0 without a Volume.
 	db            *pebble.DB
 	scheduler     *compactionScheduler
 	readerOptions sstable.ReaderOptions
@@ -93,7 +97,9 @@ type Pebble struct {
 
 // OpenPebble opens or creates the engine in config.Directory.
 func OpenPebble(config PebbleConfig) (*Pebble, error) {
-	if config.fileSystem == nil {
+	if config.Volume != nil {
+		config.fileSystem = config.Volume.FileSystem()
+	} else if config.fileSystem == nil {
 		config.fileSystem = vfs.Default
 	}
 	if config.Logger == nil {
@@ -101,6 +107,9 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	}
 	configureAllocatorOnce()
 	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openReaders: map[io.Closer]struct{}{}}
+	if config.Volume != nil {
+		p.diskSize = config.Volume.GetSpace().TotalBytes
+	}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.flushSyncs = newFlushSyncs()
 	p.rewriteRequests = make(chan region, 1)
@@ -249,6 +258,15 @@ func (p *Pebble) listSpacesWithTables() (ids []SpaceID, err error) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), err
+}
+
+// MeasureSpace implements Engine.
+func (p *Pebble) MeasureSpace(id SpaceID) (size int64) {
+	space := getSpaceRegion(id)
+	for _, table := range slices.Concat(p.listLevels(pebble.WithKeyRangeFilter(space.start, space.end))...) {
+		size += int64(table.Size)
+	}
+	return size
 }
 
 // DropSpace implements Engine. A range deletion would make compactions read the tables.

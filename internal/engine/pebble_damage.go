@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/primakv/primakv/internal/volume"
 )
 
 // checkRead returns only if err is nil. isStartupRead marks the reads of metadata with which a node starts, whose
@@ -67,14 +69,20 @@ func (p *Pebble) hasDamage() bool {
 // handleBackgroundError receives each failed flush, compaction or read of table statistics, which Pebble retries without
 // limit. An excision cancels the flushes that overlap it, and handleCorruption has recorded any damage.
 func (p *Pebble) handleBackgroundError(err error) {
-	if !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && !pebble.IsCorruptionError(err) && !lacksCompactionSpace(err) {
 		p.check(err)
 	}
 }
 
+// lacksCompactionSpace reports whether err has ended a compaction whose output did not fit. Its inputs remain.
+func lacksCompactionSpace(err error) bool {
+	_, lacksSpace := errors.AsType[*volume.CompactionSpaceError](err)
+	return lacksSpace
+}
+
 // handleCompactionEnd precedes the compaction's call of scheduler.Done. The caller holds the database's mutex.
 func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo, scheduler *compactionScheduler) {
-	if pebble.IsCorruptionError(info.Err) {
+	if pebble.IsCorruptionError(info.Err) || lacksCompactionSpace(info.Err) {
 		scheduler.hasFailed.Store(true)
 	}
 	signal(p.tableSignal)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/primakv/primakv/internal/descriptors"
+	"github.com/primakv/primakv/internal/diskspace"
 )
 
 const (
@@ -24,11 +26,32 @@ const (
 	// maxMemTableCount memtables, of an eighth of the limit each, leave half of it to the block cache.
 	maxMemTableCount = 4
 	bloomBitsPerKey  = 10
+
+	minBaseLevelSize = 8 * mebibyte
+	maxBaseLevelSize = 512 * mebibyte
+	minTableSize     = mebibyte / 2
 )
 
 func (p *Pebble) getMemoryLimit() int64 { return max(p.config.MemoryLimit, minMemoryLimit) }
 
-func (p *Pebble) getMemTableSize() int64 { return min(p.getMemoryLimit()/8, maxMemTableSize) }
+func (p *Pebble) getMemTableSize() int64 {
+	return min(p.getMemoryLimit()/8, maxMemTableSize, p.getBaseLevelSize()/2)
+}
+
+// getBaseLevelSize bounds the free space that a compaction needs, which is that of its whole output. Pebble takes whole
+// tables, with all that overlap them in the next level, whatever range is asked for. That can be all of the base level, and
+// further down about 25 tables, whose size is proportional to the result. See journal/full-disk.md.
+func (p *Pebble) getBaseLevelSize() int64 {
+	if p.diskSize == 0 {
+		return maxBaseLevelSize
+	}
+	return min(max(p.diskSize/32, minBaseLevelSize), maxBaseLevelSize)
+}
+
+// isDiskFull reports whether concurrent compactions might each lack the space that one would have.
+func (p *Pebble) isDiskFull() bool {
+	return p.config.Volume != nil && diskspace.GetLevel(p.config.Volume.GetSpace()) >= diskspace.Critical
+}
 
 // getReservationLimit returns the bytes that uncommitted batches may reserve together. They are on the Go
 // heap, which the collector would otherwise scan without pause at its limit. See journal/bulk-load.md.
@@ -43,7 +66,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		DisableWAL:         true,
 		// A truncated table damages only its space.
 		DisableConsistencyCheck: true,
-		MaxManifestFileSize:     p.config.maxManifestSize,
+		MaxManifestFileSize:     cmp.Or(p.config.maxManifestSize, p.getBaseLevelSize()/4),
 
 		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
 		MemTableSize:                uint64(p.getMemTableSize()),
@@ -56,10 +79,15 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		// flushes and allowing a large base level reduces how often that level is rewritten.
 		// Pebble compacts at half as many sublevels as the threshold. A threshold of 6 writes a quarter
 		// less, but a bulk load then needs 30% more disk space. See journal/queue-backlog.md.
-		L0CompactionThreshold:      4,
-		L0StopWritesThreshold:      math.MaxInt, // See waitForCompactions.
-		LBaseMaxBytes:              512 * mebibyte,
-		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: math.MaxInt, // See waitForCompactions.
+		LBaseMaxBytes:         p.getBaseLevelSize(),
+		CompactionConcurrencyRange: func() (int, int) {
+			if p.isDiskFull() {
+				return 1, 1
+			}
+			return 1, maxCompactionCount
+		},
 
 		Logger: pebbleLogger{p},
 		EventListener: &pebble.EventListener{
@@ -74,7 +102,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		},
 	}
 	// Each further level doubles the file size.
-	options.TargetFileSizes[0] = 8 * mebibyte
+	options.TargetFileSizes[0] = max(p.getBaseLevelSize()/64, minTableSize)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].IndexBlockSize = 256 << 10 // Most tables need only a single-level index.
 	for level := 1; level < len(options.Levels); level++ {

@@ -52,7 +52,7 @@ func (p *Pebble) reclaimDeletedSpace(ctx context.Context) {
 			}
 			startedAt := time.Now()
 			err := p.reclaimTable(ctx, table)
-			if err != nil && ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil && !lacksCompactionSpace(err) {
 				p.config.Logger.Warn("cannot return the disk space of deleted keys", "table", table.FileNum, "error", err)
 			}
 			examined[table.FileNum] = err == nil || pebble.IsCorruptionError(err) && !isReadError(err)
@@ -86,7 +86,8 @@ func (p *Pebble) reclaimTable(ctx context.Context, table pebble.SSTableInfo) err
 	if isWorthwhile, err := p.hidesMoreThan(ctx, sample, tableBytes/maxRewriteRatio); err != nil || !isWorthwhile {
 		return err
 	}
-	// A compaction needs free space for its whole output, so each covers one table of the last level.
+	// One call would rewrite all tables of a level in the range at once. With the range of one table of the last level, it
+	// still takes whole tables and all that they overlap, which getBaseLevelSize bounds.
 	start := sample.bounds.start
 	for _, last := range levels[len(levels)-1] {
 		if end := last.Largest.UserKey; bytes.Compare(start, end) < 0 && sample.bounds.contains(end) {

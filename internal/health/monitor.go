@@ -41,6 +41,8 @@ type Config struct {
 	SendProbe func(nodeID uint32, probe *wire.HealthProbe)
 	Logger    *slog.Logger
 	Sender    rpc.BacklogCounter // It may be nil.
+	// GetDiskSpace returns what the probes report of the local node. It may be nil.
+	GetDiskSpace func() *wire.DiskSpace
 	Dependencies
 }
 
@@ -72,6 +74,7 @@ type assessment struct {
 	own                *wire.NodeHealth
 	conditions         map[uint32]wire.HealthCondition // By node ID.
 	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
+	diskSpaces         map[uint32]*wire.DiskSpace      // By the node ID of each peer that has answered within windowLength ticks.
 	peersWithoutOracle []uint32
 	isStorageHung      bool
 }
@@ -132,6 +135,12 @@ func (m *Monitor) GetRoundTrip(nodeID uint32) time.Duration {
 	return m.assessment.Load().roundTrips[nodeID]
 }
 
+// GetPeerDiskSpace returns the immutable report of a peer that has answered recently, and nil for any other nodeID.
+// It may be called from any goroutine.
+func (m *Monitor) GetPeerDiskSpace(nodeID uint32) *wire.DiskSpace {
+	return m.assessment.Load().diskSpaces[nodeID]
+}
+
 // GetHealth describes the local node. It may be called from any goroutine, and its result is immutable.
 func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own }
 
@@ -145,11 +154,15 @@ func (m *Monitor) Tick() {
 	reportAgeTicks := m.countReportAgeTicks(now)
 	next := &assessment{own: m.assessLocalNode(reportAgeTicks), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
+	next.diskSpaces = make(map[uint32]*wire.DiskSpace, len(m.peers))
 	for _, p := range m.peers {
 		p.tracker.recordTick(m.findPeerExcess(p, now), reportAgeTicks)
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
 		if p.isReachable() {
 			next.roundTrips[p.nodeID] = p.latestRoundTrip
+		}
+		if p.unansweredTicks <= windowLength {
+			next.diskSpaces[p.nodeID] = p.report.GetDisk()
 		}
 		if p.report.GetLacksOracle() {
 			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)

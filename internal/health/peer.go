@@ -77,6 +77,9 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 		IsWriting: m.isWriting, IsLeading: m.isLeading, LacksOracle: m.lacksOracle,
 		IsDelayedByLoad: m.linkLoad.delaysRoundTrips, WasLinkSaturated: m.linkLoad.remainingMemoryTicks > 0,
 	}
+	if m.config.GetDiskSpace != nil {
+		probe.Disk = m.config.GetDiskSpace()
+	}
 	for _, own := range m.readings {
 		probe.PeakDelaysNs = append(probe.PeakDelaysNs, int64(own.peak))
 	}

@@ -21,6 +21,8 @@ const (
 // total is within the limit. It is safe for concurrent use.
 type Budget struct {
 	limit int64
+	// GetDiskLimit, unless it is nil, returns the bytes to which the free disk space currently lowers limit. It is set before the first use.
+	GetDiskLimit func() int64
 	// blockSize is the size of undo chunks and the blocks of a checkpoint.
 	blockSize   int
 	segmentSize int
@@ -46,7 +48,23 @@ func NewBudget(limit int64) *Budget {
 // Usage returns the estimated number of bytes that the open stores hold.
 func (b *Budget) Usage() int64 { return b.usage.Load() }
 
-func (b *Budget) getLimit() int64 { return heaplimit.ScaleLimit(b.limit) }
+func (b *Budget) getUnscaledLimit() int64 {
+	if b.GetDiskLimit == nil {
+		return b.limit
+	}
+	return min(b.limit, b.GetDiskLimit())
+}
+
+func (b *Budget) getLimit() int64 { return heaplimit.ScaleLimit(b.getUnscaledLimit()) }
+
+// getMinBaseBytes returns the bytes of overwritten values that any checkpoint may copy. Those of all stores together fit the disk's limit.
+func (b *Budget) getMinBaseBytes() int {
+	size := min(b.limit/8+1, maxUnstoredBytes)
+	if b.GetDiskLimit != nil {
+		size = min(size, b.GetDiskLimit()/max(b.storeCount.Load(), 1)+1)
+	}
+	return int(size)
+}
 
 func (b *Budget) isExceeded() bool { return b.usage.Load() > b.getLimit() }
 

@@ -34,7 +34,7 @@ func (s *Store) pinsMoreThan(limit int) bool {
 // NeedsCheckpoint reports that a checkpoint should begin, to release memory or disk space or to limit its size.
 func (s *Store) NeedsCheckpoint() bool {
 	// Deletions expire in all stores at once, so these checkpoints run one at a time.
-	isCleanupDue := s.cleanup.isDue(s.safePoint, s.maxCommitTS) && s.budget.checkpointCount.Load() == 0
+	isCleanupDue := (s.cleanup.isDue(s.safePoint, s.maxCommitTS) || s.isStoredUndoExpired()) && s.budget.checkpointCount.Load() == 0
 	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || isCleanupDue)
 }
 
@@ -57,7 +57,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	estimatedSize := lockValues.addedBytes + s.getUnstoredBytes() - s.getWritableBytes() + s.cache.dirtyBytes + 2*len(state)
 	// extraBytes is at least the dirty bytes, so that a checkpoint that defers most items again makes progress in
 	// proportion to that cost. A large batch reserves minExtraBytes, because its buffer would otherwise double.
-	minExtraBytes := int(min(s.budget.limit/8+1, maxUnstoredBytes))
+	minExtraBytes := s.budget.getMinBaseBytes()
 	extraBytes := max(s.cache.dirtyBytes, minExtraBytes)
 	estimatedSize += min(minExtraBytes, estimatedSize/4)
 	deferral := s.planDeferral(s.lastDeferral)

@@ -69,6 +69,12 @@ func (c *cleanupSchedule) beginCheckpoint(safePoint, maxCommitTS Timestamp) {
 	}
 }
 
+// isStoredUndoExpired reports whether the engine holds old versions although all writes have expired. If those
+// versions have filled the disk, no further write arrives to cause the checkpoint that removes them.
+func (s *Store) isStoredUndoExpired() bool {
+	return s.safePoint >= s.maxCommitTS && len(s.undo.runs) > 0 && s.undo.runs[0].expiresAt <= s.safePoint
+}
+
 // purgeBacklog sums up purge lists.
 type purgeBacklog struct {
 	keyCount  int

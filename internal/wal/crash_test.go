@@ -39,7 +39,7 @@ func runUntilCrash(t *testing.T, disk *vfs.MemFS, random *rand.Rand, records []m
 		}
 		return nil
 	})
-	log := openLog(t, Config{Directory: "log", fileSystem: errorfs.Wrap(disk, injector), segmentSize: 4 * testSegmentSize})
+	log := openLog(t, Config{Directory: "log", FileSystem: errorfs.Wrap(disk, injector), segmentSize: 4 * testSegmentSize})
 	for operationCount.Load() < crashIndex {
 		for range 1 + random.IntN(6) {
 			records = append(records, appendRandomRecord(log, random, 5000))
@@ -69,7 +69,7 @@ func TestPowerLossKeepsPrefixWithSyncedRecords(t *testing.T) {
 			image, records = runUntilCrash(t, disk, random, records)
 			// The next run starts from the unrecovered image, so that crashes also hit recovery.
 			disk = image.disk
-			log := openLog(t, Config{Directory: "log", fileSystem: disk.CrashClone(vfs.CrashCloneCfg{})})
+			log := openLog(t, Config{Directory: "log", FileSystem: disk.CrashClone(vfs.CrashCloneCfg{})})
 			replayed := replayAll(log)
 			require.NoError(t, log.Close())
 
@@ -94,7 +94,7 @@ func TestPowerLossKeepsPrefixWithSyncedRecords(t *testing.T) {
 
 // A frame that persisted behind a torn one must not return when a new frame fills the gap exactly.
 func TestFrameBehindTornTailIsErased(t *testing.T) {
-	config := Config{Directory: "log", fileSystem: vfs.NewMem()}
+	config := Config{Directory: "log", FileSystem: vfs.NewMem()}
 	log := openLog(t, config)
 	require.NoError(t, log.Close())
 	writeFrame := func(position Position, data string) {

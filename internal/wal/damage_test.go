@@ -115,7 +115,7 @@ func TestReadReportsDamage(t *testing.T) {
 func TestDiskFailureIsNeverAcknowledged(t *testing.T) {
 	for kind, cause := range map[errorfs.OpKind]error{errorfs.OpFileWriteAt: syscall.ENOSPC, errorfs.OpFileSyncData: syscall.EIO} {
 		var isFailing, isAcknowledged atomic.Bool
-		config := Config{Directory: "log", fileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		config := Config{Directory: "log", FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if isFailing.Load() && operation.Kind == kind {
 				return cause
 			}

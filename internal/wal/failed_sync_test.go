@@ -40,7 +40,7 @@ func (f *cleanPageFile) SyncData() error {
 
 func TestOpenRewritesManifestAfterFailedSync(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	config := Config{Directory: "log", fileSystem: disk, segmentSize: testSegmentSize}
+	config := Config{Directory: "log", FileSystem: disk, segmentSize: testSegmentSize}
 	log := openLog(t, config)
 	path := log.getPath(manifestFileName)
 	oldManifest, err := durable.ReadFile(disk, path)
@@ -58,10 +58,10 @@ func TestOpenRewritesManifestAfterFailedSync(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 
-	config.fileSystem = cleanPageFS{disk}
+	config.FileSystem = cleanPageFS{disk}
 	log = openLog(t, config)
 	records = append(records, appendSyncedRecords(log, 2)...)
-	config.fileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+	config.FileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, log.Close())
 
 	log = openLog(t, config)

@@ -34,9 +34,12 @@ type Config struct {
 	// Observer, unless it is nil, is notified around the callbacks that one sync completes.
 	Observer eventloop.BatchObserver
 
-	// Tests replace these.
-	fileSystem  vfs.FS
-	segmentSize Position // A segment ends with the first write that reaches this size.
+	// FileSystem defaults to vfs.Default.
+	FileSystem vfs.FS
+	// GetSegmentLimit, unless it is nil, returns the bytes to which the free disk space currently limits a segment.
+	GetSegmentLimit func() int64
+
+	segmentSize Position // Replaced by tests.
 }
 
 // FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
@@ -74,8 +77,8 @@ type FileLog struct {
 // Open verifies the log in config.Directory and discards its torn tail, or creates an empty log.
 // It changes no file of a log that it reports as corrupt.
 func Open(config Config) (*FileLog, error) {
-	if config.fileSystem == nil {
-		config.fileSystem = vfs.Default
+	if config.FileSystem == nil {
+		config.FileSystem = vfs.Default
 	}
 	if config.Observer == nil {
 		config.Observer = eventloop.Observers{}
@@ -129,7 +132,7 @@ func (l *FileLog) Replay(visit func(position Position, record []byte)) {
 		if index+1 < len(segments) {
 			segmentEnd = segments[index+1].start
 		}
-		l.check(segment.acquireFile(l.config.fileSystem))
+		l.check(segment.acquireFile(l.config.FileSystem))
 		l.check(errors.Join(segment.visitRecords(l.codec, segmentEnd, visit), segment.releaseFile()))
 		segment.readers.Done()
 	}
@@ -190,7 +193,7 @@ func (l *FileLog) EndBatch() {
 func (l *FileLog) Read(position Position) []byte {
 	segment := l.acquireSegment(position)
 	defer segment.readers.Done()
-	l.check(segment.acquireFile(l.config.fileSystem))
+	l.check(segment.acquireFile(l.config.FileSystem))
 	record, err := segment.readRecord(l.codec, position)
 	l.check(errors.Join(err, segment.releaseFile()))
 	return record
@@ -243,6 +246,14 @@ func (l *FileLog) GetRetainedSize() uint64 {
 	return uint64(l.end - l.segments[0].start)
 }
 
+// getSegmentSize returns the size in bytes that the last write of a segment reaches.
+func (l *FileLog) getSegmentSize() int64 {
+	if l.config.GetSegmentLimit == nil {
+		return int64(l.config.segmentSize)
+	}
+	return min(int64(l.config.segmentSize), l.config.GetSegmentLimit())
+}
+
 func wake(wakeup chan<- struct{}) {
 	select {
 	case wakeup <- struct{}{}:
@@ -251,7 +262,7 @@ func wake(wakeup chan<- struct{}) {
 }
 
 func (l *FileLog) getPath(name string) string {
-	return l.config.fileSystem.PathJoin(l.config.Directory, name)
+	return l.config.FileSystem.PathJoin(l.config.Directory, name)
 }
 
 // check returns only if err is nil.

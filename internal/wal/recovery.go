@@ -48,7 +48,7 @@ func (l *FileLog) recoverFiles() error {
 
 func (l *FileLog) openManifest() error {
 	path := l.getPath(manifestFileName)
-	encoded, err := durable.ReadFile(l.config.fileSystem, path)
+	encoded, err := durable.ReadFile(l.config.FileSystem, path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.config.MustExist:
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -60,17 +60,17 @@ func (l *FileLog) openManifest() error {
 	if err != nil {
 		return err
 	}
-	file, err := l.config.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := l.config.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	l.manifestFile = file
-	return durable.SyncDirectory(l.config.fileSystem, l.config.Directory)
+	return durable.SyncDirectory(l.config.FileSystem, l.config.Directory)
 }
 
 // createLog writes the manifest last, so an interrupted call leaves at most an empty first segment.
 func (l *FileLog) createLog() error {
-	fileSystem := l.config.fileSystem
+	fileSystem := l.config.FileSystem
 	if err := durable.MakeDirectory(fileSystem, l.config.Directory); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (l *FileLog) createLog() error {
 
 // listSegments returns the start positions of all segment files in ascending order.
 func (l *FileLog) listSegments() ([]Position, error) {
-	names, err := l.config.fileSystem.List(l.config.Directory)
+	names, err := l.config.FileSystem.List(l.config.Directory)
 	var starts []Position
 	for _, name := range names {
 		if start, isSegment := parseSegmentName(name); isSegment {
@@ -133,7 +133,7 @@ func ignoreRecord(Position, []byte) {}
 // crash in startSegment. Otherwise the manifest is stale.
 func (l *FileLog) checkUnwritten(starts []Position) error {
 	for _, start := range starts {
-		data, err := durable.ReadFile(l.config.fileSystem, l.getSegmentPath(start))
+		data, err := durable.ReadFile(l.config.FileSystem, l.getSegmentPath(start))
 		if err != nil {
 			return err
 		}
@@ -168,9 +168,9 @@ func (l *FileLog) recoverTail(last *segment) error {
 
 func (l *FileLog) removeSegments(starts []Position) error {
 	for _, start := range starts {
-		if err := l.config.fileSystem.Remove(l.getSegmentPath(start)); err != nil {
+		if err := l.config.FileSystem.Remove(l.getSegmentPath(start)); err != nil {
 			return err
 		}
 	}
-	return durable.SyncDirectory(l.config.fileSystem, l.config.Directory)
+	return durable.SyncDirectory(l.config.FileSystem, l.config.Directory)
 }

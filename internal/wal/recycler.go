@@ -1,6 +1,11 @@
 package wal
 
-import "slices"
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+)
 
 const (
 	maxFreeSegmentCount = 8
@@ -29,7 +34,7 @@ func (l *FileLog) recycleReleased() {
 	}
 	for _, segment := range released {
 		segment.readers.Wait()
-		l.keepOrRemove(segment)
+		l.addFreeSegment(segment)
 	}
 }
 
@@ -46,25 +51,37 @@ func (l *FileLog) takeFreeSegmentRequest() bool {
 func (l *FileLog) createFreeSegment() {
 	free, err := l.openFile(l.getPath(newFreeSegmentName), 0)
 	l.check(err)
-	l.check(free.fillWithZeros(int64(l.config.segmentSize)))
+	l.check(free.fillWithZeros(l.getSegmentSize()))
 	l.check(free.releaseFile())
-	l.keepOrRemove(free)
+	l.addFreeSegment(free)
 }
 
-func (l *FileLog) keepOrRemove(free *segment) {
-	if !l.tryKeepFreeSegment(free) {
-		l.check(l.config.fileSystem.Remove(free.path))
+// addFreeSegment also removes the free segments that exceed their limit.
+func (l *FileLog) addFreeSegment(free *segment) {
+	// While the disk limits the segments, the files from before are too large to keep.
+	maxFileSize := int64(math.MaxInt64)
+	if size := l.getSegmentSize(); size < int64(l.config.segmentSize) {
+		maxFileSize = 2 * size
 	}
-}
-
-func (l *FileLog) tryKeepFreeSegment(free *segment) bool {
+	var kept, removed []*segment
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.freeSegments) == maxFreeSegmentCount {
-		return false
+	for _, candidate := range append(l.freeSegments, free) {
+		if len(kept) < maxFreeSegmentCount && candidate.fileSize <= maxFileSize {
+			kept = append(kept, candidate)
+		} else {
+			removed = append(removed, candidate)
+		}
 	}
-	l.freeSegments = append(l.freeSegments, free)
-	return true
+	l.freeSegments = kept
+	l.mutex.Unlock()
+	for _, surplus := range removed {
+		l.check(l.config.FileSystem.Remove(surplus.path))
+	}
+}
+
+// RemoveSpareFile deletes the file of the closed log in directory that holds no record, if there is one.
+func RemoveSpareFile(directory string) error {
+	return os.RemoveAll(filepath.Join(directory, newFreeSegmentName))
 }
 
 // takeFreeSegment withdraws the request for a new free segment, whose name is in use until the result is renamed.

@@ -80,7 +80,7 @@ func (l *FileLog) openSegment(start Position) (*segment, error) {
 // openFile returns a segment whose file it has acquired.
 func (l *FileLog) openFile(path string, start Position) (*segment, error) {
 	opened := &segment{start: start, path: path}
-	if err := opened.acquireFile(l.config.fileSystem); err != nil {
+	if err := opened.acquireFile(l.config.FileSystem); err != nil {
 		return nil, err
 	}
 	info, err := opened.file.Stat()

@@ -42,7 +42,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 	l.check(group.frames.writeTo(group.segment, group.start))
 	end := group.start + Position(group.frames.getSize())
 	group.frames.reset()
-	isSegmentFull := end-group.segment.start >= l.config.segmentSize
+	isSegmentFull := int64(end-group.segment.start) >= l.getSegmentSize()
 	if group.needsSync || isSegmentFull {
 		l.check(group.segment.sync())
 		l.markDurable(end)
@@ -77,7 +77,7 @@ func (l *FileLog) markDurable(end Position) {
 // startSegment requires that the log is durable up to start. The manifest names the segment only
 // once it exists, and before it holds a frame.
 func (l *FileLog) startSegment(start Position) {
-	fileSystem := l.config.fileSystem
+	fileSystem := l.config.FileSystem
 	if free := l.takeFreeSegment(); free != nil {
 		l.check(fileSystem.Rename(free.path, l.getSegmentPath(start)))
 	}

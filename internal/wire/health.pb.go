@@ -226,6 +226,69 @@ func (x *NodeHealth) GetDetail() string {
 	return ""
 }
 
+// DiskSpace describes the file system of a node's data directory. Package diskspace interprets it.
+type DiskSpace struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TotalBytes int64                  `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// What the node can still write, its ballast included.
+	FreeBytes int64 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// Below this many free bytes, the node's shards refuse transactions that add data.
+	ReserveBytes  int64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_wire_health_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_health_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_wire_health_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskSpace) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
 // HealthProbe measures the round trip between two nodes.
 type HealthProbe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -248,14 +311,15 @@ type HealthProbe struct {
 	// It has had backlogs for several peers within the last minute.
 	WasLinkSaturated bool `protobuf:"varint,21,opt,name=was_link_saturated,json=wasLinkSaturated,proto3" json:"was_link_saturated,omitempty"`
 	// It receives nothing on the connection that it has dialed to the recipient, although an answer is overdue.
-	IsConnectionSilent bool `protobuf:"varint,22,opt,name=is_connection_silent,json=isConnectionSilent,proto3" json:"is_connection_silent,omitempty"`
+	IsConnectionSilent bool       `protobuf:"varint,22,opt,name=is_connection_silent,json=isConnectionSilent,proto3" json:"is_connection_silent,omitempty"`
+	Disk               *DiskSpace `protobuf:"bytes,95,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
 	*x = HealthProbe{}
-	mi := &file_wire_health_proto_msgTypes[1]
+	mi := &file_wire_health_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +331,7 @@ func (x *HealthProbe) String() string {
 func (*HealthProbe) ProtoMessage() {}
 
 func (x *HealthProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_health_proto_msgTypes[1]
+	mi := &file_wire_health_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +344,7 @@ func (x *HealthProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
 func (*HealthProbe) Descriptor() ([]byte, []int) {
-	return file_wire_health_proto_rawDescGZIP(), []int{1}
+	return file_wire_health_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HealthProbe) GetIsResponse() bool {
@@ -360,6 +424,13 @@ func (x *HealthProbe) GetIsConnectionSilent() bool {
 	return false
 }
 
+func (x *HealthProbe) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 var File_wire_health_proto protoreflect.FileDescriptor
 
 const file_wire_health_proto_rawDesc = "" +
@@ -371,7 +442,13 @@ const file_wire_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
 	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xb4\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"p\n" +
+	"\tDiskSpace\x12\x1f\n" +
+	"\vtotal_bytes\x18\x01 \x01(\x03R\n" +
+	"totalBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x03 \x01(\x03R\freserveBytes\"\xe1\x03\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -387,7 +464,8 @@ const file_wire_health_proto_rawDesc = "" +
 	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle\x12+\n" +
 	"\x12is_delayed_by_load\x18\x14 \x01(\bR\x0fisDelayedByLoad\x12,\n" +
 	"\x12was_link_saturated\x18\x15 \x01(\bR\x10wasLinkSaturated\x120\n" +
-	"\x14is_connection_silent\x18\x16 \x01(\bR\x12isConnectionSilent*^\n" +
+	"\x14is_connection_silent\x18\x16 \x01(\bR\x12isConnectionSilent\x12+\n" +
+	"\x04disk\x18_ \x01(\v2\x17.primakv.wire.DiskSpaceR\x04disk*^\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_COOLDOWN\x10\x01\x12\x0f\n" +
@@ -419,22 +497,24 @@ func file_wire_health_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_health_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_health_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wire_health_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_wire_health_proto_goTypes = []any{
 	(HealthCondition)(0), // 0: primakv.wire.HealthCondition
 	(DelayCause)(0),      // 1: primakv.wire.DelayCause
 	(*NodeHealth)(nil),   // 2: primakv.wire.NodeHealth
-	(*HealthProbe)(nil),  // 3: primakv.wire.HealthProbe
+	(*DiskSpace)(nil),    // 3: primakv.wire.DiskSpace
+	(*HealthProbe)(nil),  // 4: primakv.wire.HealthProbe
 }
 var file_wire_health_proto_depIdxs = []int32{
 	0, // 0: primakv.wire.NodeHealth.condition:type_name -> primakv.wire.HealthCondition
 	1, // 1: primakv.wire.NodeHealth.cause:type_name -> primakv.wire.DelayCause
 	0, // 2: primakv.wire.HealthProbe.condition:type_name -> primakv.wire.HealthCondition
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: primakv.wire.HealthProbe.disk:type_name -> primakv.wire.DiskSpace
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_health_proto_init() }
@@ -448,7 +528,7 @@ func file_wire_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_health_proto_rawDesc), len(file_wire_health_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,65 @@
+package diskspace
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/primakv/primakv/internal/wire"
+)
+
+const (
+	// reserveWriteTime is the time in which a node at the start of level Full may write as much as its reserve.
+	reserveWriteTime = 2 * time.Second
+	// minWriteRate, in bytes per second, lets a backlog drain at any level but Exhausted.
+	minWriteRate = mebibyte / 2
+)
+
+// ReplicaDisk is the disk under one replica of a shard. The zero value has no limit.
+type ReplicaDisk struct {
+	NodeID       uint32
+	Space        *wire.DiskSpace
+	ReplicaCount int  // Of the node. They have equal shares of its write rate.
+	IsBlocked    bool // The node makes no progress, so no refusal frees its space.
+}
+
+func (d ReplicaDisk) String() string {
+	return fmt.Sprintf("node %d %s", d.NodeID, DescribeSpace(d.Space))
+}
+
+// GetWriteTime returns the time that size bytes take of the replica's write rate, from level Low on. The rate is
+// quadratic in the free space, so it hardly limits a node above its reserve, and settles where garbage expires as fast as it arises.
+func (d ReplicaDisk) GetWriteTime(size int) time.Duration {
+	free, reserve := float64(d.Space.FreeBytes), float64(d.Space.ReserveBytes)
+	nodeRate := max(free*free/reserve/reserveWriteTime.Seconds(), minWriteRate)
+	return time.Duration(float64(size) * float64(max(d.ReplicaCount, 1)) / nodeRate * float64(time.Second))
+}
+
+// HasQuorumAboveReserve reports whether a shard of memberCount replicas can continue on those of disks that are above
+// their reserve. An exhausted replica then counts as failed, so that one node's disk cannot stop the shard.
+func HasQuorumAboveReserve(disks []ReplicaDisk, memberCount int) bool {
+	count := 0
+	for _, disk := range disks {
+		if GetLevel(disk.Space) < Full {
+			count++
+		}
+	}
+	return count > memberCount/2
+}
+
+// FindLimitingDisk returns the disk that decides the admission to a shard of memberCount replicas, of which disks are
+// reachable. It returns the zero value if none restricts it.
+func FindLimitingDisk(disks []ReplicaDisk, memberCount int) (limiting ReplicaDisk) {
+	toleratesFailure := HasQuorumAboveReserve(disks, memberCount)
+	for _, disk := range disks {
+		level := GetLevel(disk.Space)
+		if level == Ample || toleratesFailure && (level == Exhausted || disk.IsBlocked) {
+			continue
+		}
+		if limiting.Space == nil ||
+			cmp.Or(cmp.Compare(level, GetLevel(limiting.Space)), cmp.Compare(disk.GetWriteTime(mebibyte), limiting.GetWriteTime(mebibyte))) > 0 {
+			limiting = disk
+		}
+	}
+	return limiting
+}
