@@ -25,7 +25,7 @@ A `Finalize` that arrives after a watch wakes it once, even if the snapshot incl
 and `TestWaitFiresForAnOlderTxnThatCommitsBetweenTwoCalls` in `internal/gateway` cover the other rules. The script `watch_changes` expected the defect: a commit at 12 whose prewrite followed a watch at 20.
 That commit now precedes the watch.
 
-## Still open
+## The gateway, while it watched after a transaction
 
 The gateway learns the range only at the first `Wait`. An older transaction that commits between the snapshot and that call, on a shard that the watcher has not read, is missed:
 `TestWaitFiresForAnOlderTxnThatCommitsBeforeTheFirstCall`. The snapshot does include that commit, so a caller that reads the range in its transaction misses nothing.
@@ -46,3 +46,17 @@ The figures are from three alternating runs on 3 nodes with 128 shards, on 3 CPU
 
 The first and third prototypes work by moving the commit out of the snapshot: a later `Read` in the watching transaction returned the old value. Today it returns the new one, so
 the watch keeps its documented condition, a commit that the snapshot lacks. A caller that expects real-time order must read or scan the range in that transaction first.
+
+### The fix: a watch after a read
+
+All three prototypes tried to keep the API, which was the defect: a timestamp alone says nothing about a shard that has not served it. `changed_after_read` takes a read token instead,
+and watches the keys and the range in it. That read has waited for the locks that could commit at or below its timestamp, and has raised the bound of every later prewrite.
+So each write that it lacks is a version above it, on any leader and at any later time, with no added message.
+
+A range beside the token must lie within the scanned page. Accepting a wider one, such as the whole prefix after a scan with `limit: 1`, was considered: that scan raises the bounds of
+all shards, but waits for no lock beyond its page, so a prepared transaction could still be missed. The cost is that a watcher of a large prefix must scan it, with `keysOnly`.
+
+The watch of one key without a tag went to every shard, so `LocateRange` now knows the range of one key. The old field stays in the `.proto` file only to be refused:
+gRPC ignores an unknown field, and the watch would have become one for an entry.
+
+Adding a watch no longer raises the leader's bound or asks the oracle, which only the gateway needed.

@@ -26,4 +26,4 @@ It returned after `CommitPrepared` and another restart.
 
 **Tests.** `TestWatchReportsACommitThatWasPreparedBeforeIt` timed out. `TestLastingLockFiresNoWatch` excludes the block and the busy loop.
 
-**Still open.** The gateway has no counterpart of `Txn.Watch`. See the [attempts](bug-watch-misses-a-commit-below-its-snapshot.md#still-open).
+The gateway instead [watches after a read](bug-watch-misses-a-commit-below-its-snapshot.md#the-fix-a-watch-after-a-read).

@@ -64,8 +64,7 @@ type GatewayClient interface {
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
-	// fires whenever its condition holds, also between two calls. A snapshot can include a later commit of an
-	// older transaction, so read the range before watching it with changed_after_txn. See the README's known issues.
+	// fires whenever its condition holds, also between two calls.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 
@@ -215,8 +214,7 @@ type GatewayHandler interface {
 	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
-	// fires whenever its condition holds, also between two calls. A snapshot can include a later commit of an
-	// older transaction, so read the range before watching it with changed_after_txn. See the README's known issues.
+	// fires whenever its condition holds, also between two calls.
 	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 }
 

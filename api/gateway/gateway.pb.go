@@ -1206,8 +1206,13 @@ type Watch struct {
 	StartBytes  []byte `protobuf:"bytes,4,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
 	End         string `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	EndBytes    []byte `protobuf:"bytes,6,opt,name=end_bytes,json=endBytes,proto3" json:"end_bytes,omitempty"`
-	// Fires once a commit that this transaction's snapshot lacks has written in the range. If empty, the
+	// The read_token of a Read or Scan. The watch fires once a commit that this read lacks has written one of its keys,
+	// or in the range of its page. It needs no range, but may name a part of that page's. If this field is empty, the
 	// watch fires while a skip_locked scan would return an entry, and each entry wakes one caller at a time.
+	ChangedAfterRead []byte `protobuf:"bytes,9,opt,name=changed_after_read,json=changedAfterRead,proto3" json:"changed_after_read,omitempty"`
+	// Refused with INVALID_ARGUMENT. Send changed_after_read instead.
+	//
+	// Deprecated: Marked as deprecated in gateway/gateway.proto.
 	ChangedAfterTxn string `protobuf:"bytes,7,opt,name=changed_after_txn,json=changedAfterTxn,proto3" json:"changed_after_txn,omitempty"`
 	// Unless 0, the caller's time in Unix nanoseconds. Each key then follows the prefix with a time in 8
 	// big-endian bytes, and its entry counts only once that time is reached.
@@ -1288,6 +1293,14 @@ func (x *Watch) GetEndBytes() []byte {
 	return nil
 }
 
+func (x *Watch) GetChangedAfterRead() []byte {
+	if x != nil {
+		return x.ChangedAfterRead
+	}
+	return nil
+}
+
+// Deprecated: Marked as deprecated in gateway/gateway.proto.
 func (x *Watch) GetChangedAfterTxn() string {
 	if x != nil {
 		return x.ChangedAfterTxn
@@ -1496,7 +1509,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\aOutcome\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.primakv.gateway.v1.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x19\n" +
-	"\bnext_txn\x18\x03 \x01(\tR\anextTxn\"\xeb\x01\n" +
+	"\bnext_txn\x18\x03 \x01(\tR\anextTxn\"\x9d\x02\n" +
 	"\x05Watch\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fprefix_bytes\x18\x02 \x01(\fR\vprefixBytes\x12\x14\n" +
@@ -1504,8 +1517,9 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\vstart_bytes\x18\x04 \x01(\fR\n" +
 	"startBytes\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\tR\x03end\x12\x1b\n" +
-	"\tend_bytes\x18\x06 \x01(\fR\bendBytes\x12*\n" +
-	"\x11changed_after_txn\x18\a \x01(\tR\x0fchangedAfterTxn\x12\x15\n" +
+	"\tend_bytes\x18\x06 \x01(\fR\bendBytes\x12,\n" +
+	"\x12changed_after_read\x18\t \x01(\fR\x10changedAfterRead\x12.\n" +
+	"\x11changed_after_txn\x18\a \x01(\tB\x02\x18\x01R\x0fchangedAfterTxn\x12\x15\n" +
 	"\x06now_ns\x18\b \x01(\x03R\x05nowNs\"a\n" +
 	"\vWaitRequest\x123\n" +
 	"\awatches\x18\x01 \x03(\v2\x19.primakv.gateway.v1.WatchR\awatches\x12\x1d\n" +

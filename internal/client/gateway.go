@@ -10,6 +10,11 @@ import (
 
 // This file holds the operations that only the gateway and the outage checks use.
 
+// CheckTimestamp implements coordinator.Coordinator.CheckTimestamp.
+func (c *Client) CheckTimestamp(ctx context.Context, ts keyspace.Timestamp) error {
+	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().CheckTimestamp(ts, done) }))
+}
+
 // PingShard returns once the leader of shard has answered.
 func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {
 	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().PingShard(shard, done) }))

@@ -16,7 +16,7 @@ type WatchCondition struct {
 	// AfterTS waits for a commit above that timestamp to write in Range. If it is 0, the condition is
 	// instead an entry that a SkipLocked scan would return. Such an entry satisfies one waiter at a time.
 	AfterTS keyspace.Timestamp
-	// CommitBounds is the result of RaiseCommitBounds for Range and AfterTS, or zero.
+	// CommitBounds is the result of RaiseCommitBounds for Range and AfterTS. It may be zero if Range was read at AfterTS.
 	CommitBounds
 	// Now, unless it is 0, is the caller's time in Unix nanoseconds, and counts only the entries that are
 	// due as it advances. Range is then that of a prefix, which each key follows with its time in 8
@@ -40,6 +40,11 @@ func (w WatchCondition) check() error {
 		return fmt.Errorf("%w: a wait for a due entry needs the range of a prefix and no timestamp", ErrInvalidArgument)
 	}
 	return w.Range.check()
+}
+
+// CheckTimestamp refuses ts unless the oracle has reached it. A caller may stop waiting for done.
+func (c *Coordinator) CheckTimestamp(ts keyspace.Timestamp, done func(error)) {
+	c.loop.Post(func() { c.checkTimestamp(ts, done) })
 }
 
 // NoCondition is the result of a wait that has expired.

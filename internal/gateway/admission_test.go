@@ -65,10 +65,10 @@ func TestWaitsBlockNoCallOnTheirConnection(t *testing.T) {
 	h := startSmallNode(t)
 	// The memory limit admits about 1,000 of them. A refusal shows that about as many are in progress.
 	const waitCount = 1200
-	txn, writerTxn, results := h.begin(), h.begin(), make(chan error, waitCount)
+	token, writerTxn, results := h.scan(&api.ScanRequest{Prefix: "{job}/"}).ReadToken, h.begin(), make(chan error, waitCount)
 	for range waitCount {
 		go func() {
-			response, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "{job}/", ChangedAfterTxn: txn}}})
+			response, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "{job}/", ChangedAfterRead: token}}})
 			if err == nil && !response.Fired {
 				err = fmt.Errorf("a Wait has reached its timeout")
 			}

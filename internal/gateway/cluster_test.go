@@ -11,6 +11,7 @@ import (
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/caller"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/gateway"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -49,7 +50,7 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 			require.ErrorContains(t, err, "another cluster")
 		}
 		node := target.nodes[0]
-		requireRefusal(node.Wait(ctx, &api.WaitRequest{Watches: []*api.Watch{{Prefix: "counter", ChangedAfterTxn: read.Txn}}, TimeoutMs: 1}))
+		requireRefusal(node.Wait(ctx, &api.WaitRequest{Watches: []*api.Watch{{ChangedAfterRead: read.ReadToken}}, TimeoutMs: 1}))
 		requireRefusal(node.Read(ctx, &api.ReadRequest{Txn: read.Txn, Keys: keys}))
 		requireRefusal(node.Scan(ctx, &api.ScanRequest{Txn: read.Txn}))
 		requireRefusal(node.GetOutcome(ctx, &api.GetOutcomeRequest{Txn: read.Txn}))
@@ -66,9 +67,9 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 
 func TestWaitRefusesATimestampAheadOfTheOracle(t *testing.T) {
 	h := startHarness(t)
-	future := parseTxnID(t, h.begin())
-	future.StartTS = 1 << 60
-	_, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{Prefix: "counter", ChangedAfterTxn: future.String()}}, TimeoutMs: 1})
+	token, err := gateway.EncodeReadToken(parseTxnID(t, h.begin()).Cluster, 1<<60, coordinator.ReadSet{Keys: [][]byte{[]byte("counter")}})
+	require.NoError(t, err)
+	_, err = h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{ChangedAfterRead: token}}, TimeoutMs: 1})
 	requireCode(t, connect.CodeInvalidArgument, err)
 	require.ErrorContains(t, err, "ahead of the oracle")
 }

@@ -34,7 +34,7 @@ func checkNullFields(text []byte, message proto.Message) error {
 			return err
 		}
 		for index, watch := range lists.Watches {
-			if err := cmp.Or(watch.checkPrefix(request.Watches[index]), watch.checkWatchKind(request.Watches[index])); err != nil {
+			if err := watch.checkWatch(request.Watches[index]); err != nil {
 				return fmt.Errorf("watches[%d]: %w", index, err)
 			}
 		}
@@ -55,11 +55,14 @@ func (o jsonObject) checkPrefix(decoded rangeFields) error {
 	return o.checkNotNull("prefix", `send "" for all keys`)
 }
 
-func (o jsonObject) checkWatchKind(decoded *api.Watch) error {
-	if decoded.ChangedAfterTxn != "" || decoded.NowNs != 0 {
+func (o jsonObject) checkWatch(decoded *api.Watch) error {
+	if len(decoded.ChangedAfterRead) > 0 {
 		return nil
 	}
-	return cmp.Or(o.checkNotNull("changed", "send a txn"), o.checkNotNull("now", "send a time"))
+	if err := o.checkPrefix(decoded); err != nil || decoded.NowNs != 0 {
+		return err
+	}
+	return cmp.Or(o.checkNotNull("changed", "send a read token as changedAfterRead"), o.checkNotNull("now", "send a time"))
 }
 
 // checkNotNull fails if o has fields whose names start with namePrefix, and all of them are null.

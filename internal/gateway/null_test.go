@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"testing"
 
@@ -24,9 +25,9 @@ func TestNullConditionIsRefused(t *testing.T) {
 
 func TestNullThatWouldSelectAnotherRequestIsRefused(t *testing.T) {
 	h := startHarness(t)
-	txn := h.begin()
+	token := base64.StdEncoding.EncodeToString(h.read("", "a").ReadToken)
 	for _, test := range []struct{ method, body, field string }{
-		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a"}, {"prefix": "a", "changedAfterTxn": null}]}`, "watches[1]: changedAfterTxn"},
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a"}, {"prefix": "a", "changedAfterRead": null}]}`, "watches[1]: changedAfterRead"},
 		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a", "now_ns": null}]}`, "watches[0]: now_ns"},
 		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": null}]}`, "watches[0]: prefix"},
 		{"Scan", `{"prefix": null}`, "prefix"},
@@ -41,8 +42,8 @@ func TestNullThatWouldSelectAnotherRequestIsRefused(t *testing.T) {
 		{"Scan", `{"txn": null, "prefix": "", "prefixBytes": null, "cursor": null, "limit": null}`},
 		{"Scan", `{"prefix": null, "start": "null", "end": null}`},
 		{"Read", `{"keys": ["a"], "keysBytes": null, "format": null}`},
-		{"Wait", fmt.Sprintf(`{"timeoutMs": 1, "watches": [{"prefix": "a", "changedAfterTxn": %q, "nowNs": null}]}`, txn)},
-		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a", "changedAfterTxn": null, "nowNs": 1}]}`},
+		{"Wait", fmt.Sprintf(`{"timeoutMs": 1, "watches": [{"prefix": null, "changedAfterRead": %q, "nowNs": null}]}`, token)},
+		{"Wait", `{"timeoutMs": 1, "watches": [{"prefix": "a", "changedAfterRead": null, "nowNs": 1}]}`},
 	} {
 		require.Empty(t, getField(t, h.post(test.method, test.body), "code"), test.body)
 	}

@@ -97,7 +97,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"Begin", `{"retryToken": "AAAA"}`, invalid, "retry_token is damaged"},
 		{"Wait", `{}`, invalid, "no range"},
 		{"Wait", `{"watches": [{}], "timeoutMs": 50001}`, tooLarge, "50s"},
-		{"Wait", `{"watches": [{}, {"changedAfterTxn": "x"}]}`, invalid, "watches[1]"},
+		{"Wait", `{"watches": [{}, {"changedAfterRead": "eA=="}]}`, invalid, "watches[1]"},
 		{"Scan", `{"limit": 10001}`, tooLarge, "at most 10000"},
 		{"Scan", `{"prefix": "a", "end": "b"}`, invalid, "prefix is set together"},
 		{"Commit", newCommit(`"snapshotIsolation": true`), invalid, "2 of read_tokens, no_reads and snapshot_isolation"},

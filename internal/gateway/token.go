@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -52,28 +53,38 @@ func encodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp,
 	return readTokenFormat.encode(append(cluster.AppendTo(nil), encoded...)), err
 }
 
+// decodeReadToken is the inverse of encodeReadToken. Its errors name the token fieldName.
+func decodeReadToken(fieldName string, cluster coordinator.ClusterTag, token []byte) (startTS keyspace.Timestamp, reads coordinator.ReadSet, err error) {
+	content := &wire.ValidateRequest{}
+	payload, ok := readTokenFormat.decode(token)
+	issuer, payload := coordinator.CutClusterTag(payload)
+	if !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil || content.StartTs == 0 {
+		return 0, reads, newArgumentError("%s is damaged or not a token that Read or Scan returned", fieldName)
+	}
+	if issuer != cluster {
+		return 0, reads, newArgumentError("%s belongs to another cluster", fieldName)
+	}
+	reads.Keys = content.Keys
+	for _, keyRange := range content.Ranges {
+		reads.Ranges = append(reads.Ranges, coordinator.KeyRange{Start: keyRange.Start, End: keyRange.End})
+	}
+	return content.StartTs, reads, nil
+}
+
 // decodeReadTokens returns the union of tokens, which must belong to the transaction of cluster at startTS.
-func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (reads coordinator.ReadSet, err error) {
+func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (union coordinator.ReadSet, err error) {
 	for index, token := range tokens {
-		content := &wire.ValidateRequest{}
-		payload, ok := readTokenFormat.decode(token)
-		issuer, payload := coordinator.CutClusterTag(payload)
-		if !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil {
-			return reads, newArgumentError("read_tokens[%d] is damaged or not a token that Read or Scan returned", index)
+		ts, reads, err := decodeReadToken("read_tokens["+strconv.Itoa(index)+"]", cluster, token)
+		if err != nil {
+			return union, err
 		}
-		if issuer != cluster {
-			return reads, newArgumentError("read_tokens[%d] belongs to another cluster", index)
+		if ts != startTS {
+			return union, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, ts, startTS)
 		}
-		if content.StartTs != startTS {
-			return reads, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, content.StartTs, startTS)
-		}
-		reads.Keys = append(reads.Keys, content.Keys...)
-		for _, keyRange := range content.Ranges {
-			reads.Ranges = append(reads.Ranges, coordinator.KeyRange{Start: keyRange.Start, End: keyRange.End})
-		}
-		if len(reads.Keys) > maxReadKeyCount || len(reads.Ranges) > maxReadRangeCount {
-			return reads, fmt.Errorf("read set is %w: the limits are %d keys and %d ranges", coordinator.ErrTooLarge, maxReadKeyCount, maxReadRangeCount)
+		union.Keys, union.Ranges = append(union.Keys, reads.Keys...), append(union.Ranges, reads.Ranges...)
+		if len(union.Keys) > maxReadKeyCount || len(union.Ranges) > maxReadRangeCount {
+			return union, fmt.Errorf("read set is %w: the limits are %d keys and %d ranges", coordinator.ErrTooLarge, maxReadKeyCount, maxReadRangeCount)
 		}
 	}
-	return reads, nil
+	return union, nil
 }

@@ -37,13 +37,13 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	if err != nil {
 		return nil, err
 	}
-	conditions, size := make([]coordinator.WatchCondition, len(request.Watches)), requestCopyCount*proto.Size(request)+waitOverhead
-	for index, watch := range request.Watches {
-		if conditions[index], err = convertWatch(ctx, cluster, watch); err != nil {
-			return nil, fmt.Errorf("watches[%d]: %w", index, err)
-		}
-		keyRange := conditions[index].Range
-		size += (watchOverhead + len(keyRange.Start) + len(keyRange.End)) * countShards(keyRange, cluster.ShardCount())
+	conditions, watchIndexes, err := convertWatches(ctx, cluster, request.Watches)
+	if err != nil {
+		return nil, err
+	}
+	size := requestCopyCount*proto.Size(request) + waitOverhead
+	for _, condition := range conditions {
+		size += (watchOverhead + len(condition.Range.Start) + len(condition.Range.End)) * countShards(condition.Range, cluster.ShardCount())
 	}
 	if int64(size) > s.budgets.waitsSize {
 		return nil, fmt.Errorf("wait is %w: its watches need %d bytes on their shards, and --memory-limit allows %d; use fewer or shorter ranges, or a {tag}",
@@ -58,10 +58,29 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	getAdmission(ctx).release()
 
 	index, err := cluster.WaitWithTimeout(ctx, conditions, timeout)
-	if index == coordinator.NoCondition {
-		return &api.WaitResponse{}, nil
+	if err != nil || index == coordinator.NoCondition {
+		return &api.WaitResponse{}, err
 	}
-	return &api.WaitResponse{Fired: true, Index: uint32(index)}, err
+	return &api.WaitResponse{Fired: true, Index: watchIndexes[index]}, nil
+}
+
+// convertWatches returns the conditions of watches, and for each the index of its watch.
+func convertWatches(ctx context.Context, cluster *client.Client, watches []*api.Watch) (conditions []coordinator.WatchCondition, watchIndexes []uint32, err error) {
+	var highestTS keyspace.Timestamp
+	for index, watch := range watches {
+		converted, err := convertWatch(cluster.ClusterTag(), watch)
+		if err != nil {
+			return nil, nil, fmt.Errorf("watches[%d]: %w", index, err)
+		}
+		for _, condition := range converted {
+			conditions, watchIndexes, highestTS = append(conditions, condition), append(watchIndexes, uint32(index)), max(highestTS, condition.AfterTS)
+		}
+		if len(conditions) > maxWatchCount {
+			return nil, nil, fmt.Errorf("wait is %w: its watches cover over %d keys and ranges", coordinator.ErrTooLarge, maxWatchCount)
+		}
+	}
+	// A watch that is ahead of the oracle would miss commits.
+	return conditions, watchIndexes, cluster.CheckTimestamp(ctx, highestTS)
 }
 
 func countShards(keyRange coordinator.KeyRange, shardCount int) int {
@@ -69,22 +88,4 @@ func countShards(keyRange coordinator.KeyRange, shardCount int) int {
 		return 1
 	}
 	return shardCount
-}
-
-func convertWatch(ctx context.Context, cluster *client.Client, watch *api.Watch) (coordinator.WatchCondition, error) {
-	keyRange, err := selectRange(watch)
-	condition := coordinator.WatchCondition{Range: keyRange, Now: watch.NowNs}
-	if err != nil || watch.ChangedAfterTxn == "" {
-		return condition, err
-	}
-	handle, err := parseTxnHandle(watch.ChangedAfterTxn)
-	if err == nil && handle.id.LacksChecksum {
-		err = newArgumentError("changed_after_txn has no checksum")
-	}
-	if err := cmp.Or(err, handle.checkSnapshot()); err != nil {
-		return condition, err
-	}
-	// After a timestamp of another cluster, or ahead of the oracle, the watch would miss commits.
-	condition.AfterTS = handle.id.StartTS
-	return condition, cluster.CheckID(ctx, handle.id)
 }

@@ -129,8 +129,8 @@ func TestWaitForTurnRequiresPrimary(t *testing.T) {
 
 func TestWaitFiresForEntriesAndChanges(t *testing.T) {
 	h := startHarness(t)
-	snapshot := h.begin()
-	for index, watch := range []*api.Watch{{Prefix: "0/"}, {Prefix: "1/", ChangedAfterTxn: snapshot}} {
+	token := h.scan(&api.ScanRequest{Prefix: "1/"}).ReadToken
+	for index, watch := range []*api.Watch{{Prefix: "0/"}, {Prefix: "1/", ChangedAfterRead: token}} {
 		watches := []*api.Watch{{Prefix: "{empty}"}, watch}
 		response, err := h.nodes[index].Wait(t.Context(), &api.WaitRequest{Watches: watches, TimeoutMs: 1})
 		require.NoError(t, err)

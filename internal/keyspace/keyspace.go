@@ -50,6 +50,9 @@ func LocateRange(start, end []byte, shardCount int) (shard GroupID, ok bool) {
 	if shardCount == 1 {
 		return 1, true
 	}
+	if len(end) == len(start)+1 && end[len(start)] == 0 && bytes.HasPrefix(end, start) { // The range is one key.
+		return LocateKey(start, shardCount), true
+	}
 	_, prefixLength, ok := findTag(start)
 	if !ok || len(end) == 0 || bytes.Compare(end, PrefixEnd(start[:prefixLength])) > 0 {
 		return 0, false

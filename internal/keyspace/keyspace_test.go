@@ -41,6 +41,12 @@ func TestLocateRangeAgreesWithLocateKey(t *testing.T) {
 	require.Greater(t, checkedCount, 100)
 }
 
+func TestRangeOfOneKeyHasOneShard(t *testing.T) {
+	key := []byte("key")
+	first, last := LocateShards(key, Successor(key), 128)
+	require.Equal(t, []GroupID{LocateKey(key, 128), LocateKey(key, 128)}, []GroupID{first, last})
+}
+
 func TestPrefixEnd(t *testing.T) {
 	require.Equal(t, []byte("ac"), PrefixEnd([]byte("ab")))
 	require.Equal(t, []byte("b"), PrefixEnd([]byte("a\xff\xff")))

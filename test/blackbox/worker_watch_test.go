@@ -54,7 +54,7 @@ func (w watcher) waitOnGateway(ctx context.Context, awaitsChange bool) (isFound 
 	watch := object{"prefix": w.prefix}
 	reply := w.cluster.callAnyNode(ctx, w.nodeIndex, time.Second, "Scan", watch)
 	if awaitsChange {
-		watch["changedAfterTxn"] = reply.Txn
+		watch["changedAfterRead"] = reply.ReadToken
 	}
 	if reply.Code == "" && len(reply.Entries) == 0 {
 		reply = w.cluster.callAnyNode(ctx, w.nodeIndex, livenessTimeout, "Wait", object{"watches": []object{watch}, "timeoutMs": 50_000})
