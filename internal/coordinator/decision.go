@@ -87,15 +87,14 @@ func (c *Coordinator) sendCommit(prepared *PreparedTxn, isCancelled func() bool,
 		body    wire.Request_Commit
 		commit  wire.CommitRequest
 	}{commit: wire.CommitRequest{
-		StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS,
-		Participants: prepared.Participants, PrewriteProofs: prepared.PrewriteProofs,
+		StartTs: prepared.ID.StartTS, Primary: prepared.ID.Primary, CommitTs: prepared.CommitTS, PrewriteProofs: prepared.PrewriteProofs,
 	}}
 	message.request.Group, message.request.Body, message.body.Commit = c.locateKey(prepared.ID.Primary), &message.body, &message.commit
 	c.callUntilAnswered(&message.request, isCancelled, done)
 }
 
-func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID, hasAllParticipants bool) *wire.Request {
-	body := &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants, HasAllParticipants: hasAllParticipants}
+func (c *Coordinator) newAbortRequest(id TxnID, participants []keyspace.GroupID) *wire.Request {
+	body := &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants}
 	return &wire.Request{Group: c.locateKey(id.Primary), Body: &wire.Request_Abort{Abort: body}}
 }
 

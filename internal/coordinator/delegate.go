@@ -282,7 +282,6 @@ func (r *delegatedCommit) planCommit(c *Coordinator, request *wire.DelegateCommi
 	for index, prewrite := range request.Prewrites {
 		p, shard := &m.participants[index], request.Participants[index]
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, prewrite
-		prewrite.IsRepeatable = true // The client resends request to each new leader.
 		t.keys.writeCount += len(prewrite.Mutations)
 	}
 	for _, v := range request.Validations {

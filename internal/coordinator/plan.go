@@ -80,7 +80,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		}
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
-			Mutations: byShard[start:], Conditions: conditions, Digest: digest, RestoreLoad: t.options.RestoreLoad, IsRepeatable: t.isResumed,
+			Mutations: byShard[start:], Conditions: conditions, Digest: digest, RestoreLoad: t.options.RestoreLoad,
 			FailFast: t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if t.turn.isGranted {

@@ -23,8 +23,7 @@ type recovery struct {
 	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
 	done   func(Outcome, error) // Nil once called.
 
-	hasAllParticipants bool // shards includes every participant of the commit.
-	skipsUnreachable   bool // A request to a secondary is cancelled once its shard is unreachable.
+	skipsUnreachable bool // A request to a secondary is cancelled once its shard is unreachable.
 
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
 	isCounted bool // By recoveryCount.
@@ -69,18 +68,18 @@ func (c *Coordinator) AbortOnReachableShards(id TxnID, done func(Outcome, error)
 }
 
 func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	r := c.newCommitRecovery(id, shards, done)
+	r := c.newRecovery(id, shards, done)
 	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
 }
 
 // abortUntilAnswered is abortShards, but repeats Abort until the primary answers or the task is cancelled.
 func (c *Coordinator) abortUntilAnswered(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	return c.newCommitRecovery(id, shards, done).startRepeatedAbort()
+	return c.newRecovery(id, shards, done).startRepeatedAbort()
 }
 
 func (r *recovery) startRepeatedAbort() Task {
 	return r.start(nil, r.id.StartTS, func() {
-		request := r.newAbortRequest(r.id, slices.Clone(r.shards), r.hasAllParticipants)
+		request := r.newAbortRequest(r.id, slices.Clone(r.shards))
 		r.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
 	})
 }
@@ -89,14 +88,14 @@ func (r *recovery) startRepeatedAbort() Task {
 // keys, but accepts either outcome. Otherwise it only finalizes an outcome that is already decided.
 func (c *Coordinator) Resolve(id TxnID, keys [][]byte, done func(Outcome, error)) Task {
 	r := c.newRecovery(id, c.locateKeys(keys), done)
-	return r.start(checkKeys(keys), id.StartTS, func() { r.getOutcome(r.resolve) })
+	return r.start(checkKeys(keys), id.StartTS, func() { r.getStatus(r.resolve) })
 }
 
 // GetStatus reports the state of the primary record of id and changes nothing.
 func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
 	r := c.newRecovery(id, nil, done)
 	return r.start(nil, id.StartTS, func() {
-		r.getOutcome(func(response *wire.Response) {
+		r.getStatus(func(response *wire.Response) {
 			decided, _ := readDecision(r.id, response)
 			r.report(decided.outcome, nil)
 		})
@@ -125,13 +124,6 @@ func (c *Coordinator) newRecovery(id TxnID, shards []keyspace.GroupID, done func
 	id.Primary = bytes.Clone(id.Primary)
 	r := &recovery{Coordinator: c, id: id, done: done}
 	r.addShards(shards)
-	return r
-}
-
-// newCommitRecovery takes all participants of the commit of id, or none if that commit was not sent from here.
-func (c *Coordinator) newCommitRecovery(id TxnID, participants []keyspace.GroupID, done func(Outcome, error)) *recovery {
-	r := c.newRecovery(id, participants, done)
-	r.hasAllParticipants = len(participants) > 0
 	return r
 }
 
@@ -203,7 +195,7 @@ func (r *recovery) checkID(nextStep func()) {
 
 // requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id with reason.
 func (r *recovery) requireRecord(reason string, nextStep func()) {
-	r.getStatus(new(wire.GetStatusRequest), func(response *wire.Response) {
+	r.getStatus(func(response *wire.Response) {
 		if response.GetStatus().GetState() == wire.TxnState_NONE {
 			r.fail(fmt.Errorf("%w: transaction ID %v %s", ErrInvalidArgument, r.id, reason))
 		} else if r.done != nil {
@@ -223,15 +215,9 @@ func (r *recovery) Cancel(cause error) {
 	})
 }
 
-// getOutcome is getStatus, but fails with ErrNotPrepared if a forced election may have lost the outcome.
-func (r *recovery) getOutcome(nextStep func(*wire.Response)) {
-	r.getStatus(&wire.GetStatusRequest{DetectsLostOutcome: true}, nextStep)
-}
-
-// getStatus sets the transaction of body to r.id, and sends it to the primary's shard.
-func (r *recovery) getStatus(body *wire.GetStatusRequest, nextStep func(*wire.Response)) {
+func (r *recovery) getStatus(nextStep func(*wire.Response)) {
 	shard := r.locateKey(r.id.Primary)
-	body.StartTs, body.Primary = r.id.StartTS, r.id.Primary
+	body := &wire.GetStatusRequest{StartTs: r.id.StartTS, Primary: r.id.Primary}
 	r.call(&wire.Request{Group: shard, Body: &wire.Request_GetStatus{GetStatus: body}}, func(response *wire.Response) {
 		if response.Error != nil {
 			r.fail(convertError(shard, response.Error))
@@ -264,7 +250,7 @@ func (r *recovery) resolve(primaryResponse *wire.Response) {
 
 // abort passes requested to finalize.
 func (r *recovery) abort(requested State) {
-	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards), r.hasAllParticipants), func(response *wire.Response) { r.finalize(response, requested) })
+	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards)), func(response *wire.Response) { r.finalize(response, requested) })
 }
 
 // finalize sends the decision in primaryResponse to the secondaries. A requested state of Pending

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"slices"
-	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -26,13 +25,10 @@ type leader struct {
 	latestMap  *wire.ClusterMap
 	mapWaiters []mapWaiter
 	restore    restoreUpdates
-	broadcast  fenceBroadcast
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	uncommittedPins []rpc.Call   // They wait for the entry that replicates them.
 	nodes           []nodeRecord // Indexed by node ID - 1, like latestMap.Nodes.
-	// watermarksDeadline ends the TTL of the watermarks in responses to reports. See renewWatermarks.
-	watermarksDeadline time.Duration
 }
 
 func (l *leader) start() {
@@ -52,17 +48,14 @@ func (l *leader) start() {
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
-	// A forced election may have discarded a recovery fence, which was below OracleFloor.
-	l.retention.recoveryFence = max(l.retention.recoveryFence, l.latestMap.OracleFloor)
 	l.startRestoreCheck()
 	l.tick()
-	l.renewWatermarks()
 }
 
 func (l *leader) stop() {
 	failure := rpc.Errorf(wire.ErrorCode_NOT_LEADER, "the metadata leader's term ended")
 	l.oracle.Stop(failure)
-	for _, call := range slices.Concat(l.unconfirmedPins, l.uncommittedPins, l.restore.calls, l.broadcast.calls) {
+	for _, call := range slices.Concat(l.unconfirmedPins, l.uncommittedPins, l.restore.calls) {
 		call.Fail(failure)
 	}
 	for _, waiter := range l.mapWaiters {
@@ -116,8 +109,6 @@ func (l *leader) handleApplied() {
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)
 	l.uncommittedPins = slices.DeleteFunc(l.uncommittedPins, l.answerPinIfCommitted)
 	l.applyRestoreState()
-	l.answerFenceCalls()
-	l.sendCommittedFence()
 }
 
 func (l *leader) handleCall(call rpc.Call) {
@@ -130,8 +121,6 @@ func (l *leader) handleCall(call rpc.Call) {
 		l.handlePin(call, body.Pin)
 	case *wire.Request_SetRestoreState:
 		l.handleSetRestoreState(call, body.SetRestoreState)
-	case *wire.Request_Fence:
-		l.handleFence(call, body.Fence)
 	case *wire.Request_Admin:
 		l.handleAdmin(call, body.Admin)
 	default:

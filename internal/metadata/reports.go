@@ -45,12 +45,7 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
 	}
-	if fence := l.state.Retention.GetWatermarks().GetRecoveryFence(); fence < l.latestMap.OracleFloor {
-		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "after a recovery, the committed recovery fence is %d, expected at least %d", fence, l.latestMap.OracleFloor))
-		return
-	}
 	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
-	response.WatermarksTtlNs = int64(max(l.watermarksDeadline-l.config.Loop.Now(), 0))
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {
 		response.ClusterMap = l.state.ClusterMap
 	}

@@ -100,10 +100,10 @@ func TestForcedElectionKeepsARestoreThatTheStateRecordsAsFinished(t *testing.T) 
 // The replicas that a recovery of shard 1 has replaced may answer in epoch 0, with a log from before the restore.
 func TestRestoreCheckIgnoresAShardLeaderFromBeforeItsAnnouncedEpoch(t *testing.T) {
 	g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{1: {}}}
-	announcement := &wire.FenceRequest{Ts: g.getTimestamp(), IsRecovery: true, SenderEpoch: &wire.ShardEpoch{Shard: 1, Epoch: 5}}
 	g.config.Caller = g
 	g.changeLeader()
-	g.call(&wire.Request{Body: &wire.Request_Fence{Fence: announcement}})
+	g.group.leader.raiseShardEpoch(1, 5)
+	g.getTimestamp()
 	g.forceElection()
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
 	g.responses[2] = &wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7}

@@ -14,8 +14,6 @@ const maxPinCount = 1 << 18
 type retention struct {
 	pinLifetime time.Duration
 	watermarks  *wire.Watermarks // The last proposed.
-	// recoveryFence enters the next watermarks.
-	recoveryFence keyspace.Timestamp
 	// clockOffset converts the loop's time to RetentionState.clock_ns. The time between the last
 	// entry of one term and the start of the next is not counted, which only lengthens retention.
 	clockOffset time.Duration
@@ -45,7 +43,6 @@ func startRetention(settings Settings, state *wire.RetentionState, shardCount in
 	return &retention{
 		pinLifetime:     settings.VersionRetention,
 		watermarks:      state.GetWatermarks(),
-		recoveryFence:   state.GetWatermarks().GetRecoveryFence(),
 		clockOffset:     time.Duration(state.GetClockNs()) - now,
 		lastNow:         now,
 		maxClockStep:    2 * settings.ReportInterval,
@@ -104,7 +101,7 @@ func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wir
 	// Every transaction below a horizon was decided by then, so its outcome is kept for the full
 	// retention after the decision, however long it ran.
 	outcomeHorizon := max(r.watermarks.GetOutcomeHorizon(), r.horizons.advance(clock, horizon))
-	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon, RecoveryFence: r.recoveryFence}
+	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon}
 	return &wire.RetentionState{
 		Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples, Pins: r.replicatedPins,
 	}

@@ -9,10 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
-	"github.com/primakv/primakv/internal/txnstate"
-	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -127,33 +124,4 @@ func TestMetadataGroupRecoveredWithoutAShardEpochRefusesTheStaleMajority(t *test
 		violation = fmt.Errorf("shard 1 returned %q while the only nodes with the value %q were down", value, "new")
 	}
 	knownbug.Expect(t, violation)
-}
-
-// Shard 2 has lost its lock and announces a recovery fence while shard 1 is down. The metadata group then loses that fence.
-func TestCommitDoesNotOvertakeARecoveryFenceThatTheMetadataGroupHasLost(t *testing.T) {
-	var signer proof.Signer
-	markers := map[uint32]recovery.Marker{}
-	config := newMarkerConfig(markers)
-	config.ProofKey = signer.GetOrCreateKey()
-	c := startCluster(t, 11, 2, config)
-	metadata, shard, _ := c.splitNodes()
-	startTS := c.getTimestamp()
-	require.Nil(t, c.prewriteValue(1, startTS, "value", 1, 2))
-	commitTS := c.getTimestamp()
-	c.stopNodes(append(shard, metadata[0])...)
-	c.scheduler.Advance(3 * time.Second)
-	require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
-
-	c.recoverMetadataGroup(metadata, markers)
-	for _, number := range shard {
-		c.restartNode(number)
-	}
-	c.scheduler.Advance(5 * time.Second)
-	commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
-	for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
-		secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
-		commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
-	}
-	response := c.callLeader(&wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}})
-	require.Equal(t, wire.TxnState_ABORTED, response.GetStatus().GetState())
 }

@@ -7,11 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/recovery"
-	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -91,55 +88,6 @@ func TestOracleRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
 			}
 		})
 	}
-}
-
-// newProvenCommit returns the Commit of a transaction of prewriteValue, with the proofs of the shards 1 and 2.
-func (c *cluster) newProvenCommit(signer *proof.Signer, startTS, commitTS keyspace.Timestamp) *wire.Request {
-	commit := &wire.CommitRequest{StartTs: startTS, Primary: c.findKey(1), CommitTs: commitTS}
-	for _, shard := range []keyspace.GroupID{1, 2} { // The proofs from before the loss are valid.
-		secret := signer.DerivePrewriteSecret(startTS, txnstate.ID{Primary: commit.Primary}.HashPrimary(), shard)
-		commit.PrewriteProofs = proof.SignPrewrite(secret, commitTS).AppendTo(commit.PrewriteProofs)
-	}
-	return &wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: commit}}
-}
-
-// Shard 2 has lost its lock and announces a recovery fence, while shard 1 gets neither the broadcast nor the watermarks.
-func TestCommitDoesNotOvertakeARecoveryFenceThatMissesItsShard(t *testing.T) {
-	var signer proof.Signer
-	for phase := range 10 {
-		c := startCluster(t, 3, 2, Config{ProofKey: signer.GetOrCreateKey()})
-		startTS := c.getTimestamp()
-		require.Nil(t, c.prewriteValue(1, startTS, "value", 1, 2))
-		commitTS := c.getTimestamp()
-		c.scheduler.Advance(5*time.Second + time.Duration(phase)*100*time.Millisecond)
-		c.dropsRequest = func(request *wire.Request) bool {
-			return request.GetAdmin().GetReport() != nil || request.GetFence() != nil && request.Group == 1
-		}
-		require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
-		response := c.callLeader(c.newProvenCommit(&signer, startTS, commitTS))
-		require.Equal(t, wire.TxnState_ABORTED, response.GetStatus().GetState(), "phase %d", phase)
-	}
-}
-
-// Only shard 2 has its lock, as if a recovery had discarded that of the primary.
-func TestCommitPreparedWithoutItsPrimaryLockReleasesTheOthers(t *testing.T) {
-	c := startCluster(t, 3, 2, Config{})
-	startTS := c.getTimestamp()
-	require.Nil(t, c.prewriteValue(2, startTS, "value", 1, 2))
-	clusterTag := coordinator.NewClusterTag("test")
-	prepared := coordinator.PreparedTxn{
-		ID: coordinator.TxnID{StartTS: startTS, Primary: c.findKey(1), Cluster: clusterTag}, CommitTS: c.getTimestamp(), Participants: []keyspace.GroupID{1, 2},
-	}
-	require.Nil(t, c.callLeader(&wire.Request{Body: &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: c.getTimestamp(), IsRecovery: true}}}).Error)
-
-	var commitErr error
-	coordinator.New(coordinator.Config{Loop: c.scheduler, Router: c.client, ShardCount: 2, ClusterTag: clusterTag}).
-		CommitPrepared(prepared, func(_ coordinator.Outcome, err error) { commitErr = err })
-	c.scheduler.Advance(time.Second)
-	require.ErrorIs(t, commitErr, coordinator.ErrTxnAborted)
-	response := c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_ListLocks{ListLocks: new(wire.ListLocksRequest)}})
-	require.Nil(t, response.Error)
-	require.Empty(t, response.GetLocks().GetTransactions())
 }
 
 // Node 3 is lost and node 2 is wiped, so only a recovery of node 1 ends the outage.

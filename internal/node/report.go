@@ -27,8 +27,6 @@ type reporter struct {
 	delay      time.Duration // Before the scheduled report.
 	generation uint64        // Of the one timer that is not superseded.
 	isSending  bool
-	// collectionTimes holds the time of each worker's loop in the collection of the latest report.
-	collectionTimes []time.Duration
 }
 
 func (n *Node) reportSoon() {
@@ -57,7 +55,6 @@ func (n *Node) scheduleReport(delay time.Duration) {
 func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) {
 	var statuses []*wire.ReplicaStatus
 	shardReports := make([]map[keyspace.GroupID]*wire.ShardReport, len(n.workers))
-	collectionTimes := make([]time.Duration, len(n.workers))
 	pendingCount := len(n.workers) + 1
 	finishPart := func() {
 		if pendingCount--; pendingCount > 0 {
@@ -74,7 +71,6 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
 		n.status.Store(&Status{Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report)})
-		n.reporter.collectionTimes = collectionTimes
 		done(report)
 	}
 	host.GetStatus(func(result []*wire.ReplicaStatus) {
@@ -83,7 +79,6 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 	})
 	for index, w := range n.workers {
 		w.loop.Post(func() {
-			collectionTimes[index] = w.loop.Now()
 			shardReports[index] = make(map[keyspace.GroupID]*wire.ShardReport, len(w.shards))
 			for _, s := range w.shards {
 				shardReports[index][s.group] = s.getReport()
@@ -112,14 +107,12 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 		return
 	}
 	n.reporter.isSending = true
-	collectionTimes := n.reporter.collectionTimes
 	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: report}})
 	n.router.Call(request, reportTimeout+n.router.GetLatency(keyspace.MetadataGroup), func(response *wire.Response) {
 		n.reporter.isSending = false
 		if result := response.GetAdmin().GetReport(); result != nil {
-			n.handleReportResponse(result, collectionTimes)
+			n.handleReportResponse(result)
 		} else {
-			n.visitShards(func(_ int, s *hostedShard) { s.SetWatermarksDeadline(0) })
 			n.handleMissingLeader()
 		}
 		if latest := n.status.Load().Report; latest != report {
@@ -128,25 +121,23 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 	})
 }
 
-func (n *Node) handleReportResponse(response *wire.ReportResponse, collectionTimes []time.Duration) {
+func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 	if n.stopIfDuplicate(response.IsDuplicate); !response.IsDuplicate {
 		n.updateClusterMap(response.ClusterMap)
 		n.identity.isIDUnconfirmed = false
 		n.signer.SetKey(response.ProofKey)
-		n.visitShards(func(workerIndex int, s *hostedShard) {
+		n.visitShards(func(s *hostedShard) {
 			s.SetWatermarks(response.Watermarks)
-			// The TTL starts before the request, because the process may have been paused since the metadata leader responded.
-			s.SetWatermarksDeadline(collectionTimes[workerIndex] + time.Duration(response.WatermarksTtlNs))
 		})
 	}
 }
 
 // visitShards calls visit for each open shard, on its loop.
-func (n *Node) visitShards(visit func(workerIndex int, s *hostedShard)) {
-	for index, w := range n.workers {
+func (n *Node) visitShards(visit func(s *hostedShard)) {
+	for _, w := range n.workers {
 		w.loop.Post(func() {
 			for _, s := range w.shards {
-				visit(index, s)
+				visit(s)
 			}
 		})
 	}

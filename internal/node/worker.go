@@ -42,7 +42,6 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
 		Caller: leaderCaller{shardCaller{w.router, loop}, n, w.router, group, replica},
 		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
-		WatermarksTTL: n.settings.GetWatermarksTTL(),
 	})}
 	w.shards = append(w.shards, s)
 	return s
@@ -97,6 +96,6 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
 		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
-		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, AnnouncedEpoch: report.AnnouncedEpoch,
+		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, AnnouncedEpoch: report.AnnouncedEpoch, IsClosed: report.IsClosed,
 	}
 }

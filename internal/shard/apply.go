@@ -92,15 +92,18 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 		}
 	case command.Watermarks != nil:
 		s.applyWatermarks(command.Watermarks)
-		switch {
-		case origin == nil:
-		case origin.Request.GetInspectLock() != nil:
-			s.leader.dispatch(*origin)
-		default:
+		if origin != nil {
 			origin.Reply(s.newFenceResponse())
 		}
 	case command.ClusterVersion != 0:
 		s.applyClusterVersion(command.ClusterVersion)
+	case command.Seal != nil:
+		s.appliedSeal = command.Seal
+		if origin != nil {
+			s.leader.completeSeal(*origin)
+		}
+	case command.SettledTxn != nil:
+		s.applySettledTxn(command.SettledTxn)
 	case command.IdleTimes != nil:
 		s.applyIdleTimes(command.IdleTimes)
 	case command.LeaseEnd != 0:

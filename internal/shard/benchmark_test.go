@@ -59,7 +59,6 @@ func BenchmarkWrite(b *testing.B) {
 	for index := range leaders {
 		leaders[index], followers[index] = open(), open()
 		leaders[index].StartLeading()
-		leaders[index].SetWatermarksDeadline(1<<63 - 1)
 	}
 	keyOrder, value, ts := rand.New(rand.NewPCG(1, 2)).Perm(keyCount), make([]byte, 75), keyspace.TimestampStep
 	runBatch := func(batchIndex int) {

@@ -3,7 +3,6 @@ package shard
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
@@ -12,15 +11,14 @@ import (
 )
 
 // Any client may send a Commit, so the primary's leader proposes one only if every participant holds its locks, with a
-// bound at or below the commit timestamp. The proofs in the request show that, unless a forced election may have discarded
-// locks since. Otherwise the leader asks the participants.
+// bound at or below the commit timestamp. The proofs in the request show that. Otherwise the leader asks the participants.
 
 // createProofSecret returns the value of prewrite.ProofSecret, which is not 0. It is random, so that only this shard can verify
-// the proof, if the node has no key yet, or if prewrite may replace a lost lock, whose proof has a lower bound.
+// the proof, if the node has no key yet.
 func (l *leader) createProofSecret(prewrite *wire.PrewriteRequest) uint64 {
 	primaryHash := txnstate.ID{Primary: prewrite.Primary}.HashPrimary()
 	secret := l.config.Signer.DerivePrewriteSecret(prewrite.StartTs, primaryHash, l.config.Group)
-	if secret == 0 || l.mayHaveLostCommit(prewrite.StartTs) {
+	if secret == 0 {
 		return l.config.Loop.Rand().Uint64() | 1
 	}
 	return secret
@@ -38,32 +36,18 @@ func (t *preparedTxn) getCommitBound(claimed proof.Prewrite) keyspace.Timestamp 
 	return math.MaxUint64
 }
 
-// lockCheck shows that all participants held their locks for commitTS, at some time after its start.
-type lockCheck struct {
-	commitTS keyspace.Timestamp
-	fence    keyspace.Timestamp // getReceivedFence at the start.
-	// deadline is the earliest end of the broadcast for a lock that was lost after the start, if it misses this shard.
-	deadline time.Duration
-}
-
-// isLockCheckValid reports whether check is for commitTS, and no shard can have ended a recovery since it confirmed its locks.
-func (l *leader) isLockCheckValid(check lockCheck, commitTS keyspace.Timestamp) bool {
-	return check.commitTS == commitTS && check.fence == l.getReceivedFence() && l.config.Loop.Now() < max(check.deadline, l.watermarksDeadline)
-}
-
 // needsLockCheck reports whether commit must wait for checkLocks.
 func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bool {
-	if l.isLockCheckValid(txn.lockCheck, commit.CommitTs) {
+	if txn.checkedCommitTS == commit.CommitTs {
 		return false
 	}
-	fence := l.getLockCheckFence()
 	for index, shard := range txn.prewrite.Participants {
 		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
 		if shard == l.config.Group {
 			if txn.getCommitBound(claimed) > commit.CommitTs {
 				return true
 			}
-		} else if commit.StartTs < fence || claimed.MinCommitTS > commit.CommitTs ||
+		} else if claimed.MinCommitTS > commit.CommitTs ||
 			!claimed.Verify(l.config.Signer.DerivePrewriteSecret(commit.StartTs, txn.record.PrimaryHash, shard)) {
 			return true
 		}
@@ -73,15 +57,13 @@ func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bo
 
 // checkLocks parks r, whose body is commit, until all participants of txn have confirmed their locks, or txn is aborted because
 // one has none or a higher bound. If a participant does not answer, r expires, and its repetition asks again.
-// Once r has been repeated, a successful check commits txn even if no copy is parked, as a delayed duplicate would.
 func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequest) {
 	l.waiterCount++ // A full leader does not refuse a decision.
 	txn.waiters = append(txn.waiters, r)
-	if txn.checkedCommitCount++; txn.isCheckingLocks {
+	if txn.isCheckingLocks {
 		return
 	}
 	id, participants := txn.getID(), txn.prewrite.Participants
-	check := lockCheck{commitTS: commit.CommitTs, fence: l.getReceivedFence(), deadline: l.config.Loop.Now() + l.config.WatermarksTTL}
 	pendingCount, confirmedCount := len(participants), 0
 	txn.isCheckingLocks = true
 	// status is nil if shard has not answered.
@@ -96,17 +78,11 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 		case status.State == wire.TxnState_NONE, status.State == wire.TxnState_ABORTED, status.MinCommitTs > commit.CommitTs:
 			l.config.Logger.Warn("aborting a transaction that a participant has not prepared for its commit timestamp", "shard", l.config.Group,
 				"participant", shard, "state", status.State, "start_ts", id.StartTS, "commit_ts", commit.CommitTs, "min_commit_ts", status.MinCommitTs)
-			l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}}))
-		case status.State == wire.TxnState_COMMITTED && status.CommitTs != commit.CommitTs:
-			l.decideLostCommit(txn, commitEvidence{commitTS: status.CommitTs, mayBeCommitted: true})
+			l.dispatch(newAbortRequest(id))
 		default:
 			if confirmedCount++; confirmedCount == len(participants) {
-				txn.lockCheck = check
+				txn.checkedCommitTS = commit.CommitTs
 				l.wakeWaiters(txn)
-				// The check may expire between two repetitions of r. An Abort that was proposed meanwhile prevails.
-				if txn.checkedCommitCount > 1 && !txn.isDeciding && l.isLockCheckValid(check, check.commitTS) {
-					l.commitCheckedTxn(txn)
-				}
 			}
 		}
 	}
@@ -119,12 +95,6 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			l.inspectLock(shard, inspect, func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })
 		}
 	}
-}
-
-// commitCheckedTxn proposes the commit of txn at the timestamp of txn.lockCheck, which must be valid.
-func (l *leader) commitCheckedTxn(txn *preparedTxn) {
-	commit := &wire.CommitRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, CommitTs: txn.lockCheck.commitTS}
-	l.decide(newInternalRequest(&wire.Request{Body: &wire.Request_Commit{Commit: commit}}), &wire.ShardCommand{Commit: commit})
 }
 
 // proposeDecision omits the proofs of a Commit from the log.

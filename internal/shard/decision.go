@@ -13,6 +13,8 @@ func getDecisionID(command *wire.ShardCommand) txnstate.ID {
 		return txnstate.ID{StartTS: command.Commit.StartTs, Primary: command.Commit.Primary}
 	case command.Abort != nil:
 		return txnstate.ID{StartTS: command.Abort.StartTs, Primary: command.Abort.Primary}
+	case command.SettledTxn != nil:
+		return txnstate.ID{StartTS: command.SettledTxn.Txn.GetStartTs()}
 	default:
 		return txnstate.ID{StartTS: command.Finalize.StartTs, Primary: command.Finalize.Primary}
 	}
@@ -34,14 +36,6 @@ func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Rec
 // otherwise through the log. A request that finds another in flight waits for that one's result, so
 // any number of resolvers cost one command.
 func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
-	if l.needsCommitSearch(command) {
-		l.searchAndDecide(r, command)
-	} else {
-		l.decide(r, command)
-	}
-}
-
-func (l *leader) decide(r request, command *wire.ShardCommand) {
 	startTS := getDecisionID(command).StartTS
 	if txn := l.locks.getTxn(startTS); txn != nil {
 		l.decidePrepared(r, command, txn)
@@ -50,10 +44,18 @@ func (l *leader) decide(r request, command *wire.ShardCommand) {
 		l.replyToDecision(r, command, record, err)
 	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
+	} else if id := getDecisionID(command); command.Commit != nil && l.getHorizon(id) <= startTS && startTS < l.seal.MinStartTs {
+		// A recovery has lost every lock of id, and no prewrite can take one again.
+		l.dispatch(newAbortRequest(id))
+		l.dispatch(r)
 	} else {
 		l.deciding[startTS] = nil
 		l.proposeDecision(command, r)
 	}
+}
+
+func newAbortRequest(id txnstate.ID) request {
+	return newInternalRequest(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary}}})
 }
 
 func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *preparedTxn) {
@@ -121,11 +123,8 @@ func (l *leader) completeDecision(r request, command *wire.ShardCommand, record 
 func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
 	switch finalize := r.Request.GetFinalize(); {
 	case err.GetCode() != wire.ErrorCode_INVARIANT_VIOLATION:
-	case finalize != nil && finalize.StartTs < l.getRecoveryFence():
-		l.config.Logger.Warn("a forced election has left a transaction partly applied", "shard", l.config.Group, "error", err.Message)
-		if id := getDecisionID(command); finalize.State == wire.TxnState_COMMITTED && record.State != wire.TxnState_COMMITTED && !l.holdsKey(id.Primary) {
-			err = nil // The locks are lost, so none remains to be finalized.
-		}
+	case finalize != nil && finalize.StartTs < max(l.seal.MinStartTs, l.watermarks.LegacyRecoveryFence) && !l.holdsKey(finalize.Primary):
+		err = nil // A recovery has lost the locks or the decision, so no cleanup is pending.
 	default:
 		l.counters.InvariantViolations++
 		l.config.Logger.Error("invariant violation", "shard", l.config.Group, "error", err.Message)

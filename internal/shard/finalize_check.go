@@ -15,7 +15,7 @@ import (
 // buildRecordResponse returns a response with the record of id and err, which may be nil.
 func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
 	if record.AbortReason.GetIsOutcomeUnknown() {
-		return &wire.Response{Error: newUnknownOutcomeError(id)}
+		return &wire.Response{Error: rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "a recovery has lost the outcome of txn %v, which other shards may have committed", id)}
 	}
 	response := l.responses.buildStatus(record, err)
 	if record.IsDecided() && l.holdsKey(id.Primary) {
@@ -34,7 +34,7 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
 	switch record := l.getRecord(id.StartTS); {
 	// The participants of a record include this shard, so the primary has checked these locks before a commit.
-	case !l.mayBeLostCommit(finalize) && l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof):
+	case l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof):
 		l.dispatch(r)
 	case l.holdsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id): // finalize can change nothing.
 		l.dispatch(r)
@@ -45,26 +45,9 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 	}
 }
 
-// mayBeLostCommit reports whether a forced election of the primary's shard may have discarded the commit in
-// finalize. That shard may have aborted the transaction since, so only a new answer of its current leader counts.
-func (l *leader) mayBeLostCommit(finalize *wire.FinalizeRequest) bool {
-	return finalize.State == wire.TxnState_COMMITTED && finalize.StartTs < l.getRecoveryFence()
-}
-
-// getSearchCount returns 0 if startTS has no lock.
-func (l *leader) getSearchCount(startTS keyspace.Timestamp) int {
-	if txn := l.locks.getTxn(startTS); txn != nil {
-		return txn.searchCount
-	}
-	return 0
-}
-
 func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 	l.waiterCount++
-	searchCount := l.getSearchCount(id.StartTS)
-	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{
-		StartTs: id.StartTS, Primary: id.Primary, NeedsCurrentLeader: l.mayBeLostCommit(r.Request.GetFinalize()),
-	}}
+	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
 	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
 		l.waiterCount--
 		switch finalize, status := r.Request.GetFinalize(), response.GetStatus(); {
@@ -81,8 +64,6 @@ func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 		case finalize.State == wire.TxnState_COMMITTED && !slices.Contains(status.GetParticipants(), l.config.Group):
 			r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cannot finalize txn %v as committed: its participants %v omit shard %d",
 				id, status.GetParticipants(), l.config.Group))
-		case finalize.State == wire.TxnState_COMMITTED && l.getSearchCount(id.StartTS) > searchCount:
-			l.confirmFinalize(r, id) // The response may precede the forced election that caused the search.
 		default:
 			l.dispatch(r)
 		}

@@ -5,24 +5,14 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// SetWatermarks replicates the metadata group's watermarks if this replica leads and they rose.
+// SetWatermarks replicates the metadata group's watermarks if this replica leads, the shard is open, and they rose.
 func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
-	if s.leader == nil {
+	if s.leader == nil || s.leader.isClosed() {
 		return
-	}
-	s.leader.setReportedFence(watermarks.GetRecoveryFence())
-	// After a forced election, the shards keep their secondary records as long as primary ones, because a search for a lost
-	// commit needs them. This shard's safe point holds back the horizon until the metadata group has the fence.
-	if s.leader.announcement.epoch != 0 {
-		return
-	}
-	if watermarks.GetOutcomeHorizon() < min(s.leader.getRecoveryFence(), watermarks.GetHorizon()) {
-		watermarks = watermarks.CloneVT()
-		watermarks.Horizon = watermarks.OutcomeHorizon
 	}
 	current := s.watermarks
 	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
-		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon || watermarks.GetRecoveryFence() > current.RecoveryFence
+		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon
 	if hasRisen {
 		s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
 	}
@@ -39,7 +29,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 		current.RestoreLoad, current.RestoreChecksum = watermarks.RestoreLoad, watermarks.RestoreChecksum
 	}
 	current.ApplicationWriteTs = max(current.ApplicationWriteTs, watermarks.GetApplicationWriteTs())
-	current.RecoveryFence = max(current.RecoveryFence, watermarks.GetRecoveryFence())
+	current.LegacyRecoveryFence = max(current.LegacyRecoveryFence, watermarks.GetLegacyRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getRecordFloor())
 	s.store.DropOutcomes(current.Horizon, s.lateAborts.expire(current.OutcomeHorizon))
@@ -54,7 +44,11 @@ func (s *Shard) getRecordFloor() uint64 { return s.locks.getOldestStartTS(s.wate
 // it, a missing primary record proves that the transaction has not committed.
 func (s *Shard) getHorizon(id txnstate.ID) uint64 {
 	if s.holdsKey(id.Primary) {
-		return s.watermarks.OutcomeHorizon
+		return s.getOutcomeHorizon()
 	}
 	return s.watermarks.Horizon
+}
+
+func (s *Shard) getOutcomeHorizon() uint64 {
+	return max(s.watermarks.OutcomeHorizon, s.appliedSeal.LostOutcomeHorizon)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,9 +79,8 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) openShard(space engine.Space) *Shard {
 	s := Open(Config{
 		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
-		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
+		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler), AwaitsSettlement: true,
 	})
-	s.SetWatermarksDeadline(math.MaxInt64) // As if every report of the node succeeded.
 	return s
 }
 
@@ -121,8 +119,6 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	switch body := request.Body.(type) {
 	case *wire.Request_Abort:
 		h.output = append(h.output, fmt.Sprintf("to primary: abort %d", body.Abort.StartTs))
-	case *wire.Request_Fence:
-		h.output = append(h.output, fmt.Sprintf("to group %d: recovery fence %d", request.Group, body.Fence.Ts))
 	case *wire.Request_InspectLock:
 		h.output = append(h.output, fmt.Sprintf("to secondary: inspect %d", body.InspectLock.StartTs))
 	default:
@@ -213,9 +209,9 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "change-leader":
 		h.term = arguments.getNumber("term")
 		h.changeLeader()
-		if !data.HasArg("no-watermarks") {
-			h.leader.SetWatermarks(nil)
-		}
+	case "legacy-fence": // The entry that ended a forced election in data directory format 3.
+		watermarks := &wire.Watermarks{LegacyRecoveryFence: arguments.getNumber("at"), AnnouncedEpoch: arguments.getNumber("generation")}
+		h.leader.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
 	case "sleep":
 		for range arguments.getNumber("ms") {
 			h.loop.Advance(time.Millisecond)
@@ -230,7 +226,6 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "watermarks":
 		h.leader.SetWatermarks(&wire.Watermarks{
 			SafePoint: arguments.getNumber("safe-point"), Horizon: arguments.getNumber("horizon"), OutcomeHorizon: arguments.getNumber("outcomes"),
-			RecoveryFence: arguments.getNumber("recovery-fence"),
 		})
 	case "stored": // Reads the store directly, which requests below the safe point cannot.
 		return describeValue(h.leader.store.Get(arguments.getKeys("keys")[0], arguments.getNumber("at")).Value)
@@ -288,7 +283,7 @@ func (h *harness) buildPrimaryResponse(arguments scriptArguments) *wire.Response
 		status.State, status.MinCommitTs = wire.TxnState_PREPARED, arguments.getNumber("bound")
 	}
 	if arguments.data.HasArg("no-record") {
-		status.State, status.IsBelowHorizon = wire.TxnState_NONE, arguments.data.HasArg("below-horizon")
+		status.State = wire.TxnState_NONE
 	}
 	if !arguments.data.HasArg("not-participant") {
 		status.Participants = []uint32{1, 2}
@@ -387,9 +382,6 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		request.Body = &wire.Request_Validate{Validate: &wire.ValidateRequest{StartTs: startTS, CommitTs: commitTS, ReadTs: a.getNumber("read-at"), Keys: keys, Ranges: ranges}}
 	case "commit":
 		request.Body = &wire.Request_Commit{Commit: &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: commitTS}}
-		if a.data.HasArg("with-participants") {
-			request.GetCommit().Participants = []uint32{1, 2}
-		}
 	case "abort":
 		request.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: startTS, Primary: primary}}
 	case "finalize":
@@ -399,7 +391,9 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "inspect":
 		request.Body = &wire.Request_InspectLock{InspectLock: &wire.InspectLockRequest{StartTs: startTS, Primary: primary}}
 	case "fence":
-		request.Body = &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: commitTS, IsRecovery: a.data.HasArg("recovery")}}
+		request.Body = &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: commitTS}}
+	case "seal", "list-unsettled", "decide", "reopen":
+		request.Body = &wire.Request_Settlement{Settlement: a.buildSettlementRequest(primary)}
 	case "heartbeat":
 		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
 	case "acquire-turn":
@@ -449,6 +443,7 @@ func describeResponse(response *wire.Response) string {
 	for _, holder := range response.GetLocks().GetTransactions() {
 		words = append(words, fmt.Sprint("holder=", holder.StartTs))
 	}
+	words = append(words, describeSettlement(response.GetSettlement())...)
 	addIf(len(words) == 0, "ok")
 	return strings.ReplaceAll(strings.Join(words, " "), localTag, "")
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -36,7 +35,7 @@ type leader struct {
 	responses    responseBuffer
 	lease        lease
 	oracle       oracleSync
-	announcement announcement
+	seal         leaderSeal
 	intents      intentTable
 	turns        turnTable
 	rangeTurns   []*rangeTurn // In ascending order of ticket.
@@ -75,8 +74,7 @@ func (s *Shard) StartLeading() {
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.
 	l.lease.limit = s.leaseEnd
-	l.oracle.mayLackLeases = recovery.GetEpoch(s.config.Replica.GetTerm().Term) != 0
-	l.prepareAnnouncement()
+	l.loadSeal()
 	l.syncOracle(s.leaseEnd)
 }
 
@@ -133,6 +131,10 @@ func newInternalRequest(body *wire.Request) request { return request{Call: rpc.C
 func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) dispatch(r request) {
+	if l.isClosed() && !isServedWhileClosed(r.Request) {
+		r.Fail(l.newClosedError())
+		return
+	}
 	if r.isDropped() {
 		l.queueRepeat(r)
 		return
@@ -172,6 +174,8 @@ func (l *leader) dispatch(r request) {
 		l.handleWatch(r, body.Watch)
 	case *wire.Request_Fence:
 		l.handleFence(r, body.Fence)
+	case *wire.Request_Settlement:
+		l.handleSettlement(r, body.Settlement)
 	case *wire.Request_Ping:
 		r.Reply(new(wire.Response))
 	default:

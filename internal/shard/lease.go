@@ -54,6 +54,10 @@ func (l *leader) waitForLease(r request) { l.park(&l.lease.waiters, len(l.lease.
 // at ts. Otherwise r has been refused or parked. Every lock that is applied after a true result
 // commits above ts.
 func (l *leader) tryStartRead(r request, startTS, ts keyspace.Timestamp) bool {
+	if err := l.checkStartTS(startTS); err != nil {
+		r.Fail(err)
+		return false
+	}
 	if safePoint := l.watermarks.SafePoint; startTS < safePoint {
 		r.Fail(rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d is below safe point %d of shard %d", startTS, safePoint, l.config.Group))
 		return false

@@ -55,15 +55,11 @@ type leaderTxnState struct {
 	// The next idle time is due idleInterval after ttlStartedAt. hasIdleTime means that the last one in the log is not 0.
 	ttlStartedAt, idleInterval time.Duration
 	hasIdleTime                bool
-	// searchCount is the number of searches for a lost commit that this leader has answered with PREPARED.
-	searchCount int
 	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed minCommitTS.
 	isInherited bool
-	// lockCheck is the last successful checkLocks.
-	lockCheck       lockCheck
+	// checkedCommitTS is the commit timestamp of the last successful checkLocks.
+	checkedCommitTS keyspace.Timestamp
 	isCheckingLocks bool
-	// checkedCommitCount is the number of times that checkLocks has parked a Commit.
-	checkedCommitCount int
 	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool

@@ -25,10 +25,8 @@ const (
 // oracleSync is the state of the leader's requests to the oracle, of which one is in flight at most.
 type oracleSync struct {
 	isInFlight, isScheduled bool
-	hasFailed               bool // The last request ended without a timestamp.
-	// mayLackLeases holds until the first reply, if a forced election may have discarded the entries of earlier leases.
-	mayLackLeases bool
-	latestTS      keyspace.Timestamp // The oracle's last reply.
+	hasFailed               bool               // The last request ended without a timestamp.
+	latestTS                keyspace.Timestamp // The oracle's last reply.
 	// Both hold requests with a timestamp that is above lease.limit or has no proof, or with a failed condition. Those in checking
 	// arrived before the request in flight was sent, so its reply exceeds every valid timestamp among them.
 	arrived, checking []request
@@ -130,9 +128,6 @@ func (l *leader) requestTimestamp(above keyspace.Timestamp) {
 					l.requestTimestamp(above)
 				}
 			})
-		case l.oracle.mayLackLeases:
-			l.oracle.mayLackLeases = false
-			l.requestTimestamp(ts + leaseSpan) // No lease reaches further.
 		default:
 			l.completeOracleSync(ts)
 		}
@@ -153,7 +148,6 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	}
 	if !l.lease.isFenced {
 		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
-		l.startAnnouncement(oracleTS)
 		l.wake(&l.lease.waiters)
 	}
 	checked = slices.DeleteFunc(checked, func(r request) bool {

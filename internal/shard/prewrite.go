@@ -26,7 +26,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	if l.proposals.mergeCopy(r, prewrite.StartTs) {
 		return
 	}
-	if !l.lease.isFenced || l.announcement.epoch != 0 {
+	if !l.lease.isFenced {
 		l.waitForLease(r)
 		return
 	}
@@ -35,10 +35,8 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}
-	if prewrite.IsRepeatable && l.mayHaveLostCommit(prewrite.StartTs) {
-		// A new lock would take the timestamp of the earlier commit, which reads may have passed since. The participants
-		// of a new primary record would also hide those of the lost one from searchCommit.
-		r.Fail(newConflictError(prewrite.StartTs, prewrite.Primary, "is the primary of a transaction whose locks a recovery may have lost"))
+	if err := l.checkStartTS(prewrite.StartTs); err != nil {
+		r.Fail(err)
 		return
 	}
 	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {

@@ -12,7 +12,7 @@ import (
 // handleQuery serves GetStatus, InspectLock and ListLocks. They have no timestamp for the read
 // lease to cover, so the leader confirms its leadership first, unless the answer is terminal.
 func (l *leader) handleQuery(r request) {
-	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() && !r.Request.GetGetStatus().GetNeedsCurrentLeader() {
+	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() {
 		l.answerQuery(r)
 		return
 	}
@@ -21,8 +21,7 @@ func (l *leader) handleQuery(r request) {
 		return
 	}
 	l.unconfirmed = append(l.unconfirmed, r)
-	// A lock check that waited for an earlier confirmation could end after its deadline in every attempt.
-	if l.confirmingCount == 0 || r.Request.GetInspectLock() != nil {
+	if l.confirmingCount == 0 {
 		l.confirmQueries()
 	}
 }
@@ -66,45 +65,17 @@ func (l *leader) answerQuery(r request) {
 		r.Fail(err)
 		return
 	}
-	if txn := l.locks.getTxn(id.StartTS); txn != nil && r.Request.GetInspectLock() != nil && l.delayInspection(r, txn) {
-		return
-	}
 	response := l.buildRecordResponse(id, record, nil)
 	if response.Error != nil {
 		r.Reply(response)
 		return
 	}
-	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS)) ||
-		record.State == wire.TxnState_NONE && l.holdsKey(id.Primary) && l.mayHaveLostCommit(id.StartTS) && id.StartTS < l.watermarks.SafePoint
+	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
 	if inspect := r.Request.GetInspectLock(); inspect != nil && record.State == wire.TxnState_PREPARED {
 		txn := l.locks.getTxn(id.StartTS)
 		response.GetStatus().MinCommitTs = txn.getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))
-		if inspect.IsCommitSearch {
-			txn.searchCount++
-		}
-	}
-	response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id)
-	if r.Request.GetGetStatus().GetDetectsLostOutcome() && record.State == wire.TxnState_NONE && l.mayHaveLostCommit(id.StartTS) {
-		l.searchAndAnswer(r, id, response.CloneVT())
-		return
 	}
 	r.Reply(response)
-}
-
-// delayInspection reports whether it has taken over r, an InspectLock of txn, until a command is applied.
-func (l *leader) delayInspection(r request, txn *preparedTxn) bool {
-	switch startTS := txn.prewrite.StartTs; {
-	case txn.release != nil: // Readers already see the outcome, which is not durable yet.
-		l.waiterCount++
-		txn.waiters = append(txn.waiters, r)
-		l.config.Replica.RequestProposal()
-	case r.Request.GetInspectLock().IsCommitSearch && startTS >= l.watermarks.RecoveryFence:
-		// The search has overtaken the recovery fence, which mayBeLostCommit needs on later leaders too.
-		l.propose(&wire.ShardCommand{Watermarks: &wire.Watermarks{RecoveryFence: startTS + 1}}, r)
-	default:
-		return false
-	}
-	return true
 }
 
 // listLocks returns one page of the locks. Released locks block nobody and are left out.

@@ -46,6 +46,7 @@ type Report struct {
 	OldestLockAge time.Duration
 	// AnnouncedEpoch lets a metadata group that has lost the announcement record it again.
 	AnnouncedEpoch uint64
+	IsClosed       bool // Set only by a leader. See leader.isClosed.
 	Counters
 	// WriteLatency runs from the arrival of a prewrite or a commit at the leader until it is applied.
 	// It is cumulative like the counters, and nil while it is empty.
@@ -69,6 +70,7 @@ func (s *Shard) Report() Report {
 	}
 	if s.leader != nil {
 		now := s.config.Loop.Now()
+		report.IsClosed = s.leader.isClosed()
 		report.OldestLocks, report.ContendedKeys = s.locks.listOldestLocks(now), s.leader.contention.listTopKeys(now)
 	}
 	return report

@@ -100,15 +100,11 @@ func (l *leader) sweep() {
 // otherwise with a GetStatus. One request serves all waiters. Each leader finalizes only its own
 // shard, so a resolution costs one command per participant.
 func (l *leader) resolve(txn *preparedTxn) {
-	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving || txn.isDeciding {
+	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving || txn.isDeciding || l.isClosed() {
 		return
 	}
 	id := txn.getID()
 	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
-	if query.Group == l.config.Group && l.mayHaveLostCommit(id.StartTS) {
-		l.resolvePrimaryLock(txn)
-		return
-	}
 	if l.isExpired(txn) {
 		l.counters.ExpiredTxns++
 		participants := slices.Clone(txn.prewrite.Participants) // The request may outlive txn.
@@ -149,22 +145,12 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	switch {
 	case status.GetState() == wire.TxnState_COMMITTED && slices.Contains(status.Participants, l.config.Group):
 		finalize.State, finalize.CommitTs = wire.TxnState_COMMITTED, status.CommitTs
-		if l.mayBeLostCommit(finalize) {
-			l.confirmFinalize(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}), txn.getID())
-			return
-		}
 	case status.GetState() == wire.TxnState_ABORTED:
-	case status.GetState() == wire.TxnState_NONE && status.GetLockExpired():
-		l.restartTTL(txn, 0) // The primary record is lost, so no Commit can succeed.
-		return
 	case status.GetState() == wire.TxnState_COMMITTED, response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY:
 		// A different commit with the same start timestamp took the primary record, so the one
 		// that left this lock can never commit.
 	case response.Error.GetCode() == wire.ErrorCode_TXN_TOO_OLD:
 		l.abortOrphan(txn, finalize)
-		return
-	case response.Error.GetCode() == wire.ErrorCode_NOT_PREPARED:
-		l.resolveSecondaryLock(txn, finalize)
 		return
 	default:
 		return
@@ -172,8 +158,8 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}))
 }
 
-// abortOrphan removes a lock whose outcome has been collected. The horizon passes no lock, so either a forced
-// election has discarded the Finalize, or a later leader has applied it. A confirmation excludes the second.
+// abortOrphan removes a lock whose outcome has been collected. The horizon passes no lock, so either a recovery of data
+// directory format 3 has lost an entry, or a later leader has applied the Finalize. A confirmation excludes the second.
 func (l *leader) abortOrphan(txn *preparedTxn, finalize *wire.FinalizeRequest) {
 	txn.isResolving = true
 	l.config.Replica.ConfirmLeadership(func() {

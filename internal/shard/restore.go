@@ -13,9 +13,6 @@ func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 	if fence.LoadEpoch == recovery.GetEpoch(l.config.Replica.GetTerm().Term) {
 		watermarks.RestoreEnd = fence.RestoreEnd
 	}
-	if fence.IsRecovery {
-		watermarks = &wire.Watermarks{RecoveryFence: fence.Ts}
-	}
 	l.propose(&wire.ShardCommand{Watermarks: watermarks}, r)
 }
 
@@ -26,11 +23,10 @@ func (s *Shard) newFenceResponse() *wire.Response {
 	}}}
 }
 
-// recordApplicationWrite keeps the evidence of a write in the same entry as the write, so a forced election discards both
-// or neither. One that discards a restore fence admits earlier transactions, but only after a later recovery fence.
+// recordApplicationWrite keeps the evidence of a write in the same entry as the write, so a recovery loses both or neither.
 func (s *Shard) recordApplicationWrite(prewrite *wire.PrewriteRequest) {
 	if current := s.watermarks; prewrite.RestoreLoad == 0 {
-		current.ApplicationWriteTs = max(current.ApplicationWriteTs, prewrite.StartTs, current.RecoveryFence)
+		current.ApplicationWriteTs = max(current.ApplicationWriteTs, prewrite.StartTs, current.LegacyRecoveryFence)
 	}
 }
 

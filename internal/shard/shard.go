@@ -44,9 +44,9 @@ type Config struct {
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
-	Versions   clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
-	// WatermarksTTL is the least time for which the broadcast of a recovery fence waits for a shard that it does not reach.
-	WatermarksTTL time.Duration
+	// AwaitsSettlement keeps the shard closed after a forced election until package settlement reopens it.
+	AwaitsSettlement bool
+	Versions         clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
 }
 
 // Shard implements multiraft.StateMachine.
@@ -54,11 +54,12 @@ type Shard struct {
 	config Config
 
 	// Replicated state.
-	store      *mvcc.Store
-	locks      lockTable
-	leaseEnd   keyspace.Timestamp // The highest end of any term's read lease.
-	watermarks *wire.Watermarks
-	lateAborts lateAborts
+	store       *mvcc.Store
+	locks       lockTable
+	leaseEnd    keyspace.Timestamp // The highest end of any term's read lease.
+	watermarks  *wire.Watermarks
+	lateAborts  lateAborts
+	appliedSeal *wire.SealState // Immutable.
 	// clusterVersion is wire.ShardState.ClusterVersion.
 	clusterVersion atomic.Uint32
 
@@ -72,8 +73,6 @@ type Shard struct {
 	admissions          admissionTable
 	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
 	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
-
-	watermarksDeadline time.Duration // See SetWatermarksDeadline.
 
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
@@ -105,7 +104,7 @@ func Open(config Config) *Shard {
 		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
 	}
 	s.applyIdleTimes(state.IdleTimes)
-	s.lateAborts = state.LateAborts
+	s.lateAborts, s.appliedSeal = state.LateAborts, cmp.Or(state.Seal, new(wire.SealState))
 	for _, stored := range state.StoredValues {
 		s.restoreStoredValues(stored)
 	}
@@ -126,7 +125,7 @@ func (s *Shard) IsFull() bool {
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, IdleTimes: s.listIdleTimes()}
+	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.appliedSeal, IdleTimes: s.listIdleTimes()}
 	state.ClusterVersion = s.clusterVersion.Load()
 	s.checkpointLocks(state)
 	encodedState, err := state.MarshalVT()

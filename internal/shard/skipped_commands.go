@@ -43,7 +43,7 @@ func (s *Shard) maySkip() bool { return s.skipped.isAllowed && s.leader == nil }
 
 // applyOrSkipCommand is applyCommand for a command that this replica has not proposed.
 func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
-	if !s.maySkip() || command.Watermarks != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil {
+	if !s.maySkip() || command.Watermarks != nil || command.Seal != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil {
 		s.applyCommand(command, nil)
 		return
 	}
@@ -122,7 +122,7 @@ func (s *Shard) checkSkipped(received *wire.Request) *wire.Error {
 		startTS = body.GetStatus.StartTs
 	case *wire.Request_InspectLock:
 		startTS = body.InspectLock.StartTs
-	case *wire.Request_Heartbeat, *wire.Request_ReleaseTurn, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Ping,
+	case *wire.Request_Heartbeat, *wire.Request_ReleaseTurn, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Settlement, *wire.Request_Ping,
 		*wire.Request_SetTurnHolder, *wire.Request_ProbeLockWaits:
 	default:
 		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d is read-only, because a logged command needs a damaged table", s.config.Group)

@@ -47,11 +47,6 @@ func authorizeClientRequest(request *wire.Request) *wire.Error {
 	switch body := request.Body.(type) {
 	case *wire.Request_Admin, *wire.Request_Settlement:
 		return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "administrative requests need an admin or node certificate, but the role is client")
-	case *wire.Request_Fence:
-		// A client could otherwise depose every leader of a shard.
-		if body.Fence.GetSenderEpoch() != nil {
-			return rpc.Errorf(wire.ErrorCode_PERMISSION_DENIED, "a fence with sender_epoch needs an admin or node certificate, but the role is client")
-		}
 	case *wire.Request_GetTimestamps:
 		// A client could otherwise exhaust the oracle's timestamps.
 		if above := body.GetTimestamps.GetAbove(); above != 0 {

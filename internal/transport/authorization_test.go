@@ -53,9 +53,8 @@ func TestRolesAreEnforced(t *testing.T) {
 				receive(t, frames)
 			}
 			admin := &wire.Request{Id: 1, Body: &wire.Request_Admin{Admin: &wire.AdminRequest{}}}
-			fence := &wire.Request{Id: 1, Body: &wire.Request_Fence{Fence: &wire.FenceRequest{SenderEpoch: &wire.ShardEpoch{Shard: 1, Epoch: 1}}}}
 			settlement := &wire.Request{Id: 1, Body: &wire.Request_Settlement{Settlement: &wire.SettlementRequest{Generation: 1}}}
-			for _, request := range []*wire.Request{admin, fence, settlement, newTimestampRequest(256), markRelayed(admin), markRelayed(newTimestampRequest(256))} {
+			for _, request := range []*wire.Request{admin, settlement, newTimestampRequest(256), markRelayed(admin), markRelayed(newTimestampRequest(256))} {
 				failure := client.call(t, server.address, request).Error
 				require.Equal(t, test.expectedAdminCode, failure.GetCode())
 				if failure == nil {

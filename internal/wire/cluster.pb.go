@@ -732,14 +732,10 @@ func (x *RestoreState) GetLoadStartTs() uint64 {
 type FenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
-	// Raises Watermarks.recovery_fence instead. The metadata group also accepts it, and passes it to every shard.
-	IsRecovery bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// Raises Watermarks.restore_end to this value, if the shard's epoch is still load_epoch.
 	RestoreEnd uint64 `protobuf:"varint,3,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	// The FenceResponse.epoch from before the sender wrote or checked the shard's keys.
 	LoadEpoch uint64 `protobuf:"varint,40,opt,name=load_epoch,json=loadEpoch,proto3" json:"load_epoch,omitempty"`
-	// For the metadata group: the sender's epoch. Leaders of that shard in earlier epochs then get no timestamp.
-	SenderEpoch *ShardEpoch `protobuf:"bytes,30,opt,name=sender_epoch,json=senderEpoch,proto3" json:"sender_epoch,omitempty"`
 	// Raise Watermarks.restore_load, and name its backup.
 	RestoreLoad     uint64 `protobuf:"varint,31,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64 `protobuf:"fixed64,32,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
@@ -784,13 +780,6 @@ func (x *FenceRequest) GetTs() uint64 {
 	return 0
 }
 
-func (x *FenceRequest) GetIsRecovery() bool {
-	if x != nil {
-		return x.IsRecovery
-	}
-	return false
-}
-
 func (x *FenceRequest) GetRestoreEnd() uint64 {
 	if x != nil {
 		return x.RestoreEnd
@@ -803,13 +792,6 @@ func (x *FenceRequest) GetLoadEpoch() uint64 {
 		return x.LoadEpoch
 	}
 	return 0
-}
-
-func (x *FenceRequest) GetSenderEpoch() *ShardEpoch {
-	if x != nil {
-		return x.SenderEpoch
-	}
-	return nil
 }
 
 func (x *FenceRequest) GetRestoreLoad() uint64 {
@@ -915,9 +897,9 @@ type Watermarks struct {
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	// Prewrites that start below restore_fence get RESTORE_INCOMPLETE. Only a shard has it; see FenceRequest.
 	RestoreFence uint64 `protobuf:"varint,4,opt,name=restore_fence,json=restoreFence,proto3" json:"restore_fence,omitempty"`
-	// A forced election of some shard may have discarded the locks of transactions that start below recovery_fence.
-	RecoveryFence uint64 `protobuf:"varint,5,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	// The latest epoch of this shard for which every shard has raised its recovery_fence.
+	// Up to data directory format 3: a forced election of some shard may have discarded the locks of transactions that start below it.
+	LegacyRecoveryFence uint64 `protobuf:"varint,5,opt,name=legacy_recovery_fence,json=legacyRecoveryFence,proto3" json:"legacy_recovery_fence,omitempty"`
+	// Up to data directory format 3: the generation of the shard's latest completed forced election.
 	AnnouncedEpoch uint64 `protobuf:"varint,6,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
 	// RestoreState.load_start_ts plus 1, once that restore has written all keys on all shards. This shard's log
 	// then has its keys before this record. Only a shard has it.
@@ -925,7 +907,7 @@ type Watermarks struct {
 	// The same value, from before that restore writes a key on any shard, and RestoreState.checksum. Only a shard has them.
 	RestoreLoad     uint64 `protobuf:"varint,30,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64 `protobuf:"fixed64,31,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
-	// The highest start_ts of a prewrite that took a lock and is not a restore's, or the recovery_fence at that prewrite
+	// The highest start_ts of a prewrite that took a lock and is not a restore's, or the legacy_recovery_fence at that prewrite
 	// if that is higher. Only a shard has it.
 	ApplicationWriteTs uint64 `protobuf:"varint,40,opt,name=application_write_ts,json=applicationWriteTs,proto3" json:"application_write_ts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -990,9 +972,9 @@ func (x *Watermarks) GetRestoreFence() uint64 {
 	return 0
 }
 
-func (x *Watermarks) GetRecoveryFence() uint64 {
+func (x *Watermarks) GetLegacyRecoveryFence() uint64 {
 	if x != nil {
-		return x.RecoveryFence
+		return x.LegacyRecoveryFence
 	}
 	return 0
 }
@@ -2343,6 +2325,7 @@ type ShardReport struct {
 	OldestLocks    []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
 	ContendedKeys  []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
 	AnnouncedEpoch uint64            `protobuf:"varint,40,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
+	IsClosed       bool              `protobuf:"varint,70,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	ClusterVersion uint32            `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2509,6 +2492,13 @@ func (x *ShardReport) GetAnnouncedEpoch() uint64 {
 		return x.AnnouncedEpoch
 	}
 	return 0
+}
+
+func (x *ShardReport) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
 }
 
 func (x *ShardReport) GetClusterVersion() uint32 {
@@ -2762,12 +2752,9 @@ type ReportResponse struct {
 	// The report is ignored, because the node's address leads to another process with its ID.
 	IsDuplicate bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// The secret with which nodes create and check timestamp and decision proofs.
-	ProofKey []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
-	// For this duration after the leader's response, no broadcast of a recovery fence that watermarks lacks ends,
-	// unless all shards have applied it.
-	WatermarksTtlNs int64 `protobuf:"varint,22,opt,name=watermarks_ttl_ns,json=watermarksTtlNs,proto3" json:"watermarks_ttl_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ProofKey      []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -2826,13 +2813,6 @@ func (x *ReportResponse) GetProofKey() []byte {
 		return x.ProofKey
 	}
 	return nil
-}
-
-func (x *ReportResponse) GetWatermarksTtlNs() int64 {
-	if x != nil {
-		return x.WatermarksTtlNs
-	}
-	return 0
 }
 
 // RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
@@ -3985,16 +3965,13 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\tR\x05runId\x12\x19\n" +
 	"\bfirst_ts\x18\x14 \x01(\x04R\afirstTs\x12\"\n" +
-	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\x8a\x02\n" +
+	"\rload_start_ts\x18\x06 \x01(\x04R\vloadStartTs\"\xac\x01\n" +
 	"\fFenceRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1f\n" +
-	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\x12\x1f\n" +
 	"\vrestore_end\x18\x03 \x01(\x04R\n" +
 	"restoreEnd\x12\x1d\n" +
 	"\n" +
-	"load_epoch\x18( \x01(\x04R\tloadEpoch\x12;\n" +
-	"\fsender_epoch\x18\x1e \x01(\v2\x18.primakv.wire.ShardEpochR\vsenderEpoch\x12!\n" +
+	"load_epoch\x18( \x01(\x04R\tloadEpoch\x12!\n" +
 	"\frestore_load\x18\x1f \x01(\x04R\vrestoreLoad\x12)\n" +
 	"\x10restore_checksum\x18  \x01(\x06R\x0frestoreChecksum\"\xc6\x01\n" +
 	"\rFenceResponse\x12\x1f\n" +
@@ -4003,15 +3980,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\frestore_load\x18\x02 \x01(\x04R\vrestoreLoad\x12)\n" +
 	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x120\n" +
-	"\x14application_write_ts\x18\x05 \x01(\x04R\x12applicationWriteTs\"\x84\x03\n" +
+	"\x14application_write_ts\x18\x05 \x01(\x04R\x12applicationWriteTs\"\x91\x03\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x12#\n" +
-	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\x12%\n" +
-	"\x0erecovery_fence\x18\x05 \x01(\x04R\rrecoveryFence\x12'\n" +
+	"\rrestore_fence\x18\x04 \x01(\x04R\frestoreFence\x122\n" +
+	"\x15legacy_recovery_fence\x18\x05 \x01(\x04R\x13legacyRecoveryFence\x12'\n" +
 	"\x0fannounced_epoch\x18\x06 \x01(\x04R\x0eannouncedEpoch\x12\x1f\n" +
 	"\vrestore_end\x18\a \x01(\x04R\n" +
 	"restoreEnd\x12!\n" +
@@ -4117,7 +4094,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xfb\x05\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\x98\x06\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -4140,7 +4117,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rwrite_latency\x18\x10 \x01(\v2\x1e.primakv.wire.LatencyHistogramR\fwriteLatency\x128\n" +
 	"\foldest_locks\x18\x11 \x03(\v2\x15.primakv.wire.OldLockR\voldestLocks\x12A\n" +
 	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\x12'\n" +
-	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\x12'\n" +
+	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\x12\x1b\n" +
+	"\tis_closed\x18F \x01(\bR\bisClosed\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"A\n" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
@@ -4156,7 +4134,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
 	"\fContendedKey\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf1\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -4164,8 +4142,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
 	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\x12\x1b\n" +
-	"\tproof_key\x18\x15 \x01(\fR\bproofKey\x12*\n" +
-	"\x11watermarks_ttl_ns\x18\x16 \x01(\x03R\x0fwatermarksTtlNs\"x\n" +
+	"\tproof_key\x18\x15 \x01(\fR\bproofKey\"x\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x123\n" +
@@ -4346,76 +4323,75 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	7,  // 1: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
 	4,  // 2: primakv.wire.GetTimestampsResponse.later_epochs:type_name -> primakv.wire.ShardEpoch
 	0,  // 3: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
-	4,  // 4: primakv.wire.FenceRequest.sender_epoch:type_name -> primakv.wire.ShardEpoch
-	16, // 5: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	17, // 6: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	4,  // 7: primakv.wire.ClusterMap.shard_epochs:type_name -> primakv.wire.ShardEpoch
-	1,  // 8: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	20, // 9: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	22, // 10: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	23, // 11: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	26, // 12: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	37, // 13: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	39, // 14: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	24, // 15: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	27, // 16: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	35, // 17: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	36, // 18: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	41, // 19: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	51, // 20: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
-	21, // 21: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	27, // 22: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	38, // 23: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	40, // 24: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	34, // 25: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	15, // 26: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 27: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 28: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	52, // 29: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
-	15, // 30: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 31: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	15, // 32: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	28, // 33: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	53, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	52, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	54, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	29, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	30, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	32, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	33, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	31, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	31, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	31, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	13, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	15, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	52, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	54, // 48: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	43, // 49: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 50: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 51: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	13, // 52: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 53: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	55, // 54: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	1,  // 55: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	53, // 56: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	52, // 57: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	54, // 58: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	29, // 59: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	15, // 60: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 61: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	10, // 62: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 63: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	48, // 64: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	13, // 65: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	50, // 66: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	50, // 67: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	9,  // 68: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	16, // 4: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	17, // 5: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	4,  // 6: primakv.wire.ClusterMap.shard_epochs:type_name -> primakv.wire.ShardEpoch
+	1,  // 7: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	20, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	22, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	23, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	26, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	37, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
+	39, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	24, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	27, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	35, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	36, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	41, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	51, // 19: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	21, // 20: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	27, // 21: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	38, // 22: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
+	40, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	34, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	15, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	52, // 28: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	15, // 29: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 30: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	15, // 31: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	28, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	53, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	52, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	54, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	29, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	30, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	32, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	33, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	31, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	31, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	31, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	13, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	15, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	52, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 46: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	54, // 47: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
+	43, // 48: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 49: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 50: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	13, // 51: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 52: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	55, // 53: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	1,  // 54: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	53, // 55: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	52, // 56: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	54, // 57: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	29, // 58: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	15, // 59: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 60: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	10, // 61: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	47, // 62: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	48, // 63: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	13, // 64: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	50, // 65: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	50, // 66: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	9,  // 67: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }

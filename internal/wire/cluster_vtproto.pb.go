@@ -200,10 +200,8 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	}
 	r := new(FenceRequest)
 	r.Ts = m.Ts
-	r.IsRecovery = m.IsRecovery
 	r.RestoreEnd = m.RestoreEnd
 	r.LoadEpoch = m.LoadEpoch
-	r.SenderEpoch = m.SenderEpoch.CloneVT()
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
 	if len(m.unknownFields) > 0 {
@@ -247,7 +245,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.Horizon = m.Horizon
 	r.OutcomeHorizon = m.OutcomeHorizon
 	r.RestoreFence = m.RestoreFence
-	r.RecoveryFence = m.RecoveryFence
+	r.LegacyRecoveryFence = m.LegacyRecoveryFence
 	r.AnnouncedEpoch = m.AnnouncedEpoch
 	r.RestoreEnd = m.RestoreEnd
 	r.RestoreLoad = m.RestoreLoad
@@ -786,6 +784,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.ClockMs = m.ClockMs
 	r.WriteLatency = m.WriteLatency.CloneVT()
 	r.AnnouncedEpoch = m.AnnouncedEpoch
+	r.IsClosed = m.IsClosed
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.OldestLocks; rhs != nil {
 		tmpContainer := make([]*OldLock, len(rhs))
@@ -903,7 +902,6 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.Watermarks = m.Watermarks.CloneVT()
 	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.IsDuplicate = m.IsDuplicate
-	r.WatermarksTtlNs = m.WatermarksTtlNs
 	if rhs := m.ProofKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1833,32 +1831,10 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.SenderEpoch != nil {
-		size, err := m.SenderEpoch.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf2
-	}
 	if m.RestoreEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreEnd))
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.IsRecovery {
-		i--
-		if m.IsRecovery {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.Ts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ts))
@@ -1989,8 +1965,8 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RecoveryFence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryFence))
+	if m.LegacyRecoveryFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegacyRecoveryFence))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -3289,6 +3265,18 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.IsClosed {
+		i--
+		if m.IsClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AnnouncedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedEpoch))
 		i--
@@ -3667,13 +3655,6 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.WatermarksTtlNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatermarksTtlNs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
 	}
 	if len(m.ProofKey) > 0 {
 		i -= len(m.ProofKey)
@@ -4948,15 +4929,8 @@ func (m *FenceRequest) SizeVT() (n int) {
 	if m.Ts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ts))
 	}
-	if m.IsRecovery {
-		n += 2
-	}
 	if m.RestoreEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreEnd))
-	}
-	if m.SenderEpoch != nil {
-		l = m.SenderEpoch.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RestoreLoad != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreLoad))
@@ -5014,8 +4988,8 @@ func (m *Watermarks) SizeVT() (n int) {
 	if m.RestoreFence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreFence))
 	}
-	if m.RecoveryFence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryFence))
+	if m.LegacyRecoveryFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LegacyRecoveryFence))
 	}
 	if m.AnnouncedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnnouncedEpoch))
@@ -5672,6 +5646,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.AnnouncedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedEpoch))
 	}
+	if m.IsClosed {
+		n += 3
+	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
@@ -5780,9 +5757,6 @@ func (m *ReportResponse) SizeVT() (n int) {
 	l = len(m.ProofKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WatermarksTtlNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatermarksTtlNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7288,26 +7262,6 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovery = bool(v != 0)
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
@@ -7327,42 +7281,6 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderEpoch", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SenderEpoch == nil {
-				m.SenderEpoch = &ShardEpoch{}
-			}
-			if err := m.SenderEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
@@ -7677,9 +7595,9 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRecoveryFence", wireType)
 			}
-			m.RecoveryFence = 0
+			m.LegacyRecoveryFence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7689,7 +7607,7 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecoveryFence |= uint64(b&0x7F) << shift
+				m.LegacyRecoveryFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11076,6 +10994,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -11809,25 +11747,6 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 				m.ProofKey = []byte{}
 			}
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WatermarksTtlNs", wireType)
-			}
-			m.WatermarksTtlNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WatermarksTtlNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15471,26 +15390,6 @@ func (m *FenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovery = bool(v != 0)
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreEnd", wireType)
@@ -15510,42 +15409,6 @@ func (m *FenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SenderEpoch", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SenderEpoch == nil {
-				m.SenderEpoch = &ShardEpoch{}
-			}
-			if err := m.SenderEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreLoad", wireType)
@@ -15860,9 +15723,9 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyRecoveryFence", wireType)
 			}
-			m.RecoveryFence = 0
+			m.LegacyRecoveryFence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15872,7 +15735,7 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecoveryFence |= uint64(b&0x7F) << shift
+				m.LegacyRecoveryFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19315,6 +19178,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -20042,25 +19925,6 @@ func (m *ReportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProofKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WatermarksTtlNs", wireType)
-			}
-			m.WatermarksTtlNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WatermarksTtlNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

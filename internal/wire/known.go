@@ -102,6 +102,8 @@ func (x *Request) CheckLoggedBody() error {
 		body, isKnown = b.Finalize, b.Finalize.isKnown()
 	case *Request_Abort:
 		body, isKnown = b.Abort, b.Abort.isKnown()
+	case *Request_Settlement:
+		body = b.Settlement
 	case *Request_SetRestoreState:
 		body = b.SetRestoreState
 	default:

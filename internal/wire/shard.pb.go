@@ -79,6 +79,9 @@ type ShardCommand struct {
 	// If set, a successful prewrite commits at this timestamp.
 	OnePhaseCommitTs uint64          `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
 	IdleTimes        []*LockIdleTime `protobuf:"bytes,8,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
+	Seal             *SealState      `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Stores the outcome of a transaction that has no record.
+	SettledTxn *SettledTxn `protobuf:"bytes,71,opt,name=settled_txn,json=settledTxn,proto3" json:"settled_txn,omitempty"`
 	// Raises ShardState.cluster_version.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -167,6 +170,20 @@ func (x *ShardCommand) GetOnePhaseCommitTs() uint64 {
 func (x *ShardCommand) GetIdleTimes() []*LockIdleTime {
 	if x != nil {
 		return x.IdleTimes
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetSeal() *SealState {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetSettledTxn() *SettledTxn {
+	if x != nil {
+		return x.SettledTxn
 	}
 	return nil
 }
@@ -304,6 +321,7 @@ type ShardState struct {
 	StoredValues []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
 	// Of the transactions in prepared. It omits those with 0.
 	IdleTimes []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
+	Seal      *SealState      `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The version under which the shard applies its next command. 0 means clusterversion.Base.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -382,6 +400,13 @@ func (x *ShardState) GetIdleTimes() []*LockIdleTime {
 	return nil
 }
 
+func (x *ShardState) GetSeal() *SealState {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 func (x *ShardState) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -447,10 +472,10 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x0ewire/txn.proto\"D\n" +
+	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/settlement.proto\x1a\x0ewire/txn.proto\"D\n" +
 	"\n" +
 	"ShardEntry\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xd5\x03\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xbd\x04\n" +
 	"\fShardCommand\x129\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1d.primakv.wire.PrewriteRequestR\bprewrite\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.primakv.wire.CommitRequestR\x06commit\x129\n" +
@@ -462,7 +487,10 @@ const file_wire_shard_proto_rawDesc = "" +
 	"watermarks\x12-\n" +
 	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\x129\n" +
 	"\n" +
-	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12'\n" +
+	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12+\n" +
+	"\x04seal\x18F \x01(\v2\x17.primakv.wire.SealStateR\x04seal\x129\n" +
+	"\vsettled_txn\x18G \x01(\v2\x18.primakv.wire.SettledTxnR\n" +
+	"settledTxn\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"B\n" +
 	"\fLockIdleTime\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x17\n" +
@@ -470,7 +498,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\fStoredValues\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
 	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xfd\x02\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xaa\x03\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -483,7 +511,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rstored_values\x18\n" +
 	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\x129\n" +
 	"\n" +
-	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12'\n" +
+	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12+\n" +
+	"\x04seal\x18F \x01(\v2\x17.primakv.wire.SealStateR\x04seal\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"E\n" +
 	"\tLateAbort\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
@@ -515,6 +544,8 @@ var file_wire_shard_proto_goTypes = []any{
 	(*FinalizeRequest)(nil), // 8: primakv.wire.FinalizeRequest
 	(*AbortRequest)(nil),    // 9: primakv.wire.AbortRequest
 	(*Watermarks)(nil),      // 10: primakv.wire.Watermarks
+	(*SealState)(nil),       // 11: primakv.wire.SealState
+	(*SettledTxn)(nil),      // 12: primakv.wire.SettledTxn
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
@@ -524,16 +555,19 @@ var file_wire_shard_proto_depIdxs = []int32{
 	9,  // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
 	10, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
 	2,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
-	6,  // 7: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	10, // 8: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	5,  // 9: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
-	3,  // 10: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
-	2,  // 11: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: primakv.wire.ShardCommand.seal:type_name -> primakv.wire.SealState
+	12, // 8: primakv.wire.ShardCommand.settled_txn:type_name -> primakv.wire.SettledTxn
+	6,  // 9: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	10, // 10: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	5,  // 11: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	3,  // 12: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
+	2,  // 13: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
+	11, // 14: primakv.wire.ShardState.seal:type_name -> primakv.wire.SealState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -542,6 +576,7 @@ func file_wire_shard_proto_init() {
 		return
 	}
 	file_wire_cluster_proto_init()
+	file_wire_settlement_proto_init()
 	file_wire_txn_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -135,19 +135,16 @@ type TxnStatus struct {
 	// Prewrite and InspectLock only: a commit timestamp from which on no read on this shard has missed the locks.
 	// InspectLock reports 2^64 - 1 if only an earlier leader knew one.
 	MinCommitTs uint64 `protobuf:"varint,4,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed. Also set with NONE if a forced
-	// election may have discarded the primary record, and no prewrite can create it again.
+	// InspectLock and GetStatus only: state is PREPARED and the TTL has elapsed.
 	LockExpired bool `protobuf:"varint,5,opt,name=lock_expired,json=lockExpired,proto3" json:"lock_expired,omitempty"`
 	// The AbortRequest.reason of the request that aborted the transaction, if it had one.
 	AbortReason *AbortReason `protobuf:"bytes,6,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	// Set by the primary's shard if state is terminal. See FinalizeRequest.decision_proof.
 	DecisionProof uint64 `protobuf:"fixed64,7,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
 	// Prewrite only, if state is PREPARED: authenticates min_commit_ts. See CommitRequest.prewrite_proofs.
-	PrewriteCode uint64 `protobuf:"fixed64,8,opt,name=prewrite_code,json=prewriteCode,proto3" json:"prewrite_code,omitempty"`
-	// InspectLock only: state is NONE, but the shard may have dropped a decided record.
-	IsBelowHorizon bool `protobuf:"varint,30,opt,name=is_below_horizon,json=isBelowHorizon,proto3" json:"is_below_horizon,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PrewriteCode  uint64 `protobuf:"fixed64,8,opt,name=prewrite_code,json=prewriteCode,proto3" json:"prewrite_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnStatus) Reset() {
@@ -236,13 +233,6 @@ func (x *TxnStatus) GetPrewriteCode() uint64 {
 	return 0
 }
 
-func (x *TxnStatus) GetIsBelowHorizon() bool {
-	if x != nil {
-		return x.IsBelowHorizon
-	}
-	return false
-}
-
 // AbortReason is a failure that a rerun of the transaction would not overcome.
 type AbortReason struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +241,7 @@ type AbortReason struct {
 	Key    []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// True if an ADD found no integer at key, and false if the condition on key failed.
 	IsAdd bool `protobuf:"varint,3,opt,name=is_add,json=isAdd,proto3" json:"is_add,omitempty"`
-	// The locks are removed, but a forced election may have discarded a commit. Requests get NOT_PREPARED instead of the record.
+	// The locks are removed, but a recovery may have lost a commit whose other records are collected. Requests get TXN_TOO_OLD instead of the record.
 	IsOutcomeUnknown bool `protobuf:"varint,30,opt,name=is_outcome_unknown,json=isOutcomeUnknown,proto3" json:"is_outcome_unknown,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1106,10 +1096,7 @@ type PrewriteRequest struct {
 	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
 	ProofSecret uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
 	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
-	RestoreLoad uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
-	// Another coordinator may have committed start_ts, even with other mutations. If a forced election may have
-	// discarded its record, a shard creates none and answers CONFLICT.
-	IsRepeatable  bool `protobuf:"varint,13,opt,name=is_repeatable,json=isRepeatable,proto3" json:"is_repeatable,omitempty"`
+	RestoreLoad   uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,13 +1215,6 @@ func (x *PrewriteRequest) GetRestoreLoad() uint64 {
 	return 0
 }
 
-func (x *PrewriteRequest) GetIsRepeatable() bool {
-	if x != nil {
-		return x.IsRepeatable
-	}
-	return false
-}
-
 type ValidateRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1320,11 +1300,8 @@ type CommitRequest struct {
 	// For each of PrewriteRequest.participants, in that order, the min_commit_ts and the prewrite_code of its response,
 	// as 8 big-endian bytes each. Unless all are valid, the leader asks the participants. It omits them from the log.
 	PrewriteProofs []byte `protobuf:"bytes,4,opt,name=prewrite_proofs,json=prewriteProofs,proto3" json:"prewrite_proofs,omitempty"`
-	// The transaction's shards, which the primary's shard asks if a forced election may have discarded its record.
-	// May be empty if there is no other.
-	Participants  []uint32 `protobuf:"varint,30,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1385,13 +1362,6 @@ func (x *CommitRequest) GetPrewriteProofs() []byte {
 	return nil
 }
 
-func (x *CommitRequest) GetParticipants() []uint32 {
-	if x != nil {
-		return x.Participants
-	}
-	return nil
-}
-
 type AbortRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1399,11 +1369,9 @@ type AbortRequest struct {
 	// Recorded if the primary's shard has no record yet. May be empty.
 	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Recorded if this request decides the transaction. May be absent.
-	Reason *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Set if participants is the complete list of a commit, so that no other shard can have committed the transaction.
-	HasAllParticipants bool `protobuf:"varint,5,opt,name=has_all_participants,json=hasAllParticipants,proto3" json:"has_all_participants,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Reason        *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbortRequest) Reset() {
@@ -1464,24 +1432,12 @@ func (x *AbortRequest) GetReason() *AbortReason {
 	return nil
 }
 
-func (x *AbortRequest) GetHasAllParticipants() bool {
-	if x != nil {
-		return x.HasAllParticipants
-	}
-	return false
-}
-
 type GetStatusRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	// The leader confirms its leadership even for a decided record, which a forced election may have discarded.
-	NeedsCurrentLeader bool `protobuf:"varint,3,opt,name=needs_current_leader,json=needsCurrentLeader,proto3" json:"needs_current_leader,omitempty"`
-	// Without a record, the answer is NOT_PREPARED instead of NONE if a forced election may have discarded a commit that
-	// other shards have applied. No request can decide such a transaction.
-	DetectsLostOutcome bool `protobuf:"varint,4,opt,name=detects_lost_outcome,json=detectsLostOutcome,proto3" json:"detects_lost_outcome,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1526,20 +1482,6 @@ func (x *GetStatusRequest) GetPrimary() []byte {
 		return x.Primary
 	}
 	return nil
-}
-
-func (x *GetStatusRequest) GetNeedsCurrentLeader() bool {
-	if x != nil {
-		return x.NeedsCurrentLeader
-	}
-	return false
-}
-
-func (x *GetStatusRequest) GetDetectsLostOutcome() bool {
-	if x != nil {
-		return x.DetectsLostOutcome
-	}
-	return false
 }
 
 // FinalizeRequest sends the primary record's outcome to a secondary shard.
@@ -1628,11 +1570,8 @@ type InspectLockRequest struct {
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// This shard's part of CommitRequest.prewrite_proofs, which tells a later leader the bound. May be empty.
 	PrewriteProof []byte `protobuf:"bytes,3,opt,name=prewrite_proof,json=prewriteProof,proto3" json:"prewrite_proof,omitempty"`
-	// The sender searches for a commit that a forced election may have discarded. A shard that answers PREPARED
-	// then commits the locks only on a later answer of the primary's current leader.
-	IsCommitSearch bool `protobuf:"varint,4,opt,name=is_commit_search,json=isCommitSearch,proto3" json:"is_commit_search,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectLockRequest) Reset() {
@@ -1684,13 +1623,6 @@ func (x *InspectLockRequest) GetPrewriteProof() []byte {
 		return x.PrewriteProof
 	}
 	return nil
-}
-
-func (x *InspectLockRequest) GetIsCommitSearch() bool {
-	if x != nil {
-		return x.IsCommitSearch
-	}
-	return false
 }
 
 // HeartbeatRequest restarts the TTL of some transactions' locks on one shard.
@@ -2283,7 +2215,7 @@ var File_wire_txn_proto protoreflect.FileDescriptor
 
 const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xf5\x02\n" +
+	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xcb\x02\n" +
 	"\tTxnStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
@@ -2292,8 +2224,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\x12<\n" +
 	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
 	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12#\n" +
-	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\x12(\n" +
-	"\x10is_below_horizon\x18\x1e \x01(\bR\x0eisBelowHorizon\"|\n" +
+	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\"|\n" +
 	"\vAbortReason\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
@@ -2359,7 +2290,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xce\x03\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xaf\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2376,42 +2307,36 @@ const file_wire_txn_proto_rawDesc = "" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
 	"conditions\x12!\n" +
 	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12!\n" +
-	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\x12#\n" +
-	"\ris_repeatable\x18\r \x01(\bR\fisRepeatable\"\xa6\x01\n" +
+	"\frestore_load\x18( \x01(\x04R\vrestoreLoadJ\x04\b\r\x10\x0e\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\xae\x01\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\x90\x01\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12'\n" +
-	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofs\x12\"\n" +
-	"\fparticipants\x18\x1e \x03(\rR\fparticipants\"\xcc\x01\n" +
+	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofsJ\x04\b\x1e\x10\x1f\"\xa0\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
-	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\x120\n" +
-	"\x14has_all_participants\x18\x05 \x01(\bR\x12hasAllParticipants\"\xab\x01\n" +
+	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reasonJ\x04\b\x05\x10\x06\"G\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\fR\aprimary\x120\n" +
-	"\x14needs_current_leader\x18\x03 \x01(\bR\x12needsCurrentLeader\x120\n" +
-	"\x14detects_lost_outcome\x18\x04 \x01(\bR\x12detectsLostOutcome\"\xbe\x01\n" +
+	"\aprimary\x18\x02 \x01(\fR\aprimary\"\xbe\x01\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x04 \x01(\x04R\bcommitTs\x12%\n" +
-	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProofJ\x04\b\x06\x10\a\"\x9a\x01\n" +
+	"\x0edecision_proof\x18\x05 \x01(\x06R\rdecisionProofJ\x04\b\x06\x10\a\"p\n" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
-	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\x12(\n" +
-	"\x10is_commit_search\x18\x04 \x01(\bR\x0eisCommitSearch\"-\n" +
+	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"-\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\x97\x03\n" +
 	"\x12AcquireTurnRequest\x12\x10\n" +

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file reports and decides the records of a sealed shard for package settlement.
+
+// auditScanBudget bounds the records that one ListUnsettledRequest examines, and so the time for which it holds the loop.
+const auditScanBudget = 32 << 10
+
+func (l *leader) handleListUnsettled(r request, list *wire.ListUnsettledRequest) {
+	if len(list.GetCompleteThroughTs()) != l.config.ShardCount || list.PageSize == 0 {
+		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "complete_through_ts has %d elements and page_size is %d, expected %d and at least 1",
+			len(list.GetCompleteThroughTs()), list.GetPageSize(), l.config.ShardCount))
+		return
+	}
+	page := new(wire.UnsettledPage)
+	page.NextStartTs = l.store.ScanOutcomes(list.MinStartTs, auditScanBudget, func(outcome mvcc.Outcome) (cost int) {
+		if !slices.ContainsFunc(outcome.Participants, func(shard keyspace.GroupID) bool {
+			return shard != l.config.Group && outcome.CommitTS > list.CompleteThroughTs[shard-1]
+		}) {
+			return 1
+		}
+		txn := &wire.AuditedTxn{StartTs: outcome.StartTS, PrimaryHash: outcome.PrimaryHash, Digest: outcome.Digest, Participants: outcome.Participants}
+		if outcome.IsPrimary {
+			txn.PrimaryShard = l.config.Group
+		}
+		page.Txns = append(page.Txns, txn)
+		return 1 + len(txn.Participants)*auditScanBudget/int(list.PageSize)
+	})
+	for _, txn := range l.locks.txns {
+		if startTS := txn.prewrite.StartTs; list.MinStartTs <= startTS && startTS < page.NextStartTs {
+			page.Txns = append(page.Txns, &wire.AuditedTxn{
+				StartTs: startTS, PrimaryHash: txn.record.PrimaryHash, Digest: txn.record.Digest, Participants: txn.record.Participants,
+				PrimaryShard: keyspace.LocateKey(txn.prewrite.Primary, l.config.ShardCount),
+			})
+		}
+	}
+	truncatePage(page, int(list.PageSize))
+	replyToSettlement(r, &wire.SettlementResponse{Unsettled: page})
+}
+
+// truncatePage sorts the transactions of page, and ends it once they have pageSize participants.
+func truncatePage(page *wire.UnsettledPage, pageSize int) {
+	slices.SortFunc(page.Txns, func(a, b *wire.AuditedTxn) int { return cmp.Compare(a.StartTs, b.StartTs) })
+	for index, txn := range page.Txns {
+		if pageSize <= 0 || txn.StartTs >= page.NextStartTs {
+			page.Txns, page.NextStartTs = page.Txns[:index], min(page.NextStartTs, txn.StartTs)
+			return
+		}
+		pageSize -= len(txn.Participants)
+	}
+}
+
+func (l *leader) handleGetRecords(r request, query *wire.GetRecordsRequest) {
+	response := new(wire.SettlementResponse)
+	for _, txn := range query.GetTxns() {
+		response.Records = append(response.Records, l.auditRecord(txn))
+	}
+	replyToSettlement(r, response)
+}
+
+func (s *Shard) auditRecord(txn *wire.AuditedTxn) *wire.AuditedRecord {
+	horizon := s.watermarks.Horizon
+	if txn.GetPrimaryShard() == s.config.Group {
+		horizon = s.getOutcomeHorizon()
+	}
+	switch record := s.getRecord(txn.GetStartTs()); {
+	case s.skipped.startTSs[txn.GetStartTs()]:
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_UNAVAILABLE}
+	case record.State == wire.TxnState_NONE && txn.GetStartTs() < horizon:
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_COLLECTED}
+	case record.State == wire.TxnState_NONE:
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_MISSING}
+	case record.State == wire.TxnState_ABORTED, record.PrimaryHash != txn.GetPrimaryHash(), record.Digest != txn.GetDigest():
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_ABORTED}
+	case record.State == wire.TxnState_PREPARED:
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_PREPARED}
+	default:
+		return &wire.AuditedRecord{State: wire.RecordState_RECORD_COMMITTED, CommitTs: record.CommitTS}
+	}
+}
+
+// proposeSettledTxn proposes nothing if the record is decided already.
+func (l *leader) proposeSettledTxn(settled *wire.SettledTxn) {
+	switch l.auditRecord(settled.GetTxn()).State {
+	case wire.RecordState_RECORD_MISSING:
+		l.propose(&wire.ShardCommand{SettledTxn: settled}, newInternalRequest(new(wire.Request)))
+	case wire.RecordState_RECORD_PREPARED:
+		l.propose(l.buildLockDecision(settled), newInternalRequest(new(wire.Request)))
+	}
+}
+
+func (l *leader) buildLockDecision(settled *wire.SettledTxn) *wire.ShardCommand {
+	switch id := l.locks.getTxn(settled.Txn.StartTs).getID(); {
+	case !l.holdsKey(id.Primary):
+		finalize := &wire.FinalizeRequest{StartTs: id.StartTS, Primary: id.Primary, State: wire.TxnState_ABORTED, CommitTs: settled.CommitTs}
+		if settled.CommitTs != 0 {
+			finalize.State = wire.TxnState_COMMITTED
+		}
+		return &wire.ShardCommand{Finalize: finalize}
+	case settled.CommitTs != 0:
+		return &wire.ShardCommand{Commit: &wire.CommitRequest{StartTs: id.StartTS, Primary: id.Primary, CommitTs: settled.CommitTs}}
+	default:
+		return &wire.ShardCommand{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Reason: getAbortReason(settled)}}
+	}
+}
+
+func getAbortReason(settled *wire.SettledTxn) *wire.AbortReason {
+	if !settled.IsOutcomeUnknown {
+		return nil
+	}
+	return &wire.AbortReason{IsOutcomeUnknown: true}
+}
+
+// applySettledTxn stores the outcome of a transaction that has no record. It may be the primary record, and is kept as long.
+func (s *Shard) applySettledTxn(settled *wire.SettledTxn) {
+	txn := settled.GetTxn()
+	if s.getRecord(txn.GetStartTs()).State != wire.TxnState_NONE {
+		return
+	}
+	abortReason, _ := getAbortReason(settled).MarshalVT() // The generated encoder never fails.
+	s.store.PutOutcome(mvcc.Outcome{
+		StartTS: txn.GetStartTs(), CommitTS: settled.CommitTs, Committed: settled.CommitTs != 0, IsPrimary: true,
+		PrimaryHash: txn.GetPrimaryHash(), Digest: txn.GetDigest(), Participants: txn.GetParticipants(), AbortReason: abortReason,
+	})
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file closes and reopens the shard for package settlement. A closed leader proposes nothing but the commands
+// of a settlement, so Apply needs no check.
+
+// leaderSeal is a leader's view of the seal.
+type leaderSeal struct {
+	*wire.SealState // The latest in the log or the proposals. Immutable.
+	termGeneration  uint64
+}
+
+func (l *leader) loadSeal() {
+	l.seal = leaderSeal{l.appliedSeal, recovery.GetEpoch(l.config.Replica.GetTerm().Term)}
+	l.openAfterForcedElection()
+	l.migrateLegacyFence()
+}
+
+// openAfterForcedElection stands in for a settlement, which `recover --node` does not run.
+func (l *leader) openAfterForcedElection() {
+	if l.isClosed() && !l.config.AwaitsSettlement {
+		l.propose(&wire.ShardCommand{Watermarks: &wire.Watermarks{AnnouncedEpoch: l.seal.termGeneration}}, newInternalRequest(new(wire.Request)))
+	}
+}
+
+// isClosed reports whether the shard has yet to be reopened in the generation of its term.
+func (l *leader) isClosed() bool {
+	return l.seal.IsSealed || l.appliedSeal.IsSealed || l.seal.termGeneration > max(l.seal.Generation, l.watermarks.AnnouncedEpoch)
+}
+
+func isServedWhileClosed(received *wire.Request) bool {
+	return received.GetSettlement() != nil || received.GetFence() != nil || received.GetPing().GetAcceptsClosed()
+}
+
+// newClosedError has the code of a shard without a leader, because an earlier copy of the request may have taken effect.
+func (l *leader) newClosedError() *wire.Error {
+	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d is closed until `primakv recover` reopens it", l.config.Group)
+}
+
+// checkStartTS refuses a transaction that began before the shard was last reopened.
+func (l *leader) checkStartTS(startTS keyspace.Timestamp) *wire.Error {
+	if startTS >= l.seal.MinStartTs {
+		return nil
+	}
+	return rpc.Errorf(wire.ErrorCode_TXN_ABORTED, "txn %d began before the end of `primakv recover` at %d", startTS, l.seal.MinStartTs)
+}
+
+func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest) {
+	if err := l.checkGeneration(settlement); err != nil {
+		r.Fail(err)
+		return
+	}
+	switch step := settlement.Step.(type) {
+	case *wire.SettlementRequest_Seal:
+		next := l.seal.CloneVT()
+		next.Generation, next.IsSealed = settlement.Generation, true
+		if !l.seal.IsSealed { // The commits of an interrupted settlement imply nothing about the lost entries.
+			// The bound in the response to a prewrite exceeds every commit that precedes it in the log.
+			next.CompleteThroughTs = max(l.store.GetMaxCommitTS(), next.MinStartTs)
+		}
+		l.proposeSeal(next, r)
+	case *wire.SettlementRequest_ListUnsettled:
+		l.handleListUnsettled(r, step.ListUnsettled)
+	case *wire.SettlementRequest_GetRecords:
+		l.handleGetRecords(r, step.GetRecords)
+	case *wire.SettlementRequest_Decide:
+		for _, settled := range step.Decide.GetTxns() {
+			l.proposeSettledTxn(settled)
+		}
+		l.proposeSeal(l.seal.SealState, r) // It changes nothing, and is applied after the decisions.
+	case *wire.SettlementRequest_Reopen:
+		next := l.seal.CloneVT()
+		if next.IsSealed {
+			next.IsSealed, next.MinStartTs = false, max(next.MinStartTs, step.Reopen.GetMinStartTs())
+			next.LostOutcomeHorizon = max(next.LostOutcomeHorizon, step.Reopen.GetLostOutcomeHorizon())
+		}
+		l.proposeSeal(next, r)
+	default:
+		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the settlement request for shard %d has no step", l.config.Group))
+	}
+}
+
+// checkGeneration admits the steps of the term's generation, from its seal until the shard is reopened.
+func (l *leader) checkGeneration(settlement *wire.SettlementRequest) *wire.Error {
+	switch generation, current := settlement.GetGeneration(), l.seal.termGeneration; {
+	case generation < current:
+		return rpc.Errorf(wire.ErrorCode_CONFLICT, "shard %d has generation %d, so a later recovery has replaced that of generation %d", l.config.Group, current, generation)
+	case generation > current: // This leader is deposed.
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the leader of shard %d has generation %d, expected %d", l.config.Group, current, generation)
+	case generation > l.seal.Generation && l.isClosed():
+		if settlement.GetSeal() == nil {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "shard %d is not sealed in generation %d", l.config.Group, generation)
+		}
+	case !l.seal.IsSealed && settlement.GetReopen() == nil:
+		return rpc.Errorf(wire.ErrorCode_CONFLICT, "shard %d has been reopened in generation %d", l.config.Group, generation)
+	}
+	return nil
+}
+
+func (l *leader) proposeSeal(next *wire.SealState, r request) {
+	l.seal.SealState = next
+	l.propose(&wire.ShardCommand{Seal: next}, r)
+}
+
+// completeSeal answers r once its wire.SealState is applied.
+func (l *leader) completeSeal(r request) {
+	if r.Request.GetSettlement().GetSeal() == nil {
+		r.Reply(new(wire.Response))
+		return
+	}
+	replyToSettlement(r, &wire.SettlementResponse{Sealed: &wire.SealedShard{
+		CompleteThroughTs: l.appliedSeal.CompleteThroughTs,
+		RecordFloor:       l.locks.getOldestStartTS(max(l.watermarks.SafePoint, l.appliedSeal.MinStartTs)),
+		Horizon:           l.watermarks.Horizon,
+		LostAfterTs:       l.locks.getOldestStartTS(l.appliedSeal.CompleteThroughTs),
+	}})
+}
+
+func replyToSettlement(r request, response *wire.SettlementResponse) {
+	r.Reply(&wire.Response{Body: &wire.Response_Settlement{Settlement: response}})
+}
