@@ -70,7 +70,7 @@ func startWithRecoveredFollower(t *testing.T, backlogLength int) (*testCluster, 
 	c.Advance(0)
 	follower := c.getReplica(3, 0)
 	follower.machine.wrapped.(*listMachine).isBlocked = true
-	c.waitUntil(5*time.Second, follower.recovery.IsTrusted)
+	c.waitUntil(5*time.Second, func() bool { return follower.recovery.IsTrusted() && !c.getReplica(1, 0).isDemoted(3) })
 	return c, follower
 }
 

@@ -33,9 +33,9 @@ func (r *replica) listVoterSets() [][]uint64 {
 	return [][]uint64{r.applied.Voters}
 }
 
-// listSettledMembers returns the last applied configuration that is not joint.
+// listSettledMembers returns the last applied configuration that is not joint, with a demoted member among the voters.
 func (r *replica) listSettledMembers() (voters, learners []uint64) {
-	voters = r.listVoterSets()[0]
+	voters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.listVoterSets()[0], r.applied.Demoted))))
 	return voters, slices.DeleteFunc(slices.Concat(r.applied.Voters, r.applied.Learners), func(id uint64) bool { return slices.Contains(voters, id) })
 }
 
@@ -83,6 +83,7 @@ func (r *replica) applyConfigurationChange(entry *raftpb.Entry) {
 	}
 	configuration := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.OutgoingVoters, r.applied.Learners = configuration.Voters, configuration.VotersOutgoing, configuration.Learners
+	r.applied.Demoted = listDemoted(r.applied.Demoted, configuration)
 	r.applied.MapVersion = max(r.applied.MapVersion, mapVersion)
 	// Saving the commit index keeps a restart from returning to a configuration whose nodes are gone.
 	r.writeRecord(nil)

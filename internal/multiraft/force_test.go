@@ -53,6 +53,7 @@ func TestReplicaFromBeforeAForcedElectionIsReplaced(t *testing.T) {
 					c.write(0, 3)
 					c.waitUntilConverged()
 					c.crash(1)
+					c.waitUntilDemoted()
 					for range electionCount - 1 {
 						c.write(0, 1)
 						leaderID := c.findLeader(0)

@@ -8,38 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// forEachKillDelay runs test at each of several delays after a forced election, up to the end of its voters' rejoins.
-func forEachKillDelay(t *testing.T, test func(t *testing.T, c *testCluster, delay time.Duration)) {
-	for delay := time.Duration(0); delay <= 180*time.Millisecond; delay += 15 * time.Millisecond {
-		for seed := range uint64(6) {
-			t.Run(fmt.Sprintf("delay %v, seed %d", delay, seed), func(t *testing.T) {
-				test(t, startCluster(t, seed, Timing{}, 3, threeNodes), delay)
-			})
-		}
-	}
-}
-
-// Node 3 stays down. Node 1 wins the election with some seeds and only votes with others. Later kills hit the repeated elections.
-func TestGroupResumesAfterKillsOfTheIntactVoterOfAForcedElection(t *testing.T) {
-	forEachKillDelay(t, func(t *testing.T, c *testCluster, delay time.Duration) {
-		c.winForcedElection()
-		for range 3 {
-			c.Advance(delay)
-			term := c.getReplica(1, 0).store.term
-			c.kill(1)
-			c.start(1)
-			c.waitUntil(time.Minute, func() bool {
-				first, second := c.getReplica(1, 0), c.getReplica(2, 0)
-				return first != nil && second.store.term > term && (first.leadership != nil || second.leadership != nil)
-			})
-		}
-		c.write(0, 1)
-		c.start(3)
-		c.waitUntilConverged()
-		require.Len(t, c.histories[0], 4)
-	})
-}
-
 // The forced node 2 lacks a write of nodes 1 and 3. Node 1 then returns to its state of the forced election.
 func TestStaleVoterOfAForcedElectionElectsNobody(t *testing.T) {
 	for _, isMoved := range []bool{false, true} {

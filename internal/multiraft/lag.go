@@ -55,6 +55,14 @@ func (r *replica) tickLag(p *peer, matchIndex uint64) {
 	t.recordProgress()
 }
 
+// getLag counts a demoted peer as lagging, so that neither its node nor the cluster is ready before its promotion.
+func (r *replica) getLag(p *peer) wire.FollowerLag {
+	if r.isDemoted(p.id) {
+		return wire.FollowerLag_LAG_EXCESSIVE
+	}
+	return p.lagTracker.lag
+}
+
 // recordOwnLag takes the assessment in a heartbeat. That of an earlier leader stays until the current one has its own.
 func (r *replica) recordOwnLag(lag wire.FollowerLag) {
 	if lag != wire.FollowerLag_LAG_UNKNOWN {
@@ -66,12 +74,12 @@ func (r *replica) recordOwnLag(lag wire.FollowerLag) {
 func (r *replica) describePeerLag(status *wire.ReplicaStatus) {
 	for _, p := range r.leadership.peers {
 		t, nodeID := p.lagTracker, keyspace.GetNodeID(p.id)
-		if t.lag == wire.FollowerLag_LAG_EXCESSIVE || t.lag == wire.FollowerLag_LAG_UNKNOWN && r.getProgress(p.id).Match < t.roundIndex {
+		if r.getLag(p) == wire.FollowerLag_LAG_EXCESSIVE || t.lag == wire.FollowerLag_LAG_UNKNOWN && r.getProgress(p.id).Match < t.roundIndex {
 			status.LaggingNodeIds = append(status.LaggingNodeIds, nodeID)
 		}
 		switch {
 		case t.ticksSinceProgress <= r.worker.config.Timing.countTicks(stallTimeout):
-		case r.isLearner(p.id):
+		case r.isNewLearner(p.id):
 			status.StalledNodeIds = append(status.StalledNodeIds, nodeID)
 		default:
 			status.StalledVoterNodeIds = append(status.StalledVoterNodeIds, nodeID)

@@ -169,13 +169,11 @@ func (r *replica) tickLeader() {
 	if l.isTransferring {
 		r.tickTransfer()
 	}
-	r.recordAcknowledgement(r.id, r.getProgress(r.id).Match)
 	for _, p := range l.peers {
 		p.ticksSinceResponse++
 		p.stableTicks++
 		matchIndex := r.getProgress(p.id).Match
 		r.tickLag(p, matchIndex)
-		r.recordAcknowledgement(p.id, matchIndex)
 		if !p.isResponsive() || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
 			p.stableTicks = 0
 		}
@@ -202,8 +200,8 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 		if p != nil && !p.recovery.PrepareMessage(message) {
 			return
 		}
-		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && r.isVoter(p.id) {
-			message.RecipientLag, message.IsFenceCommitted = p.lagTracker.lag, r.recovery.IsFenceCommitted(&p.recovery)
+		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && !r.isNewLearner(p.id) {
+			message.RecipientLag = r.getLag(p)
 		}
 	} else if !r.recovery.HasSyncedEpoch(message.Term) {
 		return // The leadership has ended before the sync of its first entry.

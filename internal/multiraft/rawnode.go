@@ -34,7 +34,10 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 // InitialState implements raft.Storage.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)},
-		&raftpb.ConfState{Voters: s.applied.Voters, VotersOutgoing: s.applied.OutgoingVoters, Learners: s.applied.Learners, AutoLeave: new(false)}, nil
+		&raftpb.ConfState{
+			Voters: s.applied.Voters, VotersOutgoing: s.applied.OutgoingVoters,
+			Learners: s.applied.Learners, LearnersNext: listNextLearners(s.applied), AutoLeave: new(false),
+		}, nil
 }
 
 // startRaft starts a RawNode as a follower on the store and the applied configuration. It may replace

@@ -73,13 +73,15 @@ func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
 	return r.store.recordPosition
 }
 
-// runWhenDurable calls callback once the replica's records are durable and in the restart marker, unless the
-// replica is closed by then.
+// runWhenDurable calls callback once the replica's records are durable, unless the replica is closed by then.
 func (r *replica) runWhenDurable(callback func()) {
-	disk := r.store.getDiskState()
+	last := r.store.getLast()
 	complete := func() {
 		if !r.isClosed {
-			r.recovery.RecordSync(disk)
+			r.recovery.RecordSync(last)
+			if r.recovery.IsTrusted() {
+				r.worker.config.Marker.SetDurableEntry(r.group, last)
+			}
 			callback()
 		}
 	}

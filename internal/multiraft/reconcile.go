@@ -36,8 +36,11 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		case p.recovery.HasLostState:
 			r.logger.Warn("replacing a replica that lost state", "node", keyspace.GetNodeID(p.id))
 			return raftpb.ConfChangeRemoveNode, p.id
-		case r.isLearner(p.id) && !r.isDesired(p.id):
+		case r.isNewLearner(p.id) && !r.isDesired(p.id):
 			return raftpb.ConfChangeRemoveNode, p.id
+		case r.shouldDemote(p):
+			r.logger.Info("demoting a silent voter", "node", keyspace.GetNodeID(p.id))
+			return raftpb.ConfChangeAddLearnerNode, p.id
 		}
 	}
 	// A damaged leader can send no snapshot to a learner, which would delete the checkpoint of its node's earlier replica.
@@ -57,8 +60,8 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 			surplus = p
 		}
 	}
-	// The remaining voters must commit the change, and all that follows it.
-	if surplus == nil || !r.hasAllVoters(desired) || r.countResponsiveVoters(surplus) <= (len(r.applied.Voters)-1)/2 {
+	// The remaining voters must commit the change, and all that follows it, on as many disks as without a demotion.
+	if surplus == nil || !r.hasAllVoters(desired) || r.countResponsiveVoters(surplus) <= (len(r.applied.Voters)+len(r.applied.Demoted)-1)/2 {
 		return 0, 0
 	}
 	return raftpb.ConfChangeRemoveNode, surplus.id
@@ -80,7 +83,8 @@ func (r *replica) countResponsiveVoters(excluded *peer) int {
 	return count
 }
 
+// hasAllVoters counts a demoted member as a voter, so that a move can end while its node is down.
 func (r *replica) hasAllVoters(nodeIDs []uint32) bool {
-	voterNodes := keyspace.ListNodeIDs(r.applied.Voters)
+	voterNodes := keyspace.ListNodeIDs(slices.Concat(r.applied.Voters, r.applied.Demoted))
 	return !slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return !slices.Contains(voterNodes, nodeID) })
 }

@@ -17,10 +17,6 @@ func (s *store) getLast() recovery.Position {
 	return recovery.Position{Term: s.lastTerm(), Index: s.lastIndex()}
 }
 
-func (s *store) getDiskState() recovery.DiskState {
-	return recovery.DiskState{ReplicaID: s.checkpoint.ReplicaId, Term: s.term, Vote: s.vote, Last: s.getLast()}
-}
-
 func (s *store) getCommitted() recovery.Position {
 	return recovery.Position{Term: s.termAt(s.commit), Index: s.commit}
 }
@@ -31,7 +27,7 @@ func (s *store) lacksEntry(position recovery.Position) bool {
 
 // startReplica adds the first replica on s of this process.
 func (w *worker) startReplica(s *store) *replica {
-	r := w.addReplica(s, recovery.Start(w.loop.Rand(), w.config.Marker.GetSlot(s.group), s.getDiskState(), s.fence.Position))
+	r := w.addReplica(s, recovery.Start(w.loop.Rand()))
 	if !w.topology.isReplicated {
 		r.recovery.Trust() // No peer can have a later state.
 	}
@@ -42,7 +38,7 @@ func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
 		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
 		GetPlacement: func() ([]uint32, uint64) { return r.getDesiredNodes(), r.worker.topology.version },
-	}, r.store.getDiskState())
+	}, r.store.getLast())
 	r.recovery.RaiseFence(r.store.fence)
 }
 
@@ -50,10 +46,9 @@ func (r *replica) attachRecovery() {
 func (r *replica) mergeFence(message *wire.RaftMessage) {
 	r.recovery.MergeFence(message)
 	r.saveFence()
-	r.checkRollback(message)
 }
 
-// saveFence writes a fence that has risen to the log, since a reboot erases the restart marker. It skips one that
+// saveFence writes a fence that has risen to the log. It skips one that
 // RecordReplication has only extended to all nodes, on which no quorum relies.
 func (r *replica) saveFence() {
 	fence, stored := r.recovery.GetFence(), r.store.fence

@@ -43,6 +43,7 @@ func TestGroupResumesAfterARestartWhileANodeIsDead(t *testing.T) {
 		c := startCluster(t, seed, smallTiming, 3, threeNodes)
 		deadID, restartedIDs := threeNodes[seed%3], []uint32{threeNodes[(seed+1)%3], threeNodes[(seed+2)%3]}
 		c.crash(deadID)
+		c.waitUntilDemoted()
 		for range 4 {
 			c.write(0, 1)
 			c.runLoad(c.drawDelay(300 * time.Millisecond))
@@ -50,7 +51,7 @@ func TestGroupResumesAfterARestartWhileANodeIsDead(t *testing.T) {
 			c.Advance(c.drawDelay(2 * time.Millisecond))
 			ids := [][]uint32{restartedIDs, restartedIDs[:1], restartedIDs[1:]}[c.Rand().IntN(3)]
 			for _, id := range ids {
-				c.killProcess(id)
+				c.crashOrKillProcess(id)
 			}
 			c.Advance(c.drawDelay(3 * time.Second))
 			c.start(ids...)
@@ -61,21 +62,25 @@ func TestGroupResumesAfterARestartWhileANodeIsDead(t *testing.T) {
 	}
 }
 
-// Nodes 2 and 3 have elected a leader and committed values while node 1 was stopped.
-func TestLaggingReplicaResumesAfterAnotherNodeHasDied(t *testing.T) {
+// Nodes 2 and 3 have elected a leader and committed values while node 1 was stopped, so the two failures overlap.
+func TestLaggingReplicaWaitsForANodeThatDiedBeforeItsReturn(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 3, threeNodes)
 	c.killProcess(1)
 	c.write(0, 1000)
-	c.crash(c.findLeader(0))
+	leaderID := c.findLeader(0)
+	c.crash(leaderID)
 	c.start(1)
+	c.requireNoLeader()
+	c.start(leaderID)
 	c.write(0, 1)
 	require.Len(t, c.histories[0], 1001)
 }
 
-// The learner asks each new leader for a rejoin, which must not void the marker of node 2.
+// The learner asks each new leader for a rejoin.
 func TestReplicaResumesWhileALearnerIsRecovering(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 4, threeNodes)
 	c.crash(3)
+	c.waitUntilDemoted()
 	c.filter = func(message *wire.RaftMessage) bool { return message.Type != wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK }
 	c.setPlacement(0, 1, 2, 4)
 	c.Advance(time.Second)
@@ -153,6 +158,7 @@ func TestIdleGroupResumesAfterAnEarlierReboot(t *testing.T) {
 	c.moveToAnotherHost(3)
 	c.waitUntilConverged()
 	c.crash(1)
+	c.waitUntilDemoted()
 	c.killProcess(3)
 	c.start(3)
 	c.write(0, 1)
@@ -198,7 +204,6 @@ func TestReplicaResumesAfterAKillDuringSnapshotInstallation(t *testing.T) {
 		c := startCluster(t, seed, smallTiming, 3, threeNodes)
 		c.killProcess(2)
 		c.write(0, 1000)
-		c.crash(3)
 		c.start(2)
 		c.Advance(0)
 		c.waitUntil(time.Minute, func() bool {
@@ -207,6 +212,8 @@ func TestReplicaResumesAfterAKillDuringSnapshotInstallation(t *testing.T) {
 		c.Advance(c.drawDelay(5 * time.Millisecond))
 		c.killProcess(2)
 		c.start(2)
+		c.waitUntilConverged()
+		c.crash(3)
 		c.write(0, 1)
 	}
 }

@@ -75,46 +75,6 @@ func TestRollbackInOneGroupEndsTheTrustInAll(t *testing.T) {
 	require.Len(t, c.histories[1], 10)
 }
 
-// Only node 2 has seen the later state of node 5, and it cannot reach that node.
-func TestVotesPassOnTheEvidenceOfARollback(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 5, []uint32{1, 2, 3, 4, 5})
-	c.writeAndWaitForHeartbeats()
-	restore := c.copyHost(5)
-	c.getNode(3).isIsolated = true
-	c.writeAndWaitForHeartbeats()
-	c.getNode(2).isIsolated = true
-	c.write(0, 10)
-	c.crash(1, 4)
-	restore()
-	c.start(5)
-	c.getNode(2).isIsolated, c.getNode(3).isIsolated = false, false
-	c.filter = func(message *wire.RaftMessage) bool { return message.From != 2 || message.To != 5 }
-	c.Advance(time.Millisecond)
-	c.waitUntil(10*time.Second, func() bool {
-		vote := new(wire.RaftMessage)
-		c.getReplica(5, 0).recovery.Stamp(vote)
-		return vote.Trust == wire.ReplicaTrust_TRUST_RECOVERING
-	})
-}
-
-// A process that is restored with its memory still leads. The follower's response stands for one that remembers later entries.
-func TestRestoredLeaderCountsNoResponseThatShowsItsRollback(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.writeAndWaitForHeartbeats()
-	leader := c.getReplica(c.findLeader(0), 0)
-	term, commit := leader.store.term, leader.store.commit
-	c.filter = func(message *wire.RaftMessage) bool {
-		if message.To == leader.id {
-			message.AcknowledgedTerm, message.RecipientAcknowledgedIndex = term, commit+100
-		}
-		return true
-	}
-	c.call(c.findLeader(0), c.makeWrite(0, 0))
-	c.waitUntil(time.Second, func() bool { return leader.leadership == nil })
-	require.Equal(t, commit, leader.store.commit)
-	require.False(t, leader.recovery.IsTrusted())
-}
-
 // All disks return to an earlier state, but the markers stay. What these remember must not end the trust of the new leader.
 func TestGroupServesAfterAllDisksWereRestored(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)

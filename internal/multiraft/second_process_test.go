@@ -127,7 +127,7 @@ func TestLaggingVoterStaysTrustedWhenAnotherReplicaRestarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, smallTiming, 4, threeNodes)
 			c.Advance(time.Second)
-			c.getNode(3).isIsolated = true
+			c.blockReplication(3)
 			c.setPlacement(0, 1, 3, 4)
 			c.Advance(5 * time.Second)
 			c.write(0, laterCount)
@@ -136,7 +136,11 @@ func TestLaggingVoterStaysTrustedWhenAnotherReplicaRestarts(t *testing.T) {
 			c.start(4)
 			c.Advance(time.Second)
 			c.crash(1)
-			c.getNode(3).isIsolated = false
+			c.filter = nil
+			c.requireNoLeader()
+			require.True(t, c.getReplica(3, 0).recovery.IsTrusted())
+			require.Equal(t, c.getReplica(4, 0).store.fence.Position, c.getReplica(3, 0).store.fence.Position)
+			c.start(1)
 			c.write(0, 1)
 		})
 	}

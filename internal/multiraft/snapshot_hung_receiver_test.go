@@ -18,11 +18,11 @@ const laggingGroupCount = 2 * maxSnapshotsPerNode
 // startClusterWithLaggingGroups returns a cluster whose node 3 needs a snapshot of each group but the last.
 func startClusterWithLaggingGroups(t *testing.T) *testCluster {
 	c := startCluster(t, 1, smallTiming, 4, slices.Repeat([][]uint32{threeNodes}, laggingGroupCount+1)...)
-	c.getNode(3).isIsolated = true
+	c.blockReplication(3)
 	for group := range keyspace.GroupID(laggingGroupCount) {
 		c.write(group, 600)
 	}
-	c.getNode(3).isIsolated = false
+	c.filter = nil
 	return c
 }
 
@@ -80,7 +80,7 @@ func TestSlowReplacementOfAHungNodeGetsASnapshotSlot(t *testing.T) {
 // startClusterWithTwoHungNodes returns a cluster whose nodes 3 and 4 need snapshots from node 1, and answer no chunk.
 func startClusterWithTwoHungNodes(t *testing.T) *testCluster {
 	c := startCluster(t, 1, smallTiming, 5, slices.Repeat([][]uint32{{1, 2, 3}, {1, 2, 4}}, maxSnapshotsPerNode+1)...)
-	c.getNode(3).isIsolated, c.getNode(4).isIsolated = true, true
+	c.blockReplication(3, 4)
 	for group := range keyspace.GroupID(laggingGroupCount) {
 		c.write(group, 600)
 	}
@@ -88,7 +88,7 @@ func startClusterWithTwoHungNodes(t *testing.T) *testCluster {
 		return message.Ack == nil || keyspace.GetNodeID(message.From) == 5
 	}
 	for _, id := range []uint32{3, 4} {
-		c.getNode(id).isIsolated, c.getNode(id).isSyncHung = false, true
+		c.getNode(id).isSyncHung = true
 	}
 	c.write(laggingGroupCount, 1)
 	c.write(laggingGroupCount+1, 1)

@@ -48,7 +48,7 @@ func (r *replica) tickCommitWait() {
 func (r *replica) needsSlowVoter() bool {
 	l := r.leadership
 	return l.lastCommitWaitTicks >= max(r.worker.host.electionTicks, r.countElectionStepTicks()) &&
-		slices.ContainsFunc(l.peers, func(p *peer) bool { return r.isVoter(p.id) && !p.isResponsive() })
+		slices.ContainsFunc(l.peers, func(p *peer) bool { return !r.isNewLearner(p.id) && !p.isResponsive() })
 }
 
 // transferToPreferred returns the leadership to the node preferredNodeID, unless the election would stop the group for several slow syncs.

@@ -2,28 +2,24 @@
 // disk. Raft assumes that a replica remembers its votes and its acknowledged entries. This package decides which
 // messages reach Raft, and when, while that is in doubt. It performs no I/O and reads no clock.
 //
-// The fault model is one lost disk per group at a time, and any number of crashes. A replica starts in one of
-// three states, and is trusted once it has caught up with a leader or has won an election:
-//
-//   - resumed: its disk matches the [Marker] that its last process left outside the data directory;
-//   - recovering: it has data, but no matching marker;
-//   - empty: it has no data.
+// The fault model is one lost disk per group at a time, and any number of crashes. A replica is trusted if it has
+// caught up with a leader or won an election since it started, and has run continuously since. Otherwise it is
+// recovering, or empty if it has no data. The caller reports an interruption with [State.Distrust].
 //
 // The model in this package's tests checks that these invariants lose no committed entry and need no operator:
 //
-//  1. Rejoin (rejoin.go, peer.go). A recovering or empty replica follows a leader, and any replica becomes trusted, only
+//  1. Rejoin (rejoin.go, peer.go). A recovering or empty replica follows a leader, and becomes trusted, only
 //     after a quorum has confirmed that leader since the replica started. It has the leader's log of that
 //     time before it is trusted.
-//  2. Quorum (quorum.go). A leader has the votes of a majority of trusted or resumed replicas, or of a recovery
+//  2. Quorum (quorum.go). A leader has the votes of a majority of trusted replicas, or of a recovery
 //     quorum, which shares two voters with every majority. Joint consensus extends this to configuration changes.
 //  3. Freshness (election.go). A response counts only for the run that requested it. A vote that its sender may
 //     forget counts only if the sender has been in one run throughout the election.
 //  4. Empty voter (election.go). An empty voter counts only if the group's desired nodes know of no committed entry
 //     that the candidate lacks, such as the removal of that voter.
-//  5. Fence (state.go). Before a replica without a valid marker affects the group, a quorum raises the fence to
-//     a log position that did not exist when that replica started. A marker is valid only if its process has written
-//     that position or was trusted after its commit, so one that a node has left on another host is void. The fence also
-//     ends the trust of a process that still runs there (node_fence.go), which the model does not cover.
+//  5. Fence (node_fence.go). Before a recovering or empty replica affects the group, a quorum raises the fence of its
+//     node to a log position that did not exist when that replica started. That ends the trust in a process
+//     that still runs on the node's former host, which the model does not cover.
 //  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //
@@ -34,10 +30,6 @@
 //  8. Epoch (epoch.go). A forced election takes the first term of a new epoch, which no earlier leader can have had.
 //     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced. The winner
 //     stores the epoch with its first entry, and a leader sends nothing until it has synced an entry of its epoch.
-//     Its intact voters still count in another forced election (elector.go), which the model checks as one step.
-//
-// A node that is restored together with its marker is outside the model. Its trust ends with the first message from a
-// peer that knows of a later acknowledgement (rollback.go).
 //
 // The caller also refuses a pre-vote for a term that it has reached, takes a heartbeat's commit index only if its
 // log ends in that term, stores the [Fence] and keeps tombstones.

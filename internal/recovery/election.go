@@ -96,11 +96,11 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 	case !c.IsPreVote:
 		s.election.electors = votes
 		if s.election.isForced {
-			// An earlier fence would void the markers of the voters, which a forced majority needs.
+			// An earlier fence would end the trust in the voters, which a forced majority needs.
 			s.election.isFenced, s.wonForcedTerm = true, c.Term
 			s.RaiseFence(Fence{Position: Position{Term: c.Term}})
 		}
-	case !s.hasIntactMajority(votes):
+	case !s.hasTrustedMajority(votes):
 		s.election.isFenced = true
 		s.raiseElectionFence(r.votes, c.Term)
 	}
@@ -115,7 +115,7 @@ func (s *State) isWon(votes messageList, c Campaign) bool {
 	case s.isSuperseded():
 		return false
 	}
-	return s.hasIntactMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
+	return s.hasTrustedMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
 }
 
 // CanWinWith reports whether the senders of responses and this replica would be a quorum in a new campaign.
@@ -126,9 +126,9 @@ func (s *State) CanWinWith(responses []*wire.RaftMessage) bool {
 	return s.hasQuorum(votes, tally.isWon) || s.hasForcedMajority(votes)
 }
 
-// hasIntactMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
-func (s *State) hasIntactMajority(votes messageList) bool {
-	return slices.ContainsFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == s.replica.ID && s.isSenderIntact(vote) }) &&
+// hasTrustedMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
+func (s *State) hasTrustedMajority(votes messageList) bool {
+	return slices.ContainsFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == s.replica.ID && s.isSenderTrusted(vote) }) &&
 		s.hasQuorum(votes, tally.hasTrustedMajority)
 }
 
@@ -148,7 +148,7 @@ func (s *State) passesLogCheck(emptyVote *wire.RaftMessage, responses messageLis
 	agreeingNodeIDs := []uint32{keyspace.GetNodeID(s.replica.ID)}
 	for _, response := range responses {
 		// Under a newer cluster map, a node without data may have deleted the entries that the candidate lacks.
-		mayBeAhead := s.record.written.IsBefore(Position{response.CommitTerm, response.Commit}) ||
+		mayBeAhead := s.written.IsBefore(Position{response.CommitTerm, response.Commit}) ||
 			response.Commit == 0 && response.MapVersion > emptyVote.MapVersion
 		// Nodes that have restarted since the pre-vote could each answer from a lost disk, one after another.
 		if !mayBeAhead && s.election.preVote.probe.responses.hasRun(response.RunId) {

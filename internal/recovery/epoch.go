@@ -28,7 +28,7 @@ func ConvertTimeToEpoch(unixTimeMs uint64) uint64 {
 
 // Fence is what a replica stores of the events that make the data of other replicas obsolete. All fields only rise.
 type Fence struct {
-	// Position voids a marker whose log ends before it.
+	// Position ends the trust in a process whose log has not reached it. See node_fence.go.
 	Position
 	// Epoch is that of the latest forced election whose winner has synced its first entry. It supersedes a log that
 	// ends in an earlier one.
@@ -70,19 +70,15 @@ func (f Fence) Merge(other Fence) Fence {
 }
 
 // GetFence returns what the caller must store before its next vote or probe response.
-func (s *State) GetFence() Fence { return Fence{s.record.fence, s.epoch, s.nodeFences} }
+func (s *State) GetFence() Fence { return Fence{s.fence, s.epoch, s.nodeFences} }
 
 // RaiseFence merges a stored or received fence. It may end the replica's trust.
 func (s *State) RaiseFence(fence Fence) {
 	s.setNodeFences(s.GetFence().Merge(fence))
-	if s.electorTerm != 0 && max(fence.Epoch, s.epoch) > GetEpoch(s.electorTerm) {
-		s.electorTerm = 0
-		s.updateMarker()
-	}
 	if fence.Epoch > s.epoch {
 		if s.epoch = fence.Epoch; s.isSuperseded() {
 			s.rejoin = rejoin{}
-			s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
+			s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 		}
 	}
 }
@@ -100,8 +96,8 @@ func (s *State) GetEntryEpoch(term uint64) uint64 {
 // HasSyncedEpoch reports whether the log durably ends in the epoch of term, or in a later one. Until then, the leader
 // of term must send nothing: after its crash, all logs could end before an epoch that its followers have stored.
 func (s *State) HasSyncedEpoch(term uint64) bool {
-	return GetEpoch(s.record.durable.Last.Term) >= GetEpoch(term)
+	return GetEpoch(s.durable.Term) >= GetEpoch(term)
 }
 
 // isSuperseded reports whether the log may hold committed entries that a forced election has discarded.
-func (s *State) isSuperseded() bool { return GetEpoch(s.record.written.Term) < s.epoch }
+func (s *State) isSuperseded() bool { return GetEpoch(s.written.Term) < s.epoch }

@@ -73,14 +73,14 @@ func (s *State) TryForcedElection(message *wire.RaftMessage, c Campaign) (term u
 }
 
 // hasForcedMajority reports whether votes include the candidate's and a forced one, and are a majority without
-// the recovering voters that no operator has forced and that are no intact electors.
+// the recovering voters that no operator has forced.
 func (s *State) hasForcedMajority(votes messageList) bool {
 	isForced := func(vote *wire.RaftMessage) bool { return vote.MinForcedEpoch != 0 }
 	if !votes.hasSender(s.replica.ID) || !slices.ContainsFunc(votes, isForced) {
 		return false
 	}
 	return s.hasQuorum(slices.DeleteFunc(slices.Clone(votes), func(vote *wire.RaftMessage) bool {
-		return !isForced(vote) && !s.isSenderIntact(vote) && !s.isSenderIntactElector(vote) && vote.Trust != wire.ReplicaTrust_TRUST_EMPTY
+		return !isForced(vote) && !s.isSenderTrusted(vote) && vote.Trust != wire.ReplicaTrust_TRUST_EMPTY
 	}), tally.hasMajority)
 }
 
@@ -96,7 +96,7 @@ func (s *State) listSilentNodes(nodeIDs []uint32) []uint32 {
 // findObjection returns the evidence against a forced election of this replica, or "".
 func (s *State) findObjection(voterNodeIDs []uint32) string {
 	desiredNodeIDs, mapVersion := s.replica.GetPlacement()
-	last := s.record.written
+	last := s.written
 	for _, response := range s.inquiry.probe.responses {
 		switch nodeID := keyspace.GetNodeID(response.From); {
 		case response.MapVersion > mapVersion:

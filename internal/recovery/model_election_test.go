@@ -19,15 +19,7 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 				if m.hasForce && term == modelForcedTerm {
 					continue
 				}
-				campaign := modelCampaign{term: term, last: r.last, applied: applied, fence: r.fence}
-				if m.hasMarkers() {
-					m.startCampaign(s, id, campaign)
-					if m.mutant != electionRaisesNoFence {
-						campaign.fence = logPosition{term: term}
-					}
-				}
-				campaign.isFenced = true
-				m.startCampaign(s, id, campaign)
+				m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied})
 			}
 		}
 	}
@@ -39,7 +31,7 @@ func (m *modelSearch) startForcedCampaign(s *modelState, id int, applied uint8) 
 	if !m.hasForce || slices.ContainsFunc(s.campaigns[:], func(campaign modelCampaign) bool { return campaign.isForced }) {
 		return
 	}
-	campaign := modelCampaign{term: modelForcedTerm, last: r.last, applied: applied, isFenced: true, isForced: true}
+	campaign := modelCampaign{term: modelForcedTerm, last: r.last, applied: applied, isForced: true}
 	if m.mutant == forcedElectionTakesTheNextTerm {
 		campaign.term = r.term + 1
 	}
@@ -60,13 +52,12 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	}
 	getPreVote := func(voterID int) grantKind {
 		if voter := s.replicas[voterID]; voter.term < campaign.term || m.mutant == preVoteForAReachedTermIsGranted && voter.vote == number {
-			voter.raiseFence(campaign.fence)
 			return m.decideGrant(s, voter, campaign)
 		}
 		return noGrant
 	}
 	// Pre-votes may be as old as the candidate's run, and a transfer needs none. So they restrict only a repetition.
-	isTransfer := s.terms[campaign.term-1].lastIndex != 0 && r.mayFollow(campaign.term-1) && (!m.hasMarkers() || !campaign.isFenced)
+	isTransfer := s.terms[campaign.term-1].lastIndex != 0 && r.mayFollow(campaign.term-1)
 	needsPreVotes := number <= s.used.campaigns && !isTransfer && m.mutant != preVoteOfAnEarlierRunCounts
 	if number > m.limits.campaigns || needsPreVotes && !m.hasWon(s, campaign, getPreVote) {
 		return
@@ -78,12 +69,10 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	next.campaigns[number], next.used.campaigns = campaign, max(s.used.campaigns, number)
 	r = &next.replicas[id]
 	r.term, r.vote, r.role = campaign.term, number, modelCandidate
-	r.raiseFence(campaign.fence)
-	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), fence: r.fence, isCandidate: true}
-	if campaign.isForced && !m.tracksElectors {
+	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), isCandidate: true}
+	if campaign.isForced {
 		r.grants[number].kind = trustedGrant
 	}
-	m.recordForcedVote(r, campaign)
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
 }
 
@@ -96,8 +85,6 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):
 		return noGrant
-	case voter.isResumed:
-		return resumedGrant
 	case voter.isRecovering && m.mutant != restartIsTrusted:
 		return recoveringGrant
 	}
@@ -123,7 +110,7 @@ func (m *modelSearch) hasWon(s *modelState, campaign modelCampaign, getGrant fun
 		if campaign.isForced {
 			return t.trustedCount+t.emptyCount >= t.getMajority()
 		}
-		return t.hasTrustedMajority() || campaign.isFenced && t.isWon() || m.mutant == emptyVoteAloneWins && t.emptyCount == t.voterCount
+		return t.hasTrustedMajority() || t.isWon() || m.mutant == emptyVoteAloneWins && t.emptyCount == t.voterCount
 	}
 	return s.hasQuorum(campaign.applied, getGrant, isWon)
 }
@@ -134,7 +121,6 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 	campaign := s.campaigns[number]
 	for voterID, voter := range s.replicas {
 		isAsked := voterID != id && voter.isVoter(campaign.applied)
-		voter.raiseFence(campaign.fence)
 		mayVote := voter.term < campaign.term || voter.term == campaign.term && (voter.vote == 0 || voter.vote == number)
 		kind := m.decideGrant(s, voter, campaign)
 		isCounted := kind == trustedGrant || !voter.grants[number].hasRestarted || m.mutant == voteNeedsNoRunFromThePreVote
@@ -143,17 +129,12 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 		}
 		next := *s
 		r := &next.replicas[voterID]
-		r.raiseFence(campaign.fence)
 		if kind != emptyGrant || m.mutant != emptyVoteLeavesTheTerm {
 			r.enterTerm(campaign.term)
 			r.vote = number
-			m.recordForcedVote(r, campaign)
 		}
 		if !campaign.isProbing {
-			r.grants[number] = modelGrant{kind: kind, fence: r.fence}
-			if m.mutant != voteOmitsTheFence {
-				next.replicas[id].raiseFence(r.fence)
-			}
+			r.grants[number] = modelGrant{kind: kind}
 		}
 		m.visit(&next, modelStep{"replica %d votes in term %d", voterID, campaign.term})
 	}
@@ -165,9 +146,6 @@ func (m *modelSearch) countVotes(s *modelState, id int) {
 	campaign := s.campaigns[number]
 	if campaign.isProbing || !m.hasWon(s, campaign, func(voterID int) grantKind { return s.replicas[voterID].grants[number].kind }) {
 		return
-	}
-	if m.tracksElectors && campaign.isForced && slices.ContainsFunc(s.replicas[:], func(r modelReplica) bool { return r.grants[number].kind == recoveringGrant }) {
-		return // A majority and one more voter are a recovery quorum, so their pre-votes start an ordinary election.
 	}
 	next := *s
 	next.campaigns[number].isProbing = true
@@ -201,35 +179,23 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 			voter.grants[number].confirmed = voter.grants[number].kind
 		}
 	}
-	getGrant := func(voterID int) grantKind {
-		grant := s.replicas[voterID].grants[number]
-		if grant.confirmed == resumedGrant && grant.fence.isBehind(candidate.fence) {
-			return recoveringGrant
-		}
-		return grant.confirmed
-	}
-	if candidate.isSuperseded() && !campaign.isForced || !m.hasWon(s, campaign, getGrant) || !campaign.isFenced && getGrant(id) == recoveringGrant && m.mutant != recoveringCandidateRaisesNoFence {
+	getGrant := func(voterID int) grantKind { return s.replicas[voterID].grants[number].confirmed }
+	if candidate.isSuperseded() && !campaign.isForced || !m.hasWon(s, campaign, getGrant) {
 		return ""
 	}
 	t := &s.terms[campaign.term]
 	if t.lastIndex != 0 {
 		return "the term has had a leader"
 	}
-	if m.tracksElectors && campaign.isForced {
-		candidate.raiseFence(modelForcedFence)
-	}
 	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied, isForced: campaign.isForced}
 	copy(t.entries[:], s.terms[candidate.last.term].entries[:t.lastIndex+1])
-	for index := range t.lastIndex + 1 {
-		t.entries[index].fence = candidate.fence
-	}
 	t.commit = t.findChange(campaign.applied)
 	candidate.role = modelLeader
 	candidate.endRecovery()
 	s.appendEntry(id, s.getEntry(candidate.last).configuration)
 	candidate.hasEpoch = candidate.hasEpoch || m.tracksEpoch && campaign.isForced
 	for voterID := range s.replicas {
-		if voter := &s.replicas[voterID]; campaign.isFenced && voter.isRecovering && voter.grants[number].confirmed != noGrant && !voter.grants[number].hasRestarted {
+		if voter := &s.replicas[voterID]; voter.isRecovering && voter.grants[number].confirmed != noGrant && !voter.grants[number].hasRestarted {
 			voter.targetIndexes[campaign.term] = t.lastIndex // An elector rejoins without a round.
 		}
 	}

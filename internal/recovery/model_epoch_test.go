@@ -8,11 +8,8 @@ func (m *modelSearch) storeEpoch(r *modelReplica) {
 	if r.hasEpoch {
 		return
 	}
-	if m.tracksElectors {
-		r.raiseFence(modelForcedFence)
-	}
 	if r.hasEpoch = true; r.isSuperseded() {
-		r.isRecovering, r.isResumed, r.reached = true, false, logPosition{}
+		r.isRecovering = true
 		clear(r.targetIndexes[:modelForcedTerm])
 		if r.role == modelLeader {
 			r.role = modelFollower

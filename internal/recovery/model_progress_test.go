@@ -1,7 +1,5 @@
 package recovery
 
-import "math"
-
 const deadlockViolation = "the group needs an operator"
 
 // findDeadlock requires that the group can commit without an operator once all nodes run and reach each other.
@@ -11,11 +9,11 @@ func (m *modelSearch) findDeadlock(s *modelState) (violation string) {
 	}
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if r.role == modelLeader && s.confirmsLeader(r.term, math.MaxUint8) {
+		if r.role == modelLeader && s.confirmsLeader(r.term) {
 			return ""
 		}
 		for applied := range m.getFinalConfiguration() + 1 {
-			campaign := modelCampaign{last: r.last, applied: applied, isFenced: true}
+			campaign := modelCampaign{last: r.last, applied: applied}
 			if s.mayCampaign(r, applied) && !r.isSuperseded() &&
 				m.hasWon(s, campaign, func(voterID int) grantKind { return m.decideGrant(s, s.replicas[voterID], campaign) }) &&
 				s.hasMajority(applied, func(voterID int) bool { return m.mayKeepID(&s.replicas[voterID], applied) }) {

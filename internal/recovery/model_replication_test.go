@@ -1,17 +1,11 @@
 package recovery
 
-import (
-	"math"
-	"math/bits"
-	"slices"
-)
-
 // appendEntry appends an entry to the log of the leader id, after which configuration holds.
 func (s *modelState) appendEntry(id int, configuration uint8) {
 	leader := &s.replicas[id]
 	t := &s.terms[leader.term]
 	t.lastIndex++
-	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration, fence: leader.fence}
+	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration}
 	leader.last, leader.matchIndexes[leader.term] = t.getPosition(t.lastIndex), t.lastIndex
 }
 
@@ -61,7 +55,7 @@ func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
 	}
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if !m.hasMarkers() && m.mayRejoin(r, term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term, math.MaxUint8)) {
+		if m.mayRejoin(r, term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term)) {
 			r.targetIndexes[term] = t.lastIndex
 		}
 	}
@@ -71,56 +65,10 @@ func (m *modelSearch) mayRejoin(r *modelReplica, term uint8, t *modelTerm) bool 
 	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0 && m.mayKeepID(r, t.configuration)
 }
 
-// confirmsLeader reports whether a probe to the replicas with a bit in recipients confirms the leader of term.
-func (s *modelState) confirmsLeader(term, recipients uint8) bool {
+// confirmsLeader reports whether a probe confirms the leader of term.
+func (s *modelState) confirmsLeader(term uint8) bool {
 	t := &s.terms[term]
-	return s.hasMajority(t.configuration, func(id int) bool { return recipients>>id&1 != 0 && s.replicas[id].mayFollow(term) })
-}
-
-// acceptWithFence lets the leader leaderID accept each rejoin request. The fence reaches only a minimal quorum,
-// and need not wait for the commit of its entry.
-func (m *modelSearch) acceptWithFence(s *modelState, leaderID int) {
-	term := s.replicas[leaderID].term
-	t := &s.terms[term]
-	for id, r := range s.replicas {
-		if !m.hasMarkers() || !m.mayRejoin(&r, term, t) {
-			continue
-		}
-		fence := s.replicas[leaderID].fence
-		switch {
-		case r.isResumed && r.hasReached(fence), m.mutant == rejoinRaisesNoFence:
-		case r.pendingFence.term < term:
-			next := *s
-			next.appendEntry(leaderID, t.entries[t.lastIndex].configuration)
-			next.replicas[id].pendingFence = next.replicas[leaderID].last
-			m.visit(&next, modelStep{"replica %d requests a rejoin in term %d", id, term})
-			continue
-		case r.pendingFence.term > term:
-			continue
-		case fence.isBehind(r.pendingFence):
-			fence = r.pendingFence
-		}
-		var quorums []uint8
-		for recipients := range uint8(1 << maxModelReplicas) {
-			if recipients>>leaderID&1 == 0 || slices.ContainsFunc(quorums, func(quorum uint8) bool { return recipients&quorum == quorum }) {
-				continue
-			}
-			next := *s
-			for other := range next.replicas {
-				if recipients>>other&1 != 0 || other == id {
-					next.replicas[other].raiseFence(fence)
-				}
-			}
-			if next.confirmsLeader(term, recipients) || next.replicas[id].isResumed && m.mutant == resumeNeedsNoRound {
-				quorums = append(quorums, recipients)
-				next.replicas[id].targetIndexes[term] = t.lastIndex
-				if r.pendingFence.term == term && m.mutant != appendPrecedesTheFence {
-					next.replicas[id].raisedFences[term] |= 1 << (r.pendingFence.index - 2)
-				}
-				m.visit(&next, modelStep{"replica %d rejoins in term %d", id, term})
-			}
-		}
-	}
+	return s.hasMajority(t.configuration, func(id int) bool { return s.replicas[id].mayFollow(term) })
 }
 
 // acceptEntries delivers to the replica id each prefix of the log of each past or present leader.
@@ -133,13 +81,10 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
 			next := *s
 			follower, position := &next.replicas[id], t.getPosition(index)
-			if raised := r.raisedFences[term] & (1<<(index-1) - 1); raised != 0 {
-				follower.raiseFence(logPosition{term, uint8(bits.Len8(raised)) + 1})
-			}
 			if m.tracksEpoch && t.isForced {
 				m.storeEpoch(follower)
 			}
-			if follower.raiseFence(t.entries[index].fence); !follower.mayFollow(term) {
+			if !follower.mayFollow(term) {
 				break
 			}
 			follower.enterTerm(term)

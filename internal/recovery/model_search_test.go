@@ -30,14 +30,10 @@ type modelSearch struct {
 	configurations []string // The voters before and after each change, one digit per replica. "12&123" is a joint configuration.
 	limits         modelBudget
 	mutant         modelMutant
-	// hasOnlyReturns limits the losses to returnToOtherHost.
-	hasOnlyReturns bool
 	// hasForce lets an operator force one election.
 	hasForce bool
-	// tracksEpoch lets the epoch of the forced election supersede replicas. With losses, it requires tracksElectors.
+	// tracksEpoch lets the epoch of the forced election supersede replicas.
 	tracksEpoch bool
-	// tracksElectors adds the intact electors, and replaces findDeadlock with findStaleForcedMajority. It requires tracksEpoch.
-	tracksElectors bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -87,8 +83,6 @@ func (m *modelSearch) takeNextState() (next *tracedState) {
 
 func (m *modelSearch) getFinalConfiguration() uint8 { return uint8(len(m.configurations) - 1) }
 
-func (m *modelSearch) hasMarkers() bool { return m.limits.resumes > 0 }
-
 func (m *modelSearch) expand(s *modelState) {
 	for id := range s.replicas {
 		r := &s.replicas[id]
@@ -99,19 +93,15 @@ func (m *modelSearch) expand(s *modelState) {
 		case modelCandidate:
 			m.castVotes(s, id)
 			m.countVotes(s, id)
-			m.raiseForcedFence(s, id)
 		case modelLeader:
 			m.proposeEntries(s, id)
 			m.applyChange(s, id)
-			m.acceptWithFence(s, id)
 		}
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
 		m.deliverEpoch(s, id)
-		m.forceVoter(s, id)
 		m.restartReplica(s, id)
 		m.loseDisk(s, id)
-		m.returnToOtherHost(s, id)
 		m.endLossOfRemovedReplica(s, id)
 	}
 }
@@ -128,20 +118,13 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 		}
 	}
 	s.normalize()
-	if m.hasMarkers() {
-		s.normalizeMarkers(m.limits)
-	}
 	fingerprint := s.computeFingerprint(m.seed)
 	if _, isKnown := m.fingerprints[fingerprint]; isKnown {
 		return
 	}
 	m.fingerprints[fingerprint] = struct{}{}
 	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
-	if m.tracksElectors {
-		m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findStaleForcedMajority(s)))
-	} else {
-		m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
-	}
+	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
 }
 
 // findLostEntry requires each committed entry in the log of the leader of each later term of its epoch.

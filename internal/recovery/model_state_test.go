@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"hash/maphash"
-	"slices"
 )
 
 // The model_*_test.go files are a bounded model of one group's elections, configuration changes and
@@ -32,9 +31,9 @@ type modelHistory struct {
 	used      modelBudget
 }
 
-// modelBudget counts the steps that a search bounds. restarts are without a marker, and resumes are with one.
-// A search without resumes tracks no fence.
-type modelBudget struct{ campaigns, commands, restarts, losses, resumes uint8 }
+// modelBudget counts the steps that a search bounds. An interruption of a running process is a restart,
+// and also a loss if it has rolled the process back.
+type modelBudget struct{ campaigns, commands, restarts, losses uint8 }
 
 // modelTerm is the state of the leader of one term. It outlives the leader, as its messages do.
 type modelTerm struct {
@@ -51,7 +50,6 @@ type modelEntry struct {
 	configuration uint8 // After this entry.
 	// applied is the leader's configuration when it appended the entry. Each append with the entry commits it.
 	applied uint8
-	fence   logPosition // The lowest that the leader has sent with the entry.
 }
 
 // logPosition names an entry, and so the log that ends with it.
@@ -64,11 +62,9 @@ func (p logPosition) isBehind(other logPosition) bool {
 type modelCampaign struct {
 	term      uint8
 	last      logPosition
-	applied   uint8       // The candidate's configuration.
-	fence     logPosition // In the vote requests.
-	isFenced  bool        // It has raised the fence, so a recovery quorum counts.
-	isForced  bool        // Its candidate and the empty voters count as trusted.
-	isProbing bool        // It has had enough votes, and counts no others.
+	applied   uint8 // The candidate's configuration.
+	isForced  bool  // Its candidate and the empty voters count as trusted.
+	isProbing bool  // It has had enough votes, and counts no others.
 }
 
 type modelRole uint8
@@ -88,39 +84,19 @@ type modelDisk struct {
 
 type modelReplica struct {
 	modelDisk
-	modelElector
 	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
 	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
 	role                       modelRole
 	isRecovering               bool
 	isLost                     bool // Its disk counts against the fault model.
-	isResumed                  bool // Implies isRecovering.
 	hasEpoch                   bool // It has stored the epoch of the forced election.
-	fence                      logPosition
-	reached                    logPosition // From the marker of a resumed replica.
-	pendingFence               logPosition // The entry that a leader has appended for its rejoin request.
-	// raisedFences has, by term, the bit index-2 of each pendingFence that took effect. Each append of that entry
-	// to this replica has the fence.
-	raisedFences [maxModelTerm + 1]uint8
-	otherHost    modelHost
 
 	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
 	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
 	grants        [maxModelCampaigns + 1]modelGrant // By campaign.
 }
 
-// modelHost is a marker and a matching disk that a replica has left on another host. It is zero if there is none.
-type modelHost struct {
-	disk           modelDisk
-	fence, reached logPosition
-	elector        modelElector
-	hasEpoch       bool
-	// precedesForce means that the replica has since counted in the forced election as a forced or empty voter.
-	precedesForce bool
-}
-
 type modelGrant struct {
-	fence        logPosition
 	kind         grantKind
 	confirmed    grantKind // kind, once the candidate has its probe response or needs none.
 	isCandidate  bool
@@ -132,7 +108,6 @@ type grantKind uint8
 const (
 	noGrant grantKind = iota
 	trustedGrant
-	resumedGrant
 	recoveringGrant
 	emptyGrant
 )
@@ -143,39 +118,7 @@ func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>
 func (r *modelReplica) isMember(configuration uint8) bool { return r.membership>>configuration != 0 }
 
 func (r *modelReplica) mayFollow(term uint8) bool {
-	return r.term <= term && (!r.hasEpoch || term >= modelForcedTerm) && (!r.isRecovering || r.isResumed || r.targetIndexes[term] != 0)
-}
-
-func (r *modelReplica) hasMarker() bool { return !r.isRecovering || r.isResumed || r.isIntactElector }
-
-// raiseFence restates State.raiseFence.
-func (r *modelReplica) raiseFence(fence logPosition) {
-	if r.fence.isBehind(fence) {
-		r.updateElector(fence)
-		r.fence = fence
-	}
-	r.isResumed = r.isResumed && r.hasReached(r.fence)
-	if !r.isResumed {
-		r.reached = logPosition{}
-	}
-}
-
-func (r *modelReplica) hasReached(fence logPosition) bool {
-	return !r.last.isBehind(fence) || !r.reached.isBehind(fence)
-}
-
-// makeHost returns the host that r leaves behind with disk. A trusted replica may have outlived every entry that exists.
-func (s *modelState) makeHost(r *modelReplica, disk modelDisk) modelHost {
-	host := modelHost{disk: disk, fence: r.fence, reached: r.reached, elector: r.modelElector, hasEpoch: r.hasEpoch}
-	if host.reached.isBehind(r.last) {
-		host.reached = r.last
-	}
-	for term := range s.terms {
-		if t := &s.terms[term]; !r.isRecovering && t.lastIndex != 0 {
-			host.reached = t.getPosition(t.lastIndex)
-		}
-	}
-	return host
+	return r.term <= term && (!r.hasEpoch || term >= modelForcedTerm) && (!r.isRecovering || r.targetIndexes[term] != 0)
 }
 
 func (r *modelReplica) enterTerm(term uint8) {
@@ -185,8 +128,7 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.pendingFence, r.reached, r.modelElector = logPosition{}, logPosition{}, modelElector{}
-	r.isRecovering, r.isResumed, r.isLost, r.targetIndexes = false, false, false, [maxModelTerm + 1]uint8{}
+	r.isRecovering, r.isLost, r.targetIndexes = false, false, [maxModelTerm + 1]uint8{}
 }
 
 func (t *modelTerm) getPosition(index uint8) logPosition {
@@ -253,7 +195,7 @@ func (s *modelState) hasQuorum(configuration uint8, getGrant func(id int) grantK
 func (k grantKind) addTo(t *tally) {
 	t.voterCount++
 	switch k {
-	case trustedGrant, resumedGrant:
+	case trustedGrant:
 		t.trustedCount++
 	case recoveringGrant:
 		t.recoveringCount++
@@ -303,38 +245,6 @@ func (s *modelState) normalize() {
 			if !isRunning[number] {
 				r.grants[number] = modelGrant{isCandidate: r.grants[number].isCandidate}
 			}
-		}
-	}
-}
-
-// normalizeMarkers clears the former hosts once limits allow no return to one, and the fences once no replica or
-// vote is resumed or can become so, and no replica is an intact elector. No later step reads them.
-func (s *modelState) normalizeMarkers(limits modelBudget) {
-	mayResume := s.used.resumes < limits.resumes
-	needsFences := mayResume
-	for index := range s.replicas {
-		r := &s.replicas[index]
-		if !mayResume || s.used.losses == limits.losses {
-			r.otherHost = modelHost{}
-		}
-		needsFences = needsFences || r.isResumed || r.isIntactElector || slices.ContainsFunc(r.grants[:], func(grant modelGrant) bool { return grant.kind == resumedGrant })
-	}
-	if needsFences {
-		return
-	}
-	for index := range s.replicas {
-		r := &s.replicas[index]
-		r.fence, r.raisedFences = logPosition{}, [maxModelTerm + 1]uint8{}
-		for number := range r.grants {
-			r.grants[number].fence = logPosition{}
-		}
-	}
-	for number := range s.campaigns {
-		s.campaigns[number].fence = logPosition{}
-	}
-	for term := range s.terms {
-		for index := range s.terms[term].lastIndex + 1 {
-			s.terms[term].entries[index].fence = logPosition{}
 		}
 	}
 }

@@ -44,114 +44,83 @@ const (
 	probeChecksOnlyTheVote modelMutant = "a probe checks only the vote"
 	probeChecksTheTrust    modelMutant = "a probe checks the vote and the trust"
 
-	recoveringReplicaHasAMarker      modelMutant = "a recovering replica has a marker"
-	resumeNeedsNoRound               modelMutant = "a resumed replica rejoins without a round"
-	rejoinRaisesNoFence              modelMutant = "a rejoin raises no fence"
-	electionRaisesNoFence            modelMutant = "a recovery quorum raises no fence"
-	recoveringCandidateRaisesNoFence modelMutant = "a recovering candidate raises no fence"
-	appendPrecedesTheFence           modelMutant = "a pending fence withholds no append"
-	voteOmitsTheFence                modelMutant = "a vote omits the fence"
-
 	forcedElectionTakesTheNextTerm modelMutant = "a forced election takes the next term"
 
 	// These two are safe, but let an epoch supersede every log.
 	epochPrecedesItsFirstEntry modelMutant = "a leader sends before it has synced an entry of its epoch"
 	onlyAForcedLeaderSyncs     modelMutant = "only a forced leader waits for the sync of its first entry"
-
-	electorIgnoresLaterFences   modelMutant = "an intact elector ignores later fences"
-	inheritedVoteMakesAnElector modelMutant = "a vote that is only on the disk makes an intact elector"
-	restartLosesTheFence        modelMutant = "a restart without a marker loses the fence"
 )
 
 // modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
 type modelCase struct {
 	configurations string
-	limits         modelBudget // Campaigns, commands, restarts, losses and resumes.
+	limits         modelBudget // Campaigns, commands, restarts and losses.
 	mutants        []modelMutant
 }
 
 var defaultModelCases = []modelCase{
-	{"12", modelBudget{2, 1, 1, 2, 0}, []modelMutant{emptyVoteLeavesTheTerm, emptyReplicaIsOnlyALearner, emptyVoterReturnsAsALearner}},
-	{"123", modelBudget{1, 1, 2, 2, 0}, []modelMutant{restartIsTrusted, rejoinNeedsNoRound, rejoinEndsTheRecovery}},
-	{"123", modelBudget{2, 1, 0, 2, 0}, []modelMutant{preVoteForAReachedTermIsGranted, preVoteOfAnEarlierRunCounts, voteNeedsNoRunFromThePreVote}},
-	{"1234", modelBudget{1, 1, 1, 2, 0}, []modelMutant{voteOfAnEarlierRunCounts}},
-	{"1234", modelBudget{2, 0, 0, 2, 0}, []modelMutant{fourVotersNeedNoProbe}},
-	{"1234", modelBudget{2, 0, 1, 3, 0}, []modelMutant{emptyVoteNeedsNoProbe}},
-	{"12345", modelBudget{1, 1, 0, 2, 0}, []modelMutant{voteNeedsNoProbe, probeChecksOnlyTheVote, probeChecksTheTrust}},
-	{"12 12&1 1", modelBudget{1, 1, 1, 1, 0}, []modelMutant{emptyVoteAloneWins}},
-	{"12 12&123 123", modelBudget{1, 0, 0, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoterReturnsAsALearner}},
-	{"123 123&1234 1234", modelBudget{1, 0, 0, 1, 0}, []modelMutant{changeIsASingleStep}},
-	{"1234 1234&123 123", modelBudget{1, 0, 0, 1, 0}, nil},
-	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2, 0}, []modelMutant{emptyVoteNeedsNoLogCheck}},
-	{"123", modelBudget{1, 0, 1, 1, 1}, []modelMutant{
-		recoveringReplicaHasAMarker, rejoinRaisesNoFence, voteOmitsTheFence, electionRaisesNoFence, recoveringCandidateRaisesNoFence,
-		appendPrecedesTheFence, emptyReplicaIsOnlyALearner,
-	}},
+	{"12", modelBudget{2, 1, 1, 2}, []modelMutant{emptyVoteLeavesTheTerm, emptyReplicaIsOnlyALearner, emptyVoterReturnsAsALearner}},
+	{"123", modelBudget{1, 1, 2, 2}, []modelMutant{restartIsTrusted, rejoinNeedsNoRound, rejoinEndsTheRecovery}},
+	{"123", modelBudget{2, 1, 0, 2}, []modelMutant{preVoteForAReachedTermIsGranted, preVoteOfAnEarlierRunCounts, voteNeedsNoRunFromThePreVote}},
+	{"1234", modelBudget{1, 1, 1, 2}, []modelMutant{voteOfAnEarlierRunCounts}},
+	{"1234", modelBudget{2, 0, 0, 2}, []modelMutant{fourVotersNeedNoProbe}},
+	{"1234", modelBudget{2, 0, 1, 3}, []modelMutant{emptyVoteNeedsNoProbe}},
+	{"12345", modelBudget{1, 1, 0, 2}, []modelMutant{voteNeedsNoProbe, probeChecksOnlyTheVote, probeChecksTheTrust}},
+	{"12 12&1 1", modelBudget{1, 1, 1, 1}, []modelMutant{emptyVoteAloneWins}},
+	{"12 12&123 123", modelBudget{1, 0, 0, 2}, nil},
+	{"123 123&12 12", modelBudget{1, 0, 0, 2}, []modelMutant{emptyVoterReturnsAsALearner}},
+	{"123 123&1234 1234", modelBudget{1, 0, 0, 1}, []modelMutant{changeIsASingleStep}},
+	{"1234 1234&123 123", modelBudget{1, 0, 0, 1}, nil},
+	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2}, []modelMutant{emptyVoteNeedsNoLogCheck}},
+	{"123", modelBudget{1, 0, 1, 1}, []modelMutant{emptyReplicaIsOnlyALearner}},
+	{"123 123&12 12 12&123 123", modelBudget{1, 0, 0, 1}, []modelMutant{restartIsTrusted}}, // A demotion and its promotion.
 }
 
 var slowModelCases = []modelCase{
-	{"12 12&123 123", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"123 123&1234 1234", modelBudget{1, 1, 0, 1, 0}, nil},
-	{"1234 1234&123 123", modelBudget{1, 1, 0, 1, 0}, []modelMutant{fourVotersNeedNoProbe}},
-	{"1234", modelBudget{1, 0, 1, 1, 1}, []modelMutant{resumeNeedsNoRound}},
+	{"12 12&123 123", modelBudget{1, 1, 0, 2}, nil},
+	{"123 123&12 12", modelBudget{1, 1, 0, 2}, nil},
+	{"123 123&1234 1234", modelBudget{1, 1, 0, 1}, nil},
+	{"1234 1234&123 123", modelBudget{1, 1, 0, 1}, []modelMutant{fourVotersNeedNoProbe}},
 }
 
 var largeModelCases = []modelCase{
-	{"12", modelBudget{3, 2, 2, 3, 0}, nil},
-	{"123", modelBudget{2, 2, 3, 3, 0}, nil},
-	{"123", modelBudget{3, 1, 1, 3, 0}, nil},
-	{"1234", modelBudget{3, 1, 0, 2, 0}, nil},
-	{"12345", modelBudget{2, 1, 1, 2, 0}, nil},
-	{"12 12&123 123", modelBudget{1, 1, 1, 2, 0}, nil},
-	{"12 12&123 123", modelBudget{2, 0, 1, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{1, 1, 1, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{2, 0, 1, 2, 0}, nil},
-	{"123&1234 1234", modelBudget{2, 0, 1, 2, 0}, nil},
-	{"123 123&1234 1234", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"123 123&1234 1234", modelBudget{2, 0, 0, 2, 0}, nil},
-	{"1234 1234&123 123", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"1234 1234&123 123", modelBudget{2, 0, 0, 2, 0}, nil},
-	{"1234 1234&12345 12345", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"12345 12345&1234 1234", modelBudget{1, 1, 0, 2, 0}, nil},
-	{"123 123&12 12 12&124 124", modelBudget{1, 0, 1, 2, 0}, nil},
-	{"123 123&1234 1234 1234&124 124", modelBudget{1, 0, 1, 2, 0}, nil},
-	{"12", modelBudget{2, 1, 1, 2, 2}, nil},
-	{"123", modelBudget{1, 1, 1, 1, 1}, nil},
-	{"1234", modelBudget{2, 0, 0, 1, 1}, nil},
-	{"12345", modelBudget{1, 0, 0, 1, 1}, nil},
-	{"123", modelBudget{2, 0, 1, 1, 1}, nil},
-	{"123 123&1234", modelBudget{1, 0, 0, 1, 1}, nil},
-	{"12 12&123 123", modelBudget{1, 0, 0, 1, 1}, nil},
-	{"123 123&12 12", modelBudget{1, 0, 0, 1, 1}, nil},
-	{"123&1234 1234", modelBudget{1, 0, 0, 1, 1}, nil},
-}
-
-var largeElectorModelCases = []modelCase{
-	{"123", modelBudget{1, 1, 1, 1, 1}, nil},
-	{"123", modelBudget{1, 0, 2, 1, 1}, []modelMutant{restartLosesTheFence}},
-	{"123", modelBudget{1, 0, 1, 1, 2}, nil},
-	{"123", modelBudget{1, 0, 0, 2, 1}, nil},
+	{"123 123&12 12 12&123 123", modelBudget{1, 1, 1, 1}, nil},
+	{"123 123&12 12 12&123 123", modelBudget{1, 0, 1, 2}, nil},
+	{"12", modelBudget{3, 2, 2, 3}, nil},
+	{"123", modelBudget{2, 2, 3, 3}, nil},
+	{"123", modelBudget{3, 1, 1, 3}, nil},
+	{"1234", modelBudget{3, 1, 0, 2}, nil},
+	{"12345", modelBudget{2, 1, 1, 2}, nil},
+	{"12 12&123 123", modelBudget{1, 1, 1, 2}, nil},
+	{"12 12&123 123", modelBudget{2, 0, 1, 2}, nil},
+	{"123 123&12 12", modelBudget{1, 1, 1, 2}, nil},
+	{"123 123&12 12", modelBudget{2, 0, 1, 2}, nil},
+	{"123&1234 1234", modelBudget{2, 0, 1, 2}, nil},
+	{"123 123&1234 1234", modelBudget{1, 1, 0, 2}, nil},
+	{"123 123&1234 1234", modelBudget{2, 0, 0, 2}, nil},
+	{"1234 1234&123 123", modelBudget{1, 1, 0, 2}, nil},
+	{"1234 1234&123 123", modelBudget{2, 0, 0, 2}, nil},
+	{"1234 1234&12345 12345", modelBudget{1, 1, 0, 2}, nil},
+	{"12345 12345&1234 1234", modelBudget{1, 1, 0, 2}, nil},
+	{"123 123&12 12 12&124 124", modelBudget{1, 0, 1, 2}, nil},
+	{"123 123&1234 1234 1234&124 124", modelBudget{1, 0, 1, 2}, nil},
 }
 
 // extendedModelCases are too large for a routine run. See journal/election-model.md.
 var extendedModelCases = []modelCase{
-	{"12345", modelBudget{2, 1, 1, 3, 0}, nil},
-	{"12 12&123 123", modelBudget{2, 1, 1, 2, 0}, nil},
-	{"123 123&12 12", modelBudget{2, 1, 1, 2, 0}, nil},
-	{"123 123&1234 1234", modelBudget{2, 1, 0, 2, 0}, nil},
-	{"123 123&1234 1234", modelBudget{2, 0, 1, 2, 0}, nil},
-	{"1234 1234&123 123", modelBudget{2, 1, 0, 2, 0}, nil},
-	{"1234 1234&123 123", modelBudget{2, 0, 1, 2, 0}, nil},
-	{"1234 1234&12345 12345", modelBudget{2, 0, 0, 2, 0}, nil},
-	{"1234 1234&12345 12345", modelBudget{1, 1, 1, 3, 0}, nil},
-	{"12345 12345&1234 1234", modelBudget{2, 0, 0, 2, 0}, nil},
-	{"12345 12345&1234 1234", modelBudget{1, 1, 1, 3, 0}, nil},
-	{"123 123&12 12 12&124 124", modelBudget{1, 1, 1, 2, 0}, nil},
-	{"123 123&1234 1234 1234&124 124", modelBudget{1, 1, 1, 2, 0}, nil},
-	{"12345", modelBudget{1, 0, 1, 1, 1}, nil},
-	{"12345", modelBudget{2, 0, 0, 1, 1}, nil},
+	{"12345", modelBudget{2, 1, 1, 3}, nil},
+	{"12 12&123 123", modelBudget{2, 1, 1, 2}, nil},
+	{"123 123&12 12", modelBudget{2, 1, 1, 2}, nil},
+	{"123 123&1234 1234", modelBudget{2, 1, 0, 2}, nil},
+	{"123 123&1234 1234", modelBudget{2, 0, 1, 2}, nil},
+	{"1234 1234&123 123", modelBudget{2, 1, 0, 2}, nil},
+	{"1234 1234&123 123", modelBudget{2, 0, 1, 2}, nil},
+	{"1234 1234&12345 12345", modelBudget{2, 0, 0, 2}, nil},
+	{"1234 1234&12345 12345", modelBudget{1, 1, 1, 3}, nil},
+	{"12345 12345&1234 1234", modelBudget{2, 0, 0, 2}, nil},
+	{"12345 12345&1234 1234", modelBudget{1, 1, 1, 3}, nil},
+	{"123 123&12 12 12&124 124", modelBudget{1, 1, 1, 2}, nil},
+	{"123 123&1234 1234 1234&124 124", modelBudget{1, 1, 1, 2}, nil},
 }
 
 func TestModel(t *testing.T) {
@@ -194,7 +163,7 @@ func checkModelCases(t *testing.T, cases []modelCase) {
 
 // Any replica may stay silent during the forced election and act afterward, as a dead node that returns.
 func TestModelWithAForcedElection(t *testing.T) {
-	for configurations, limits := range map[string]modelBudget{"123": {3, 0, 0, 1, 0}, "12345": {2, 0, 0, 1, 0}} {
+	for configurations, limits := range map[string]modelBudget{"123": {3, 0, 0, 1}, "12345": {2, 0, 0, 1}} {
 		for _, mutant := range []modelMutant{noMutant, forcedElectionTakesTheNextTerm} {
 			t.Run(fmt.Sprintf("%s %v %s", configurations, limits, mutant), func(t *testing.T) {
 				t.Parallel()
@@ -210,9 +179,8 @@ func TestModelWithAForcedElection(t *testing.T) {
 // No disk is lost, so the group must need no second operator's action, whenever the winner crashes.
 func TestModelWithACrashAfterAForcedElection(t *testing.T) {
 	for _, test := range []modelCase{
-		{"123", modelBudget{2, 1, 2, 0, 0}, []modelMutant{epochPrecedesItsFirstEntry, onlyAForcedLeaderSyncs}},
-		{"123", modelBudget{1, 0, 1, 0, 1}, []modelMutant{epochPrecedesItsFirstEntry}},
-		{"12345", modelBudget{1, 0, 1, 0, 0}, []modelMutant{epochPrecedesItsFirstEntry}},
+		{"123", modelBudget{2, 1, 2, 0}, []modelMutant{epochPrecedesItsFirstEntry, onlyAForcedLeaderSyncs}},
+		{"12345", modelBudget{1, 0, 1, 0}, []modelMutant{epochPrecedesItsFirstEntry}},
 	} {
 		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
 			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
@@ -224,48 +192,5 @@ func TestModelWithACrashAfterAForcedElection(t *testing.T) {
 				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, deadlockViolation))
 			})
 		}
-	}
-}
-
-// A second forced election must keep each entry that was committed after the first.
-func TestModelWithIntactElectors(t *testing.T) {
-	checkElectorModelCases(t, []modelCase{{"123", modelBudget{1, 0, 1, 0, 1}, nil}})
-}
-
-func TestModelWithIntactElectorsAndALostDisk(t *testing.T) {
-	cases := []modelCase{{"123", modelBudget{1, 0, 1, 1, 1}, []modelMutant{electorIgnoresLaterFences, inheritedVoteMakesAnElector}}}
-	if *isModelLarge {
-		cases = append(cases, largeElectorModelCases...)
-	} else {
-		slowtest.Require(t)
-	}
-	checkElectorModelCases(t, cases)
-}
-
-func checkElectorModelCases(t *testing.T, cases []modelCase) {
-	for _, test := range cases {
-		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
-			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
-				t.Parallel()
-				search := modelSearch{configurations: []string{test.configurations}, limits: test.limits, mutant: mutant, hasForce: true, tracksEpoch: true, tracksElectors: true}
-				stateCount, violation := search.run()
-				t.Logf("%d states\n%s", stateCount, violation)
-				require.Equal(t, mutant == noMutant, violation == "")
-				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, staleForcedMajorityViolation))
-			})
-		}
-	}
-}
-
-// With every kind of loss, these limits give too many states.
-func TestModelOfFiveVotersWithAReturnToAFormerHost(t *testing.T) {
-	if !*isModelLarge {
-		t.Skip("requires -large-model")
-	}
-	for _, mutant := range []modelMutant{noMutant, rejoinRaisesNoFence} {
-		search := modelSearch{configurations: []string{"12345"}, limits: modelBudget{1, 1, 1, 1, 1}, mutant: mutant, hasOnlyReturns: true}
-		stateCount, violation := search.run()
-		t.Logf("%s: %d states\n%s", mutant, stateCount, violation)
-		require.Equal(t, mutant == noMutant, violation == "")
 	}
 }

@@ -10,7 +10,7 @@ import (
 // A node that has moved may leave a running process behind, whose replica is trusted. Each fence therefore names the
 // nodes that it was raised for, and ends the trust of any replica on them that has not reached it. Appends are withheld
 // until the fence is raised, so such a replica learns of the fence before it can reach it. The trusted replicas of
-// other nodes may lag. It is always safe to apply a fence to all nodes, as a replica does if only its marker has the fence.
+// other nodes may lag. It is always safe to apply a fence to all nodes.
 
 // allNodes is the node ID of a fence that applies to every node.
 const allNodes = 0
@@ -33,7 +33,7 @@ func getPosition(fence *wire.NodeFence) Position { return Position{fence.Term, f
 
 // getReplicaFence returns the position that the replica id must have reached to be trusted.
 func (s *State) getReplicaFence(id uint64) Position {
-	return getNodeFence(s.nodeFences, s.record.fence, keyspace.GetNodeID(id))
+	return getNodeFence(s.nodeFences, s.fence, keyspace.GetNodeID(id))
 }
 
 // knowsReplicaFence reports whether the sender of message knew getReplicaFence(id).
@@ -41,7 +41,7 @@ func (s *State) knowsReplicaFence(message *wire.RaftMessage, id uint64) bool {
 	return !getNodeFence(message.NodeFences, getFence(message), keyspace.GetNodeID(id)).IsBefore(s.getReplicaFence(id))
 }
 
-// raiseForNode returns f with at least position for the node nodeID, and for all markers.
+// raiseForNode returns f with at least position for the node nodeID.
 func (f Fence) raiseForNode(nodeID uint32, position Position) Fence {
 	if !getNodeFence(f.NodeFences, f.Position, nodeID).IsBefore(position) {
 		return f
@@ -70,17 +70,16 @@ func (s *State) raiseNodeFence(nodeID uint32, position Position) {
 // setNodeFences adopts the positions of raised, none of which may be lower than the current one.
 func (s *State) setNodeFences(raised Fence) {
 	previous := s.getReplicaFence(s.replica.ID)
-	s.nodeFences = raised.NodeFences
-	s.raiseFence(raised.Position)
+	s.fence, s.nodeFences = raised.Position, raised.NodeFences
 	if required := s.getReplicaFence(s.replica.ID); previous.IsBefore(required) && s.reached.IsBefore(required) {
 		s.rejoin = rejoin{leaderMessage: s.rejoin.leaderMessage} // Another process may have been accepted after this one.
-		s.setTrust(wire.ReplicaTrust_TRUST_RECOVERING)
+		s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 	}
 }
 
-// raiseElectionFence raises the fence to the start of term for the senders of votes that are not intact.
+// raiseElectionFence raises the fence to the start of term for the senders of votes that are not trusted.
 func (s *State) raiseElectionFence(votes messageList, term uint64) {
-	for _, vote := range slices.DeleteFunc(slices.Clone(votes), s.isSenderIntact) {
+	for _, vote := range slices.DeleteFunc(slices.Clone(votes), s.isSenderTrusted) {
 		s.raiseNodeFence(keyspace.GetNodeID(vote.From), Position{Term: term})
 	}
 }
@@ -88,8 +87,8 @@ func (s *State) raiseElectionFence(votes messageList, term uint64) {
 // RecordReplication reports that all members have reached position. If that includes the fence, it applies to all
 // nodes from now on, which keeps messages short.
 func (s *State) RecordReplication(position Position) {
-	if !position.IsBefore(s.record.fence) {
-		s.raiseNodeFence(allNodes, s.record.fence)
+	if !position.IsBefore(s.fence) {
+		s.raiseNodeFence(allNodes, s.fence)
 	}
 }
 
@@ -97,19 +96,5 @@ func (s *State) RecordReplication(position Position) {
 func (s *State) RecordElection(term uint64) {
 	if s.getReplicaFence(s.replica.ID).Term <= term {
 		s.Trust()
-	}
-}
-
-// IsFenceCommitted reports whether a leader may tell peer that no later fence can equal the current one.
-func (s *State) IsFenceCommitted(peer *Peer) bool {
-	return s.record.fence != Position{} && peer.fenceIndex == 0 && !s.replica.GetCommitted().IsBefore(s.record.fence)
-}
-
-// recordCommittedFence keeps the marker of a lagging replica valid. That it is still trusted after merging the fences of
-// message shows that none was raised for its node.
-func (s *State) recordCommittedFence(message *wire.RaftMessage) {
-	if fence := getFence(message); message.IsFenceCommitted && s.IsTrusted() && s.reached.IsBefore(fence) {
-		s.reached = fence
-		s.updateMarker()
 	}
 }

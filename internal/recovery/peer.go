@@ -16,8 +16,7 @@ type Peer struct {
 	challenge      uint64
 	isChallengeDue bool
 
-	// request waits first for the commit of fenceIndex, unless that is 0, and then for probe. Raising the
-	// fence earlier would void the marker of a voter that has just stopped, even if the group needs that voter.
+	// request waits first for the commit of fenceIndex, unless that is 0, and then for probe.
 	request    *wire.RaftMessage
 	fenceIndex uint64
 	probe      probe
@@ -31,7 +30,7 @@ type Peer struct {
 func (p *Peer) GetPendingFenceIndex() uint64 { return p.fenceIndex }
 
 // PrepareMessage adds a due challenge to an append or heartbeat for the peer, and reports whether it may be sent.
-// An append that precedes the pending fence would let a stale marker reach it.
+// An append that precedes the pending fence would let an earlier process of the node reach it.
 func (p *Peer) PrepareMessage(message *wire.RaftMessage) bool {
 	if p.isChallengeDue {
 		message.Challenge, p.isChallengeDue = p.challenge, false
@@ -61,11 +60,11 @@ func (s *State) HandleRejoinRequest(request *wire.RaftMessage, peer *Peer, match
 		// A request without the challenge may be a delayed one from before the peer acknowledged more entries.
 		peer.challenge, peer.isChallengeDue = cmp.Or(peer.challenge, s.drawID()), true
 		peer.HasLostState = request.Challenge == peer.challenge
-	case isElector || s.isSenderIntact(request):
-		*peer = Peer{request: request, isAccepted: isElector, replicaFence: fence}
+	case isElector:
+		*peer = Peer{request: request, isAccepted: true, replicaFence: fence}
 		s.continueRejoin(peer)
 	default:
-		*peer = Peer{request: request, fenceIndex: s.record.written.Index + 1, replicaFence: fence}
+		*peer = Peer{request: request, fenceIndex: s.written.Index + 1, replicaFence: fence}
 	}
 }
 
@@ -91,7 +90,7 @@ func (s *State) RaisePendingFence(peer *Peer) {
 func (s *State) continueRejoin(peer *Peer) {
 	if request := peer.request; peer.isAccepted {
 		s.replica.Send(&wire.RaftMessage{
-			Type: wire.RaftMessageType_RAFT_REJOIN_RESPONSE, To: request.From, Term: request.Term, Challenge: request.RunId, Index: s.record.written.Index,
+			Type: wire.RaftMessageType_RAFT_REJOIN_RESPONSE, To: request.From, Term: request.Term, Challenge: request.RunId, Index: s.written.Index,
 		})
 	} else if peer.fenceIndex == 0 {
 		s.sendProbe(&peer.probe, keyspace.ListNodeIDs(s.listVoters()))

@@ -9,7 +9,7 @@ import (
 // tally counts the votes of one set of voters.
 type tally struct {
 	voterCount      int
-	trustedCount    int // Includes the resumed voters that have reached the fence.
+	trustedCount    int
 	recoveringCount int
 	emptyCount      int
 }
@@ -34,7 +34,7 @@ func (s *State) countVotes(votes messageList, voters []uint64) tally {
 	for _, id := range voters {
 		switch index := slices.IndexFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == id }); {
 		case index < 0:
-		case s.isSenderIntact(votes[index]):
+		case s.isSenderTrusted(votes[index]):
 			t.trustedCount++
 		case votes[index].Trust == wire.ReplicaTrust_TRUST_EMPTY:
 			t.emptyCount++

@@ -15,7 +15,7 @@ type rejoin struct {
 
 // MayFollow reports whether Raft may receive the messages of the leader of term.
 func (s *State) MayFollow(term uint64) bool {
-	return GetEpoch(term) >= s.epoch && (s.trust != wire.ReplicaTrust_TRUST_RECOVERING || term == s.rejoin.acceptedTerm)
+	return GetEpoch(term) >= s.epoch && (s.IsTrusted() || term == s.rejoin.acceptedTerm)
 }
 
 // HandleLeaderMessage asks the sender of message for a rejoin if one is due. If message shows that Raft cannot
@@ -26,10 +26,9 @@ func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 	if err != nil {
 		s.Distrust()
 	}
-	s.recordCommittedFence(message)
 	if !s.IsTrusted() && message.Term != s.rejoin.acceptedTerm {
 		s.rejoin.leaderMessage = message
-		last, committed := s.record.written, s.replica.GetCommitted()
+		last, committed := s.written, s.replica.GetCommitted()
 		s.replica.Send(&wire.RaftMessage{
 			Type: wire.RaftMessageType_RAFT_REJOIN, To: message.From, Term: message.Term, Challenge: message.Challenge,
 			Index: last.Index, LogTerm: last.Term, Commit: committed.Index, CommitTerm: committed.Term,
@@ -40,7 +39,7 @@ func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 
 // checkLog detects a loss that exceeds the fault model, on this replica or on the leader.
 func (s *State) checkLog(message *wire.RaftMessage) error {
-	switch commit, lastIndex := s.replica.GetCommitted().Index, s.record.written.Index; {
+	switch commit, lastIndex := s.replica.GetCommitted().Index, s.written.Index; {
 	case !s.MayFollow(message.Term):
 	case message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && message.Commit > lastIndex:
 		return fmt.Errorf("the log ends at index %d, but index %d was acknowledged", lastIndex, message.Commit)

@@ -10,13 +10,6 @@ func (p Position) IsBefore(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
-// DiskState is the state that a replica must remember.
-type DiskState struct {
-	ReplicaID  uint64
-	Term, Vote uint64
-	Last       Position // Zero if the replica is empty.
-}
-
 // Replica is what a State needs of its Raft replica. The log includes the writes that are not durable yet.
 type Replica struct {
 	ID            uint64

@@ -17,69 +17,35 @@ type State struct {
 	epoch uint64 // See Fence.
 	// wonForcedTerm is the term of the last forced election that this process has won, or 0.
 	wonForcedTerm uint64
-	// electorTerm is the term of the forced election of which the replica is an intact elector, or 0. See elector.go.
-	electorTerm uint64
-	// inheritedVoteTerm is 0, or a forced term whose vote was on the disk but not in the marker. It may be another host's.
-	inheritedVoteTerm uint64
-	// nodeFences is Fence.NodeFences for record.fence.
+	// nodeFences is Fence.NodeFences for fence.
 	nodeFences []*wire.NodeFence
 
 	minForcedEpoch uint64 // Not 0 from Force to EndForce.
 	inquiry        inquiry
 	objection      string // Why the last inquiry prevented a forced election, or "".
 
-	// Invariant: slot holds record, with reached as its written, if hasValidMarker, and otherwise zeros.
-	slot   *MarkerSlot
-	record markerRecord
-	// reached is the highest position that this process, or one whose marker it has resumed, has written or is known
-	// to have outlived. The fence for a later process of the node is higher, whatever the disk has retained.
+	written Position // The last entry of the log.
+	durable Position // The last entry as of the latest sync.
+	fence   Position
+	// reached is the highest position that the log has had in this process. The fence for a later process of the node is higher.
 	reached Position
-	// replacement describes the last write after which the log ended at a lower position than before.
-	replacement struct{ previous, written Position }
-
-	acknowledgements acknowledgements // Invariant: slot holds those of the other nodes.
 
 	rejoin   rejoin
 	election election
 }
 
-// Start returns the state of a replica that has loaded disk: resumed if slot matches it, and otherwise recovering.
-// storedFence is the position of the fence on disk, which the caller must pass to RaiseFence after Attach.
-func Start(random *rand.Rand, slot *MarkerSlot, disk DiskState, storedFence Position) *State {
-	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING, slot: slot}
+// Start returns the state of a replica that has just started, which is recovering.
+func Start(random *rand.Rand) *State {
+	s := &State{random: random, trust: wire.ReplicaTrust_TRUST_RECOVERING}
 	s.runID = s.drawID()
-	previous := slot.load()
-	reached := previous.written
-	if GetEpoch(reached.Term) > GetEpoch(disk.Last.Term) {
-		reached = disk.Last // The disk may also lack the epoch that supersedes it.
-	}
-	if previous.matches(disk) && !reached.IsBefore(previous.fence) {
-		s.trust, s.reached = wire.ReplicaTrust_TRUST_RESUMED, reached
-		if storedFence.IsBefore(previous.fence) {
-			s.record.fence = previous.fence // A marker names no node, so this applies to all.
-		}
-	}
-	if previous.matches(disk) {
-		s.acknowledgements = slot.acknowledgements.load()
-		s.resumeElector(previous, disk)
-	} else {
-		// The disks of all nodes may have been restored, and the group then continues in earlier terms.
-		slot.acknowledgements.store(acknowledgements{}, 0)
-	}
 	return s
 }
 
-// Attach must follow Start and each installation of a snapshot. disk is the durable state of replica.
-func (s *State) Attach(replica Replica, disk DiskState) {
-	s.replica, s.record.written = replica, disk.Last
-	s.raiseReached(disk.Last)
-	s.RecordSync(disk)
-}
-
-func (s *State) raiseReached(position Position) {
-	if s.reached.IsBefore(position) {
-		s.reached = position
-	}
+// Attach must follow Start and each installation of a snapshot. The durable log of replica ends at last.
+func (s *State) Attach(replica Replica, last Position) {
+	s.replica = replica
+	s.RecordWrite(last)
+	s.RecordSync(last)
 }
 
 func (s *State) listVoters() []uint64 { return slices.Concat(s.replica.ListVoterSets()...) }
@@ -93,64 +59,36 @@ func (s *State) IsTrusted() bool { return s.trust == wire.ReplicaTrust_TRUST_CON
 // Trust ends the recovery of a replica that has won an election, or that can have no peer.
 func (s *State) Trust() {
 	s.inquiry, s.objection = inquiry{}, ""
-	s.setTrust(wire.ReplicaTrust_TRUST_CONFIRMED)
+	s.trust = wire.ReplicaTrust_TRUST_CONFIRMED
 }
 
-func (s *State) setTrust(trust wire.ReplicaTrust) {
-	s.trust = trust
-	s.updateMarker()
+// Distrust starts a new recovery, as a restart does. The caller must end a leadership.
+func (s *State) Distrust() {
+	s.runID, s.rejoin, s.election, s.minForcedEpoch = s.drawID(), rejoin{}, election{}, 0
+	s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 }
 
 // RecordWrite must precede a write after which the log ends at last.
 func (s *State) RecordWrite(last Position) {
-	if last.IsBefore(s.record.written) {
-		s.replacement.previous, s.replacement.written = s.record.written, last
+	if s.written = last; s.reached.IsBefore(last) {
+		s.reached = last
 	}
-	if last.IsBefore(s.record.durable.Last) {
-		s.record.durable.Last = last // The replaced entries were never committed.
-	}
-	s.record.written = last
-	s.raiseReached(last)
-	s.updateMarker()
 }
 
-// RecordSync must precede each vote or acknowledgement that relies on the durability of disk.
-func (s *State) RecordSync(disk DiskState) {
-	if r := s.replacement; r.written.IsBefore(disk.Last) && !r.previous.IsBefore(disk.Last) && s.replica.LacksEntry(disk.Last) {
-		disk.Last = r.written // The sync precedes the replacement, which may reach the disk at any time.
-	}
-	s.record.durable = disk
-	if epoch := s.GetEntryEpoch(disk.Last.Term); epoch > s.epoch {
+// RecordSync must precede each vote or acknowledgement that relies on the durability of the log through last.
+func (s *State) RecordSync(last Position) {
+	s.durable = last
+	if epoch := s.GetEntryEpoch(last.Term); epoch > s.epoch {
 		s.RaiseFence(Fence{Epoch: epoch})
 	}
-	s.updateMarker()
 }
 
-func (s *State) updateMarker() {
-	if s.IsTrusted() && s.HasSyncedEpoch(s.electorTerm) {
-		s.electorTerm = 0
-	}
-	if !s.hasValidMarker() {
-		s.slot.store(markerRecord{})
-		return
-	}
-	record := markerRecord{durable: s.record.durable, written: s.reached, fence: s.record.fence}
-	if s.electorTerm != 0 {
-		record.fence = Position{electorFenceTerm, s.electorTerm}
-	}
-	if record.durable.Vote != 0 && record.durable.Term == s.inheritedVoteTerm {
-		record.durable.Vote |= inheritedVoteFlag
-	}
-	s.slot.store(record)
-}
-
-// Stamp adds the replica's trust, run ID, fence, force and acknowledgements to an outgoing message.
+// Stamp adds the replica's trust, run ID, fence and force to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
-	message.FenceTerm, message.FenceIndex, message.NodeFences = s.record.fence.Term, s.record.fence.Index, s.nodeFences
-	message.Epoch, message.MinForcedEpoch, message.IsIntactElector = s.epoch, s.minForcedEpoch, s.electorTerm != 0
-	s.stampAcknowledgements(message)
-	if s.record.written.Index == 0 {
+	message.FenceTerm, message.FenceIndex, message.NodeFences = s.fence.Term, s.fence.Index, s.nodeFences
+	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
+	if s.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}
 }
@@ -162,20 +100,7 @@ func getFence(message *wire.RaftMessage) Position {
 	return Position{message.FenceTerm, message.FenceIndex}
 }
 
-func (s *State) raiseFence(fence Position) {
-	if !s.record.fence.IsBefore(fence) {
-		return
-	}
-	s.updateElectorTerm(fence)
-	s.record.fence = fence
-	if s.trust == wire.ReplicaTrust_TRUST_RESUMED && s.reached.IsBefore(fence) {
-		s.trust = wire.ReplicaTrust_TRUST_RECOVERING
-	}
-	s.updateMarker()
-}
-
-// isSenderIntact reports whether the sender of message is trusted or resumed, although it knows the fence that applies to it.
-func (s *State) isSenderIntact(message *wire.RaftMessage) bool {
-	return message.Trust == wire.ReplicaTrust_TRUST_CONFIRMED && s.knowsReplicaFence(message, message.From) ||
-		message.Trust == wire.ReplicaTrust_TRUST_RESUMED && !getFence(message).IsBefore(s.record.fence)
+// isSenderTrusted reports whether the sender of message is trusted, although it knows the fence that applies to it.
+func (s *State) isSenderTrusted(message *wire.RaftMessage) bool {
+	return message.Trust == wire.ReplicaTrust_TRUST_CONFIRMED && s.knowsReplicaFence(message, message.From)
 }

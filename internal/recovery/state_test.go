@@ -11,7 +11,6 @@ import (
 
 const (
 	confirmed  = wire.ReplicaTrust_TRUST_CONFIRMED
-	resumed    = wire.ReplicaTrust_TRUST_RESUMED
 	recovering = wire.ReplicaTrust_TRUST_RECOVERING
 )
 
@@ -24,15 +23,15 @@ type testReplica struct {
 }
 
 func startTestReplica() *testReplica {
-	disk := DiskState{ReplicaID: 1, Term: 1, Last: Position{1, 10}}
-	r := &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)), new(MarkerSlot), disk, Position{})}
+	last := Position{1, 10}
+	r := &testReplica{State: Start(rand.New(rand.NewPCG(1, 1)))}
 	r.Attach(Replica{
 		ID:            1,
-		GetCommitted:  func() Position { return disk.Last },
+		GetCommitted:  func() Position { return last },
 		LacksEntry:    func(Position) bool { return false },
 		ListVoterSets: func() [][]uint64 { return [][]uint64{{1, 2, 3, 4, 5}} },
 		Send:          r.recordMessage,
-	}, disk)
+	}, last)
 	return r
 }
 
@@ -77,37 +76,38 @@ func (r *testReplica) deliverRejoinRequest(trust wire.ReplicaTrust) {
 	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, trust), &r.peer, 0)
 }
 
-func TestResumedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
+func TestTrustedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
 	for fenceTerm, expected := range map[uint64]bool{0: true, 1: false} {
 		r := startTestReplica()
-		require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, resumed, confirmed))
-		require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, resumed))
+		require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, confirmed, confirmed))
+		require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, confirmed))
 		vote := r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 3, confirmed)
 		vote.FenceTerm, vote.FenceIndex = fenceTerm, 11*fenceTerm
 		require.Equal(t, expected, r.deliverVote(vote))
 	}
 }
 
-// It is trusted once it leads, so its marker on a former host must become void.
+// It is trusted once it leads, so a process on its former host must lose its trust.
 func TestRecoveringCandidateRaisesTheFenceDespiteATrustedMajority(t *testing.T) {
 	r := startTestReplica()
 	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, recovering, confirmed, confirmed, confirmed))
-	require.Equal(t, Position{Term: 2}, r.record.fence)
+	require.Equal(t, Position{Term: 2}, r.fence)
 }
 
 func TestRecoveringVoterGainsNothingFromAnElectionWithoutAFence(t *testing.T) {
 	r := startTestReplica()
-	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, recovering, resumed, confirmed))
-	require.Zero(t, r.record.fence)
+	require.True(t, r.deliverVotes(wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, confirmed, recovering, confirmed, confirmed))
+	require.Zero(t, r.fence)
 	require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, recovering, recovering, confirmed))
 	require.True(t, r.deliverVote(r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 5, confirmed)))
 	r.deliverRejoinRequest(recovering)
 	require.Empty(t, r.sent)
 }
 
-func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
+func TestReplicaRejoinsAfterARound(t *testing.T) {
 	r := startTestReplica()
-	r.deliverRejoinRequest(resumed)
+	r.deliverRejoinRequest(recovering)
+	r.RaisePendingFence(&r.peer)
 	challenge := r.peer.probe.challenge
 	for _, response := range []*wire.RaftMessage{
 		{From: 2, Term: 2, Challenge: challenge}, {From: 2, Term: 2, Challenge: challenge}, {From: 6, Term: 2, Challenge: challenge},
@@ -117,7 +117,6 @@ func TestResumedReplicaRejoinsAfterARoundAndRaisesNoFence(t *testing.T) {
 		r.ConfirmLeader(response, &r.peer)
 	}
 	require.Equal(t, wire.RaftMessageType_RAFT_REJOIN_RESPONSE, r.sent[0].Type)
-	require.Zero(t, r.record.fence)
 }
 
 // The request may be a delayed one, and the pending fence withholds the entries that its healthy sender needs.

@@ -183,8 +183,6 @@ type ReplicaTrust int32
 const (
 	// A quorum or an operator has confirmed it since the replica started.
 	ReplicaTrust_TRUST_CONFIRMED ReplicaTrust = 0
-	// It matches the restart marker.
-	ReplicaTrust_TRUST_RESUMED ReplicaTrust = 1
 	// It may be a stale copy.
 	ReplicaTrust_TRUST_RECOVERING ReplicaTrust = 2
 	// It has no data of the group.
@@ -195,13 +193,11 @@ const (
 var (
 	ReplicaTrust_name = map[int32]string{
 		0: "TRUST_CONFIRMED",
-		1: "TRUST_RESUMED",
 		2: "TRUST_RECOVERING",
 		3: "TRUST_EMPTY",
 	}
 	ReplicaTrust_value = map[string]int32{
 		"TRUST_CONFIRMED":  0,
-		"TRUST_RESUMED":    1,
 		"TRUST_RECOVERING": 2,
 		"TRUST_EMPTY":      3,
 	}
@@ -357,7 +353,7 @@ type RaftMessage struct {
 	RejectHint uint64       `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte       `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
 	Trust      ReplicaTrust `protobuf:"varint,13,opt,name=trust,proto3,enum=primakv.wire.ReplicaTrust" json:"trust,omitempty"`
-	// The sender's fence: a log position that a resumed replica must have reached. See package recovery.
+	// The sender's fence: the highest position of node_fences. See package recovery.
 	FenceTerm  uint64 `protobuf:"varint,14,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	FenceIndex uint64 `protobuf:"varint,15,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	// The fences that trusted replicas must have reached. If it is empty, the one above applies to them too.
@@ -383,29 +379,20 @@ type RaftMessage struct {
 	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If not 0: an operator has forced the sender, and the election must start this epoch or a later one.
 	MinForcedEpoch uint64 `protobuf:"varint,51,opt,name=min_forced_epoch,json=minForcedEpoch,proto3" json:"min_forced_epoch,omitempty"`
-	// The sender is recovering only because of a forced election in which it has voted. See package recovery.
-	IsIntactElector bool `protobuf:"varint,53,opt,name=is_intact_elector,json=isIntactElector,proto3" json:"is_intact_elector,omitempty"`
 	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
 	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
 	RepairIndex uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
 	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
-	// In a RAFT_HEARTBEAT: the sender has committed its fence's position, so any later fence is higher.
-	IsFenceCommitted bool `protobuf:"varint,27,opt,name=is_fence_committed,json=isFenceCommitted,proto3" json:"is_fence_committed,omitempty"`
 	// The sender's node is short of memory, and its leader should refuse large writes.
 	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
 	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
 	IsCatchUp      bool            `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
 	RecordRequest  *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
 	RecordResponse *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
-	// If not 0: the recipient's node has acknowledged the committed entry at this index, of term acknowledged_term.
-	RecipientAcknowledgedIndex uint64 `protobuf:"varint,60,opt,name=recipient_acknowledged_index,json=recipientAcknowledgedIndex,proto3" json:"recipient_acknowledged_index,omitempty"`
-	AcknowledgedTerm           uint64 `protobuf:"varint,61,opt,name=acknowledged_term,json=acknowledgedTerm,proto3" json:"acknowledged_term,omitempty"`
-	// In a heartbeat, a vote request or a vote: the same for every node, each as index << 20 | node ID.
-	Acknowledgements []uint64 `protobuf:"varint,62,rep,packed,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -627,13 +614,6 @@ func (x *RaftMessage) GetMinForcedEpoch() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetIsIntactElector() bool {
-	if x != nil {
-		return x.IsIntactElector
-	}
-	return false
-}
-
 func (x *RaftMessage) GetProbe() *HealthProbe {
 	if x != nil {
 		return x.Probe
@@ -653,13 +633,6 @@ func (x *RaftMessage) GetRecipientLag() FollowerLag {
 		return x.RecipientLag
 	}
 	return FollowerLag_LAG_UNKNOWN
-}
-
-func (x *RaftMessage) GetIsFenceCommitted() bool {
-	if x != nil {
-		return x.IsFenceCommitted
-	}
-	return false
 }
 
 func (x *RaftMessage) GetIsShortOfMemory() bool {
@@ -686,27 +659,6 @@ func (x *RaftMessage) GetRecordRequest() *RecordRequest {
 func (x *RaftMessage) GetRecordResponse() *RecordResponse {
 	if x != nil {
 		return x.RecordResponse
-	}
-	return nil
-}
-
-func (x *RaftMessage) GetRecipientAcknowledgedIndex() uint64 {
-	if x != nil {
-		return x.RecipientAcknowledgedIndex
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetAcknowledgedTerm() uint64 {
-	if x != nil {
-		return x.AcknowledgedTerm
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetAcknowledgements() []uint64 {
-	if x != nil {
-		return x.Acknowledgements
 	}
 	return nil
 }
@@ -1308,6 +1260,8 @@ type ReplicaState struct {
 	Learners []uint64 `protobuf:"varint,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// In a joint configuration, the voters before the change. A quorum needs a majority of both sets.
 	OutgoingVoters []uint64 `protobuf:"varint,12,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	// The members that have lost their vote through silence, from the start of that change to the end of their promotion.
+	Demoted []uint64 `protobuf:"varint,17,rep,packed,name=demoted,proto3" json:"demoted,omitempty"`
 	// The highest version of the cluster map that a configuration change was based on.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The hard state. The write-ahead log may have a later one.
@@ -1408,6 +1362,13 @@ func (x *ReplicaState) GetLearners() []uint64 {
 func (x *ReplicaState) GetOutgoingVoters() []uint64 {
 	if x != nil {
 		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetDemoted() []uint64 {
+	if x != nil {
+		return x.Demoted
 	}
 	return nil
 }
@@ -1618,9 +1579,12 @@ type ReplicaStatus struct {
 	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// No leader has confirmed the replica's log since it started.
 	Recovering bool `protobuf:"varint,9,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// The node IDs in the applied configuration, in ascending order.
+	// The node IDs in the applied configuration, in ascending order. A demoted member is listed as a voter, because
+	// it is no target of a move.
 	VoterNodeIds   []uint32 `protobuf:"varint,10,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
 	LearnerNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=learner_node_ids,json=learnerNodeIds,proto3" json:"learner_node_ids,omitempty"`
+	// Those of voter_node_ids that were silent, and are in no quorum until they have caught up.
+	DemotedNodeIds []uint32 `protobuf:"varint,19,rep,packed,name=demoted_node_ids,json=demotedNodeIds,proto3" json:"demoted_node_ids,omitempty"`
 	// Why the replica waits and what an operator can do. Empty if it does not wait.
 	WaitReason string `protobuf:"bytes,12,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The replica leads, and its state machine serves requests.
@@ -1752,6 +1716,13 @@ func (x *ReplicaStatus) GetLearnerNodeIds() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetDemotedNodeIds() []uint32 {
+	if x != nil {
+		return x.DemotedNodeIds
+	}
+	return nil
+}
+
 func (x *ReplicaStatus) GetWaitReason() string {
 	if x != nil {
 		return x.WaitReason
@@ -1826,7 +1797,8 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x89\f\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xa6\n" +
+	"\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1861,19 +1833,14 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
 	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
-	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12*\n" +
-	"\x11is_intact_elector\x185 \x01(\bR\x0fisIntactElector\x12/\n" +
+	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
-	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12,\n" +
-	"\x12is_fence_committed\x18\x1b \x01(\bR\x10isFenceCommitted\x12+\n" +
+	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12+\n" +
 	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12\x1e\n" +
 	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\x12B\n" +
 	"\x0erecord_request\x18F \x01(\v2\x1b.primakv.wire.RecordRequestR\rrecordRequest\x12E\n" +
-	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponse\x12@\n" +
-	"\x1crecipient_acknowledged_index\x18< \x01(\x04R\x1arecipientAcknowledgedIndex\x12+\n" +
-	"\x11acknowledged_term\x18= \x01(\x04R\x10acknowledgedTerm\x12*\n" +
-	"\x10acknowledgements\x18> \x03(\x04R\x10acknowledgements\"N\n" +
+	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponseJ\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1919,7 +1886,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"ChangeStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd3\x04\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1929,7 +1896,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x04R\blearners\x12'\n" +
-	"\x0foutgoing_voters\x18\f \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
+	"\x0foutgoing_voters\x18\f \x03(\x04R\x0eoutgoingVoters\x12\x18\n" +
+	"\ademoted\x18\x11 \x03(\x04R\ademoted\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x12\n" +
@@ -1960,7 +1928,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x128\n" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
-	"nodeFences\"\xde\x05\n" +
+	"nodeFences\"\x88\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1977,7 +1945,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"recovering\x12$\n" +
 	"\x0evoter_node_ids\x18\n" +
 	" \x03(\rR\fvoterNodeIds\x12(\n" +
-	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12\x1f\n" +
+	"\x10learner_node_ids\x18\v \x03(\rR\x0elearnerNodeIds\x12(\n" +
+	"\x10demoted_node_ids\x18\x13 \x03(\rR\x0edemotedNodeIds\x12\x1f\n" +
 	"\vwait_reason\x18\f \x01(\tR\n" +
 	"waitReason\x12\x18\n" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
@@ -2015,12 +1984,11 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x13RAFT_PROBE_RESPONSE\x10\x0f\x12\x19\n" +
 	"\x15RAFT_CATCH_UP_REQUEST\x10\x10\x12\x17\n" +
 	"\x13RAFT_RECORD_REQUEST\x10\x1e\x12\x18\n" +
-	"\x14RAFT_RECORD_RESPONSE\x10\x1f*]\n" +
+	"\x14RAFT_RECORD_RESPONSE\x10\x1f*P\n" +
 	"\fReplicaTrust\x12\x13\n" +
-	"\x0fTRUST_CONFIRMED\x10\x00\x12\x11\n" +
-	"\rTRUST_RESUMED\x10\x01\x12\x14\n" +
+	"\x0fTRUST_CONFIRMED\x10\x00\x12\x14\n" +
 	"\x10TRUST_RECOVERING\x10\x02\x12\x0f\n" +
-	"\vTRUST_EMPTY\x10\x03*Z\n" +
+	"\vTRUST_EMPTY\x10\x03\"\x04\b\x01\x10\x01*Z\n" +
 	"\x0eSnapshotResult\x12\x1a\n" +
 	"\x16SNAPSHOT_CHUNK_WRITTEN\x10\x00\x12\x16\n" +
 	"\x12SNAPSHOT_INSTALLED\x10\x01\x12\x14\n" +

@@ -106,14 +106,14 @@ func (s *simulation) removeNode(m *machine) {
 }
 
 // isOneOfTwoVoters reports whether a group may have no majority without m, because the replica of an
-// earlier damaged machine has not been promoted, or because the cluster started with two nodes.
+// earlier damaged or silent machine has not been promoted, or because the cluster started with two nodes.
 func (s *simulation) isOneOfTwoVoters(m *machine) bool {
 	nodeID := s.findNode(m).GetId()
 	return slices.ContainsFunc(s.machines, func(other *machine) bool {
 		report := other.node.GetStatus().Report
 		isUnknown := other.node.ClusterMap() != nil && report.NodeId == 0 // It has not reported since its start.
 		return !other.isLost && (isUnknown || slices.ContainsFunc(report.Replicas, func(replica *wire.ReplicaReport) bool {
-			voters := replica.Status.VoterNodeIds
+			voters := slices.DeleteFunc(slices.Clone(replica.Status.VoterNodeIds), func(id uint32) bool { return slices.Contains(replica.Status.DemotedNodeIds, id) })
 			return len(voters) == 2 && slices.Contains(voters, nodeID)
 		}))
 	})

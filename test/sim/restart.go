@@ -9,8 +9,12 @@ import (
 	"github.com/primakv/primakv/internal/recovery"
 )
 
-// resumeTimeout is the promised time from an ordinary restart until commits resume.
-const resumeTimeout = 3 * time.Second
+const (
+	// resumeTimeout is the promised time from a restart until commits resume.
+	resumeTimeout = 3 * time.Second
+	// demotionTimeout is the promised time from the death of a node until another may restart without waiting for it.
+	demotionTimeout = 6 * time.Second
+)
 
 // formerHost is what a node leaves behind if it starts on another host, with a copy of its disk.
 type formerHost struct {
@@ -77,11 +81,11 @@ func (s *simulation) checkRestart() error {
 	s.logf("%s dies", dead.address)
 	dead.crash()
 	defer dead.start()
-	s.scheduler.Advance(drawDuration(random, 3*time.Second))
+	s.scheduler.Advance(demotionTimeout + drawDuration(random, 3*time.Second))
 
 	s.logf("%s restarts", restarted.address)
 	s.coverage["restart while another node was dead"]++
-	restarted.killProcess()
+	restarted.crash()
 	s.scheduler.Advance(drawDuration(random, 2*time.Second))
 	restarted.start()
 	restartedAt := s.scheduler.Now()
