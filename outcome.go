@@ -13,23 +13,21 @@ type Timestamp = uint64
 // TxnID identifies a transaction and its cluster. Any other cluster refuses it with ErrInvalidArgument.
 // Its text form is safe in URLs and shell commands, and has a checksum.
 //
-// An ID that starts with "t2.", or that was built from the exported fields, names no cluster. A cluster
-// that was restored from a backup accepts it only if it has its record. So does every cluster for an ID
-// that starts with "t1.", which has no checksum.
+// An ID that was built from the exported fields names no cluster. A cluster that was restored from a
+// backup accepts it only if it has its record.
 type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
 
-	cluster       coordinator.ClusterTag
-	lacksChecksum bool
+	cluster coordinator.ClusterTag
 }
 
 func exportTxnID(id coordinator.TxnID) TxnID {
-	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster, lacksChecksum: id.LacksChecksum}
+	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster}
 }
 
 func (id TxnID) unwrap() coordinator.TxnID {
-	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, LacksChecksum: id.lacksChecksum}
+	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster}
 }
 
 // String returns the text form.

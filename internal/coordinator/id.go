@@ -17,15 +17,20 @@ import (
 
 // Each text form starts with its kind and its format version.
 const (
-	txnIDPrefix      = "t3."
-	txnIDPrefixV2    = "t2." // Without a ClusterTag.
-	txnIDPrefixV1    = "t1." // Without a ClusterTag or a checksum.
-	preparedPrefix   = "p3."
-	preparedPrefixV2 = "p2." // Without PrewriteProofs.
-	preparedPrefixV1 = "p1." // Without PrewriteProofs or a ClusterTag.
+	txnIDPrefix    = "t3."
+	preparedPrefix = "p3."
 )
 
 var textEncoding = base64.RawURLEncoding.Strict()
+
+// newTextError explains why text is not one of kind, whose format starts with prefix.
+func newTextError(kind, text, prefix string) error {
+	if strings.HasPrefix(text, prefix[:1]+"1.") || strings.HasPrefix(text, prefix[:1]+"2.") {
+		return fmt.Errorf("%w: %s %.64q has the format of an earlier version, which is no longer supported; read its keys to learn the outcome",
+			ErrInvalidArgument, kind, text)
+	}
+	return fmt.Errorf("%w: %s %.64q is damaged or does not start with %q", ErrInvalidArgument, kind, text, prefix)
+}
 
 // ClusterTag is a hash of a cluster ID, or 0 if the cluster is unknown. All clusters issue the same
 // timestamps, so only the tag tells their transactions apart.
@@ -53,37 +58,17 @@ func CutClusterTag(data []byte) (tag ClusterTag, rest []byte) {
 type TxnID struct {
 	StartTS keyspace.Timestamp
 	Primary []byte
-	// Cluster is 0 in an ID that was parsed from an earlier text format, or that a caller built. A cluster
-	// that was restored from a backup accepts such an ID only if its primary record exists.
+	// Cluster is 0 in an ID that a caller built. A cluster that was restored from a backup accepts such
+	// an ID only if its primary record exists.
 	Cluster ClusterTag
-	// LacksChecksum marks an ID that was parsed from text format 1 and so may be damaged. A request
-	// accepts it only if its primary record exists.
-	LacksChecksum bool
 }
 
-// String returns the text form: "t3.", StartTS in decimal, "." and, in base64url, Cluster, Primary and
-// a checksum. An ID without Cluster has format 2, and one with LacksChecksum format 1.
+// String returns the text form: "t3.", StartTS in decimal, "." and, in base64url, Cluster, Primary and a checksum.
 func (id TxnID) String() string {
-	prefix, data := txnIDPrefixV2, id.Primary
-	switch {
-	case id.LacksChecksum:
-		prefix = txnIDPrefixV1
-	case id.Cluster != 0:
-		prefix, data = txnIDPrefix, slices.Concat(id.Cluster.AppendTo(nil), id.Primary, id.computeChecksum())
-	default:
-		data = slices.Concat(id.Primary, id.computeChecksum())
-	}
-	return prefix + strconv.FormatUint(id.StartTS, 10) + "." + textEncoding.EncodeToString(data)
-}
-
-// computeChecksum takes Cluster first, unlike the text, so that a text with a damaged version fails the check.
-func (id TxnID) computeChecksum() []byte {
-	var fields []byte
-	if id.Cluster != 0 {
-		fields = id.Cluster.AppendTo(nil)
-	}
-	fields = append(binary.BigEndian.AppendUint64(fields, id.StartTS), id.Primary...)
-	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(fields))
+	tag := id.Cluster.AppendTo(nil)
+	checksum := crc32.ChecksumIEEE(slices.Concat(tag, binary.BigEndian.AppendUint64(nil, id.StartTS), id.Primary))
+	data := binary.LittleEndian.AppendUint32(append(tag, id.Primary...), checksum)
+	return txnIDPrefix + strconv.FormatUint(id.StartTS, 10) + "." + textEncoding.EncodeToString(data)
 }
 
 // ParseTxnID is the inverse of TxnID.String.
@@ -91,31 +76,20 @@ func ParseTxnID(text string) (TxnID, error) {
 	if id, ok := decodeTxnID(text); ok && id.String() == text {
 		return id, nil
 	}
-	return TxnID{}, fmt.Errorf("%w: transaction ID %.64q is damaged or does not start with %q", ErrInvalidArgument, text, txnIDPrefix)
+	return TxnID{}, newTextError("transaction ID", text, txnIDPrefix)
 }
 
 // decodeTxnID checks neither the version nor the checksum.
 func decodeTxnID(text string) (id TxnID, ok bool) {
-	fields := strings.SplitN(text, ".", 3)
-	if len(fields) != 3 {
-		return TxnID{}, false
-	}
-	startTS, startErr := strconv.ParseUint(fields[1], 10, 64)
-	data, dataErr := textEncoding.DecodeString(fields[2])
-	id.StartTS = startTS
+	startText, dataText, _ := strings.Cut(strings.TrimPrefix(text, txnIDPrefix), ".")
+	startTS, startErr := strconv.ParseUint(startText, 10, 64)
+	data, dataErr := textEncoding.DecodeString(dataText)
+	tag, data := CutClusterTag(data)
 	end := len(data) - crc32.Size
-	switch fields[0] + "." {
-	case txnIDPrefixV1:
-		id.LacksChecksum, end = true, len(data)
-	case txnIDPrefix:
-		id.Cluster, data = CutClusterTag(data)
-		end -= clusterTagSize
-	}
 	if startErr != nil || dataErr != nil || end < 0 {
 		return TxnID{}, false
 	}
-	id.Primary = data[:end:end]
-	return id, true
+	return TxnID{StartTS: startTS, Primary: data[:end:end], Cluster: tag}, true
 }
 
 func (c *Coordinator) newTxnID(startTS keyspace.Timestamp, primary []byte) TxnID {
@@ -142,17 +116,14 @@ type PreparedTxn struct {
 	PrewriteProofs []byte
 }
 
-// String returns the text form: "p3." and the fields in base64url, or an earlier format without PrewriteProofs. It
-// ends with a checksum, because a damaged CommitTS would commit at a timestamp that was not validated.
+// String returns the text form: "p3." and the fields in base64url. It ends with a checksum, because a damaged
+// CommitTS would commit at a timestamp that was not validated.
 func (p PreparedTxn) String() string {
-	var data []byte
-	prefix, checksumSeed := preparedPrefixV1, uint32(0)
-	switch { // The seed makes a text with a damaged version fail the check.
-	case p.PrewriteProofs != nil:
-		prefix, checksumSeed, data = preparedPrefix, 3, p.ID.Cluster.AppendTo(nil)
-	case p.ID.Cluster != 0:
-		prefix, checksumSeed, data = preparedPrefixV2, 2, p.ID.Cluster.AppendTo(nil)
+	const checksumSeed = 3
+	if p.PrewriteProofs == nil {
+		p.PrewriteProofs = make([]byte, len(p.Participants)*proof.PrewriteProofSize)
 	}
+	data := p.ID.Cluster.AppendTo(nil)
 	data = binary.BigEndian.AppendUint64(data, p.ID.StartTS)
 	data = binary.BigEndian.AppendUint64(data, p.CommitTS)
 	data = binary.BigEndian.AppendUint32(data, uint32(len(p.Participants)))
@@ -161,7 +132,7 @@ func (p PreparedTxn) String() string {
 	}
 	data = append(append(data, p.PrewriteProofs...), p.ID.Primary...)
 	data = binary.BigEndian.AppendUint32(data, crc32.Update(checksumSeed, crc32.IEEETable, data))
-	return prefix + textEncoding.EncodeToString(data)
+	return preparedPrefix + textEncoding.EncodeToString(data)
 }
 
 // ParsePreparedTxn is the inverse of PreparedTxn.String.
@@ -169,7 +140,7 @@ func ParsePreparedTxn(text string) (PreparedTxn, error) {
 	if prepared, ok := decodePreparedTxn(text); ok && prepared.String() == text {
 		return prepared, nil
 	}
-	return PreparedTxn{}, fmt.Errorf("%w: prepared transaction %.64q is damaged or does not start with %q", ErrInvalidArgument, text, preparedPrefix)
+	return PreparedTxn{}, newTextError("prepared transaction", text, preparedPrefix)
 }
 
 // decodePreparedTxn checks neither the version nor the checksum.
@@ -177,9 +148,7 @@ func decodePreparedTxn(text string) (prepared PreparedTxn, ok bool) {
 	const headerSize = 8 + 8 + 4
 	_, encoded, _ := strings.Cut(text, ".")
 	data, err := textEncoding.DecodeString(encoded)
-	if !strings.HasPrefix(text, preparedPrefixV1) {
-		prepared.ID.Cluster, data = CutClusterTag(data)
-	}
+	prepared.ID.Cluster, data = CutClusterTag(data)
 	end := len(data) - crc32.Size
 	if err != nil || end < headerSize {
 		return PreparedTxn{}, false
@@ -192,13 +161,10 @@ func decodePreparedTxn(text string) (prepared PreparedTxn, ok bool) {
 		}
 		prepared.Participants, rest = append(prepared.Participants, binary.BigEndian.Uint32(rest)), rest[4:]
 	}
-	if strings.HasPrefix(text, preparedPrefix) {
-		size := len(prepared.Participants) * proof.PrewriteProofSize
-		if len(rest) < size {
-			return PreparedTxn{}, false
-		}
-		prepared.PrewriteProofs, rest = rest[:size:size], rest[size:]
+	size := len(prepared.Participants) * proof.PrewriteProofSize
+	if len(rest) < size {
+		return PreparedTxn{}, false
 	}
-	prepared.ID.Primary = rest
+	prepared.PrewriteProofs, prepared.ID.Primary = rest[:size:size], rest[size:]
 	return prepared, true
 }

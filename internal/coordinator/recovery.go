@@ -170,10 +170,10 @@ func (r *recovery) waitForOracle(ts keyspace.Timestamp, nextStep func()) {
 	})
 }
 
-// checkID calls nextStep unless r.id may be damaged, or may come from the source of a restore. Such an
+// checkID calls nextStep unless r.id may come from the source of a restore. Such an
 // ID usually has no record, so its transaction would be reported as pending, and then as aborted.
 func (r *recovery) checkID(nextStep func()) {
-	if r.id.Cluster == r.clusterTag && !r.id.LacksChecksum {
+	if r.id.Cluster == r.clusterTag {
 		nextStep()
 		return
 	}
@@ -183,21 +183,19 @@ func (r *recovery) checkID(nextStep func()) {
 			r.fail(err)
 		case r.id.StartTS < state.FirstTs:
 			r.fail(fmt.Errorf("%w: transaction ID %v names no cluster and precedes the restore of this one, so it may belong to another cluster", ErrInvalidArgument, r.id))
-		case r.id.LacksChecksum:
-			r.requireRecord("has no checksum and no record, so it may be damaged", nextStep)
 		case state.Version != 0:
-			r.requireRecord("names no cluster and has no record in this restored one, so it may belong to another cluster", nextStep)
+			r.requireRecord(nextStep)
 		case r.done != nil:
 			nextStep()
 		}
 	})
 }
 
-// requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id with reason.
-func (r *recovery) requireRecord(reason string, nextStep func()) {
+// requireRecord calls nextStep if the primary record exists, and otherwise refuses r.id.
+func (r *recovery) requireRecord(nextStep func()) {
 	r.getStatus(func(response *wire.Response) {
 		if response.GetStatus().GetState() == wire.TxnState_NONE {
-			r.fail(fmt.Errorf("%w: transaction ID %v %s", ErrInvalidArgument, r.id, reason))
+			r.fail(fmt.Errorf("%w: transaction ID %v names no cluster and has no record in this restored one, so it may belong to another cluster", ErrInvalidArgument, r.id))
 		} else if r.done != nil {
 			nextStep()
 		}

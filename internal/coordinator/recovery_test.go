@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -138,23 +137,15 @@ var testProofs = []byte("0123456789abcdefFEDCBA9876543210")
 
 func TestTextForms(t *testing.T) {
 	id := TxnID{StartTS: 512, Primary: []byte("job/\x00\xff")}
-	require.Equal(t, "t2.512.am9iLwD_wmOvrg", id.String())
-	parsedID, err := ParseTxnID(id.String())
-	require.NoError(t, err)
-	require.Equal(t, id, parsedID)
-	for _, text := range []string{"", "512.am9i", "t2.512.am9i", "t1.512", "t1.x.am9i", "t1.512.!"} {
+	for _, text := range []string{"", "512.am9i", "t3.512.am9i", "t3.512", "t3.x.am9i", "t3.512.!"} {
 		_, err := ParseTxnID(text)
 		require.ErrorIs(t, err, ErrInvalidArgument, text)
 	}
 
 	requireTextsAreChecked(t, id)
-	parsed, err := ParsePreparedTxn("p1.AAAAAAAAAgAAAAAAAAADAAAAAAIAAAABAAERcGpvYi8A__KIXS4")
-	require.NoError(t, err)
-	require.Equal(t, PreparedTxn{id, 768, []uint32{1, 70000}, nil}, parsed)
 
 	id.Cluster = NewClusterTag("cluster")
 	require.Equal(t, "t3.512.bQryOSlUcitqb2IvAP_wC8Wx", id.String())
-	require.Equal(t, "p2.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwam9iLwD_Hc7_3w", PreparedTxn{id, 768, []uint32{1, 70000}, nil}.String())
 	require.Equal(t, "p3.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwMDEyMzQ1Njc4OWFiY2RlZkZFRENCQTk4NzY1NDMyMTBqb2IvAP8CPdc2",
 		PreparedTxn{id, 768, []uint32{1, 70000}, testProofs}.String())
 	requireTextsAreChecked(t, id)
@@ -165,8 +156,8 @@ func requireTextsAreChecked(t *testing.T, id TxnID) {
 	require.NoError(t, err)
 	require.Equal(t, id, parsedID)
 	for _, damaged := range listDamagedTexts(id.String()) {
-		parsed, err := ParseTxnID(damaged)
-		require.True(t, errors.Is(err, ErrInvalidArgument) || parsed.LacksChecksum, damaged)
+		_, err := ParseTxnID(damaged)
+		require.ErrorIs(t, err, ErrInvalidArgument, damaged)
 	}
 
 	for _, proofs := range [][]byte{nil, testProofs} {
@@ -174,6 +165,9 @@ func requireTextsAreChecked(t *testing.T, id TxnID) {
 		text := prepared.String()
 		parsed, err := ParsePreparedTxn(text)
 		require.NoError(t, err)
+		if proofs == nil {
+			prepared.PrewriteProofs = make([]byte, len(testProofs))
+		}
 		require.Equal(t, prepared, parsed)
 		for _, damaged := range listDamagedTexts(text) {
 			_, err := ParsePreparedTxn(damaged)
@@ -197,23 +191,33 @@ func listDamagedTexts(text string) (damaged []string) {
 	return damaged
 }
 
-func TestIDWithoutChecksumRequiresItsRecord(t *testing.T) {
-	text := "t1.256." + textEncoding.EncodeToString(key1)
-	id, err := ParseTxnID(text)
-	require.NoError(t, err)
-	require.Equal(t, text, id.String())
+func TestTextsOfEarlierVersionsAreRefused(t *testing.T) {
+	for _, text := range []string{"t1.256.YQ", "t2.512.am9iLwD_wmOvrg"} {
+		_, err := ParseTxnID(text)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, "earlier version")
+	}
+	for _, text := range []string{"p1.AAAAAAAAAgAAAAAAAAADAAAAAAIAAAABAAERcGpvYi8A__KIXS4", "p2.bQryOSlUcisAAAAAAAACAAAAAAAAAAMAAAAAAgAAAAEAARFwam9iLwD_Hc7_3w"} {
+		_, err := ParsePreparedTxn(text)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, "earlier version")
+	}
+}
 
+func TestRestoredClusterRequiresTheRecordOfAnUntaggedID(t *testing.T) {
+	id, restored := testID, &wire.Response{Body: &wire.Response_RestoreState{RestoreState: &wire.RestoreState{Version: 1}}}
 	h := newHarness(t)
+	h.coordinator.clusterTag = NewClusterTag("restored")
 	refused := h.newResult()
 	h.coordinator.Abort(id, [][]byte{key2}, refused.setOutcome)
-	h.answer(new(wire.Response), "setrestorestate@0")
+	h.answer(restored, "setrestorestate@0")
 	h.answer(newStatus(wire.TxnState_NONE, 0), "getstatus@1")
 	h.expectSent("setrestorestate@0", "getstatus@1")
 	refused.expect(ErrInvalidArgument)
 
 	aborted := h.newResult()
 	h.coordinator.Abort(id, nil, aborted.setOutcome)
-	h.answer(new(wire.Response), "setrestorestate@0")
+	h.answer(restored, "setrestorestate@0")
 	h.answer(preparedResponse, "getstatus@1")
 	h.answer(abortedResponse, "abort@1")
 	aborted.expect()
@@ -221,11 +225,12 @@ func TestIDWithoutChecksumRequiresItsRecord(t *testing.T) {
 }
 
 // A record with the same ID may belong to another transaction, which began in the restored cluster.
-func TestIDWithoutChecksumIsRefusedUnlessItFollowsTheRestore(t *testing.T) {
-	id := TxnID{StartTS: keyspace.TimestampStep, Primary: key1, LacksChecksum: true}
+func TestUntaggedIDIsRefusedUnlessItFollowsTheRestore(t *testing.T) {
+	id := testID
 	restored := &wire.Response{Body: &wire.Response_RestoreState{RestoreState: &wire.RestoreState{Version: 1, FirstTs: id.StartTS + 1}}}
 	for response, expected := range map[*wire.Response]error{restored: ErrInvalidArgument, newFailure(wire.ErrorCode_UNAVAILABLE): ErrUnavailable} {
 		h := newHarness(t)
+		h.coordinator.clusterTag = NewClusterTag("restored")
 		refused := h.newResult()
 		h.coordinator.Abort(id, nil, refused.setOutcome)
 		h.answer(response, "setrestorestate@0")

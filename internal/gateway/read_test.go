@@ -101,8 +101,8 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"Scan", `{"limit": 10001}`, tooLarge, "at most 10000"},
 		{"Scan", `{"prefix": "a", "end": "b"}`, invalid, "prefix is set together"},
 		{"Commit", newCommit(`"snapshotIsolation": true`), invalid, "2 of read_tokens, no_reads and snapshot_isolation"},
-		{"Commit", `{"txn": "t1.256.YQ", "noReads": true, "mutations": [{"key": "a", "put": "b"}]}`, invalid, "no checksum"},
-		{"GetOutcome", `{"txn": "t1.256.YQ"}`, invalid, "no checksum"},
+		{"Commit", `{"txn": "t1.256.YQ", "noReads": true, "mutations": [{"key": "a", "put": "b"}]}`, invalid, "earlier version"},
+		{"GetOutcome", `{"txn": "t1.256.YQ"}`, invalid, "earlier version"},
 		{"Abort", `{"txn": "` + txn[:len(txn)-4] + `"}`, invalid, "damaged"},
 	} {
 		response := h.post(test.method, test.body)
