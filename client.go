@@ -86,11 +86,13 @@ func (c *Client) CommitPrepared(ctx context.Context, prepared PreparedTxn) (Outc
 	return exportOutcome(c.unwrap().CommitPrepared(ctx, prepared.prepared))
 }
 
-// Abort aborts the transaction id and removes its locks. If the transaction committed first, Abort
-// completes that commit and returns its outcome with ErrTxnCommitted. keys names keys that the
-// transaction may have locked, in case its primary key's shard knows nothing of it. Abort is safe to
-// repeat and to race. After ErrUnavailable, ErrOverloaded, ErrClosed or the end of ctx, a Pending result
-// means that the outcome is unknown.
+// Abort aborts the transaction id. Success means that none of its locks remains or can appear later. If a shard
+// has not confirmed that, Abort returns the outcome with ErrCleanupPending. If the transaction committed first,
+// Abort completes that commit and returns its outcome with ErrTxnCommitted.
+//
+// A transaction that has not locked its primary key may have locked any shard, so Abort then needs all of them, unless
+// it finds a lock on the shard of one of keys. Abort is safe to repeat and to race. After ErrUnavailable,
+// ErrOverloaded, ErrClosed or the end of ctx, a Pending result means that the outcome is unknown.
 func (c *Client) Abort(ctx context.Context, id TxnID, keys ...[]byte) (Outcome, error) {
 	return exportOutcome(c.unwrap().Abort(ctx, id.unwrap(), keys))
 }

@@ -19,15 +19,16 @@ type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
 
-	cluster coordinator.ClusterTag
+	cluster        coordinator.ClusterTag
+	isPrimaryFirst bool
 }
 
 func exportTxnID(id coordinator.TxnID) TxnID {
-	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster}
+	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster, isPrimaryFirst: id.IsPrimaryFirst}
 }
 
 func (id TxnID) unwrap() coordinator.TxnID {
-	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster}
+	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, IsPrimaryFirst: id.isPrimaryFirst}
 }
 
 // String returns the text form.

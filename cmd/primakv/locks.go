@@ -59,7 +59,7 @@ func newResolveCommand() *cobra.Command {
 		Short: "Print a transaction's outcome and remove its leftover locks",
 		Long: `Print a transaction's outcome (committed, aborted or pending) and, once it is decided, remove its
 locks. A transaction whose locks have expired is aborted; a live one stays pending. Each KEY names a
-further shard to clean up. Repeating the command is safe.`,
+shard to search for locks first. Repeating the command is safe.`,
 		Example: `  primakv resolve "$(primakv locks | head -1 | cut -f2)"`,
 	})
 }
@@ -69,7 +69,8 @@ func newAbortCommand() *cobra.Command {
 		Use:   "abort TXN_ID [KEY...]",
 		Short: "Abort a transaction, unless it has committed, and remove its locks",
 		Long: `Abort a transaction, even a live one, and remove its locks. If it has committed, it stays committed
-and the exit code is 5. Each KEY names a further shard to clean up. Repeating the command is safe.`,
+and the exit code is 5. Exit code 0 means that no lock remains. Each KEY names a shard to search for
+locks first. Repeating the command is safe.`,
 		Example: `  primakv abort "$(primakv locks | head -1 | cut -f2)"`,
 	})
 }

@@ -135,6 +135,9 @@ export class Gateway {
   async #decideTransaction(txn, deadlineMs) {
     try {
       while (!(await this.tryCall("Abort", { txn }))) {
+        // Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.
+        const outcome = await this.repeatCall("GetOutcome", () => ({ txn }), { isOptional: true, probeTimeoutMs: this.getProbeTimeoutMs() });
+        if (outcome && outcome.state !== "PENDING") return;
         if (Date.now() > deadlineMs) throw new OutcomeUnknownError(`the outcome of txn ${txn} is unavailable`);
       }
     } catch (error) {

@@ -134,6 +134,10 @@ class Gateway:
         """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again."""
         try:
             while not self.try_call("Abort", {"txn": txn}):
+                # Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.
+                outcome = self.repeat_call("GetOutcome", lambda: {"txn": txn}, is_optional=True, probe_timeout=self.get_probe_timeout())
+                if outcome and outcome["state"] != "PENDING":
+                    return
                 if time.time_ns() > deadline:
                     raise OutcomeUnknownError(f"the outcome of txn {txn} is unavailable")
         except GatewayError as error:

@@ -61,7 +61,7 @@ func (t *Txn) isRemoteOutcomeUnknown() bool {
 // primary refuses it if that request has committed.
 func (t *Txn) settleRemoteCommit(done func(error)) Task {
 	var r *recovery
-	r = t.coordinator.newRecovery(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
+	r = t.coordinator.newCommitRecovery(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
 		switch {
 		case outcome.State == Committed:
 			err = nil

@@ -61,10 +61,16 @@ type TxnID struct {
 	// Cluster is 0 in an ID that a caller built. A cluster that was restored from a backup accepts such
 	// an ID only if its primary record exists.
 	Cluster ClusterTag
+	// IsPrimaryFirst marks a transaction that commits only after Resume, and so prewrites no secondary before it has
+	// its primary record. An ID without it names the same transaction, whose abort may then need more shards.
+	IsPrimaryFirst bool
 }
 
 // String returns the text form: "t3.", StartTS in decimal, "." and, in base64url, Cluster, Primary and a checksum.
 func (id TxnID) String() string {
+	if id.IsPrimaryFirst {
+		id.Cluster &^= 1 // Every known tag is odd.
+	}
 	tag := id.Cluster.AppendTo(nil)
 	checksum := crc32.ChecksumIEEE(slices.Concat(tag, binary.BigEndian.AppendUint64(nil, id.StartTS), id.Primary))
 	data := binary.LittleEndian.AppendUint32(append(tag, id.Primary...), checksum)
@@ -89,7 +95,11 @@ func decodeTxnID(text string) (id TxnID, ok bool) {
 	if startErr != nil || dataErr != nil || end < 0 {
 		return TxnID{}, false
 	}
-	return TxnID{StartTS: startTS, Primary: data[:end:end], Cluster: tag}, true
+	id = TxnID{StartTS: startTS, Primary: data[:end:end]}
+	if tag != 0 {
+		id.Cluster, id.IsPrimaryFirst = tag|1, tag&1 == 0
+	}
+	return id, true
 }
 
 func (c *Coordinator) newTxnID(startTS keyspace.Timestamp, primary []byte) TxnID {

@@ -23,7 +23,8 @@ type recovery struct {
 	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
 	done   func(Outcome, error) // Nil once called.
 
-	skipsUnreachable bool // A request to a secondary is cancelled once its shard is unreachable.
+	hasAllParticipants bool // shards includes every shard that can get a prewrite.
+	skipsUnreachable   bool // A request to a secondary is cancelled once its shard is unreachable.
 
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
 	isCounted bool // By recoveryCount.
@@ -41,7 +42,7 @@ func (c *Coordinator) CommitPrepared(prepared PreparedTxn, done func(Outcome, er
 
 // commitPrepared is CommitPrepared with a check of uncheckedTS, which is 0 if c has prepared the transaction itself.
 func (c *Coordinator) commitPrepared(prepared PreparedTxn, uncheckedTS keyspace.Timestamp, done func(Outcome, error)) Task {
-	r := c.newRecovery(prepared.ID, prepared.Participants, done)
+	r := c.newCommitRecovery(prepared.ID, prepared.Participants, done)
 	prepared.ID, prepared.Participants, r.isCommit = r.id, slices.Clone(r.shards), true
 	var err error
 	if prepared.CommitTS <= prepared.ID.StartTS || slices.ContainsFunc(r.shards, c.isUnknownShard) {
@@ -68,18 +69,18 @@ func (c *Coordinator) AbortOnReachableShards(id TxnID, done func(Outcome, error)
 }
 
 func (c *Coordinator) abortShards(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	r := c.newRecovery(id, shards, done)
+	r := c.newCommitRecovery(id, shards, done)
 	return r.start(nil, id.StartTS, func() { r.abort(Aborted) })
 }
 
 // abortUntilAnswered is abortShards, but repeats Abort until the primary answers or the task is cancelled.
 func (c *Coordinator) abortUntilAnswered(id TxnID, shards []keyspace.GroupID, done func(Outcome, error)) Task {
-	return c.newRecovery(id, shards, done).startRepeatedAbort()
+	return c.newCommitRecovery(id, shards, done).startRepeatedAbort()
 }
 
 func (r *recovery) startRepeatedAbort() Task {
 	return r.start(nil, r.id.StartTS, func() {
-		request := r.newAbortRequest(r.id, slices.Clone(r.shards))
+		request := r.newRecoveryAbortRequest()
 		r.callUntilAnswered(request, func() bool { return r.done == nil }, func(response *wire.Response) { r.finalize(response, Aborted) })
 	})
 }
@@ -125,6 +126,41 @@ func (c *Coordinator) newRecovery(id TxnID, shards []keyspace.GroupID, done func
 	r := &recovery{Coordinator: c, id: id, done: done}
 	r.addShards(shards)
 	return r
+}
+
+// newCommitRecovery takes all participants of the commit of id, or none if that commit was not sent from here.
+func (c *Coordinator) newCommitRecovery(id TxnID, participants []keyspace.GroupID, done func(Outcome, error)) *recovery {
+	r := c.newRecovery(id, nil, done)
+	r.addParticipants(participants)
+	return r
+}
+
+// addParticipants is addShards for the list of a commit or a record, which is complete unless it is empty.
+func (r *recovery) addParticipants(participants []keyspace.GroupID) (added []keyspace.GroupID) {
+	r.hasAllParticipants = r.hasAllParticipants || len(participants) > 0
+	return r.addShards(participants)
+}
+
+// addPossibleParticipants returns the new shards that may have a lock of r.id, or a prewrite in flight, if it is aborted and
+// no record lists its participants. A Go client prewrites in parallel, so that can be any shard. The rollback
+// marker of a Finalize excludes a later lock, which a mere inspection would not.
+func (r *recovery) addPossibleParticipants() (added []keyspace.GroupID) {
+	if r.outcome.State != Aborted || r.hasAllParticipants || r.id.IsPrimaryFirst {
+		return nil
+	}
+	allShards := make([]keyspace.GroupID, r.shardCount)
+	for index := range allShards {
+		allShards[index] = keyspace.GroupID(index + 1)
+	}
+	return r.addParticipants(allShards)
+}
+
+// newRecoveryAbortRequest omits an incomplete list of participants, which a later recovery would take as complete.
+func (r *recovery) newRecoveryAbortRequest() *wire.Request {
+	if !r.hasAllParticipants {
+		return r.newAbortRequest(r.id, nil)
+	}
+	return r.newAbortRequest(r.id, slices.Clone(r.shards))
 }
 
 // addShards returns those of shards that are new.
@@ -230,7 +266,7 @@ func (r *recovery) resolve(primaryResponse *wire.Response) {
 		r.finalize(primaryResponse, Pending)
 		return
 	}
-	r.addShards(primaryResponse.GetStatus().GetParticipants())
+	r.addParticipants(primaryResponse.GetStatus().GetParticipants())
 	if primaryResponse.GetStatus().GetLockExpired() {
 		r.abort(Pending)
 		return
@@ -248,7 +284,7 @@ func (r *recovery) resolve(primaryResponse *wire.Response) {
 
 // abort passes requested to finalize.
 func (r *recovery) abort(requested State) {
-	r.call(r.newAbortRequest(r.id, slices.Clone(r.shards)), func(response *wire.Response) { r.finalize(response, requested) })
+	r.call(r.newRecoveryAbortRequest(), func(response *wire.Response) { r.finalize(response, requested) })
 }
 
 // finalize sends the decision in primaryResponse to the secondaries. A requested state of Pending
@@ -267,7 +303,7 @@ func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
 		// On any other shard, a committed Finalize is an invariant violation.
 		r.shards = nil
 	}
-	r.addShards(participants)
+	r.addParticipants(participants)
 	body := new(finalizeMessage).set(decided).Body
 	r.visitSecondaries(visit{
 		newRequest: func(shard keyspace.GroupID) *wire.Request { return &wire.Request{Group: shard, Body: body} },
@@ -298,14 +334,19 @@ func (r *recovery) visitSecondaries(v visit) {
 				if isStopped {
 					return
 				}
-				added := r.addShards(response.GetStatus().GetParticipants())
+				added := r.addParticipants(response.GetStatus().GetParticipants())
 				if isStopped = !v.observe(response.GetStatus()); !isStopped {
 					firstErr = cmp.Or(firstErr, convertError(shard, response.Error))
 					visitShards(added)
 				}
 			})
 		}
-		if pendingCount == 0 {
+		if pendingCount > 0 {
+			return
+		}
+		if added := r.addPossibleParticipants(); len(added) > 0 {
+			visitShards(added)
+		} else {
 			r.reportCleanup(firstErr)
 		}
 	}
@@ -355,8 +396,12 @@ func (r *recovery) reportCleanup(cleanupErr error) {
 		// The record that answered as the primary is not the transaction's.
 		r.report(Outcome{}, cleanupErr)
 	default:
-		r.report(r.outcome, errors.Join(r.refusal, fmt.Errorf("txn %v: %w: %w", r.id, ErrCleanupPending, hideRetryable(cleanupErr))))
+		r.report(r.outcome, errors.Join(r.refusal, newCleanupPendingError(r.id, cleanupErr)))
 	}
+}
+
+func newCleanupPendingError(id TxnID, cause error) error {
+	return fmt.Errorf("txn %v: %w: %w", id, ErrCleanupPending, hideRetryable(cause))
 }
 
 func (r *recovery) fail(cause error) {

@@ -219,7 +219,7 @@ func TestRestoredClusterRequiresTheRecordOfAnUntaggedID(t *testing.T) {
 	h.coordinator.Abort(id, nil, aborted.setOutcome)
 	h.answer(restored, "setrestorestate@0")
 	h.answer(preparedResponse, "getstatus@1")
-	h.answer(abortedResponse, "abort@1")
+	h.answer(newStatus(wire.TxnState_ABORTED, 0, 1), "abort@1")
 	aborted.expect()
 	require.Equal(t, Aborted, aborted.outcome.State)
 }

@@ -66,13 +66,15 @@ type Txn struct {
 	// These fields belong to the caller, except between a call of Begin, Resume, Retry or a method
 	// that returns a Task and its done.
 
-	primary    []byte
-	state      txnState
-	failure    error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
-	prepared   PreparedTxn // CommitTS is 0 until the transaction is validated.
-	keys       keyTable    // Invariant: once the state is not stateOpen, only RecycleWrites changes it.
-	ranges     []*scannedRange
-	queueScans queueScanTable
+	primary  []byte
+	state    txnState
+	failure  error       // Why the state is stateAborted, or stateInDoubt without a CommitTS.
+	prepared PreparedTxn // CommitTS is 0 until the transaction is validated.
+	// mayHoldLocks means that a commit has sent a prewrite, and that no Rollback has confirmed the removal of its locks.
+	mayHoldLocks bool
+	keys         keyTable // Invariant: once the state is not stateOpen, only RecycleWrites changes it.
+	ranges       []*scannedRange
+	queueScans   queueScanTable
 	// canRecycleWrites means that the transaction has committed and that all its prewrites are answered.
 	canRecycleWrites bool
 
@@ -155,22 +157,28 @@ func (t *Txn) Discard(cause error) {
 	}
 }
 
-// Rollback aborts the transaction. It fails with ErrTxnCommitted if the transaction has committed.
+// Rollback aborts the transaction, and succeeds once no lock of it remains. It fails with ErrTxnCommitted if the
+// transaction has committed.
 func (t *Txn) Rollback(done func(error)) Task {
 	t.Discard(errRolledBack)
-	switch t.state {
-	case stateAborted:
-		done(nil)
-	case stateCommitted, stateAbandoned:
+	switch {
+	case t.state == stateCommitted, t.state == stateAbandoned:
 		done(t.checkOpen())
-	default:
-		t.state, t.failure = stateInDoubt, newOutcomeUnknownError(t.getID(), errRolledBack)
-		return t.coordinator.abortShards(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
-			t.recordOutcome(outcome, errRolledBack)
-			done(err)
-		})
+		return finishedTask{}
+	case t.state != stateAborted:
+		t.state, t.failure, t.mayHoldLocks = stateInDoubt, newOutcomeUnknownError(t.getID(), errRolledBack), true
+	case !t.mayHoldLocks:
+		done(nil)
+		return finishedTask{}
 	}
-	return finishedTask{}
+	return t.coordinator.abortShards(t.getID(), t.prepared.Participants, func(outcome Outcome, err error) {
+		if t.mayHoldLocks = err != nil; t.state != stateAborted {
+			t.recordOutcome(outcome, errRolledBack)
+		} else if outcome.State == Pending {
+			err = newCleanupPendingError(t.getID(), err)
+		}
+		done(err)
+	})
 }
 
 // AbortInDoubt repeats Abort until the primary answers or the task is cancelled. It requires IsInDoubt.

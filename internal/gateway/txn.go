@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -75,7 +76,9 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 		state.turnStartedAt = time.Now().Add(-txn.GetTurnAge())
 	}
 	txn.Release()
-	return txnHandle{txn.ID(), state}, nil
+	id := txn.ID()
+	id.IsPrimaryFirst = true
+	return txnHandle{id, state}, nil
 }
 
 // resolveHandle returns the content of a request's txn field, and the client with which to act on it.
@@ -130,8 +133,9 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 		outcome, err = cluster.AbortOnReachableShards(ctx, handle.id)
 		return err
 	})
-	if outcome.State == coordinator.Aborted {
-		err = nil // The shards finish a pending cleanup.
+	if outcome.State == coordinator.Aborted && err != nil {
+		// The cause must not select the code: whatever it is, only a repetition confirms the cleanup.
+		err = fmt.Errorf("%w: the transaction is aborted, but some of its locks may remain: %s", coordinator.ErrUnavailable, err.Error())
 	}
 	return newOutcome(outcome), err
 }

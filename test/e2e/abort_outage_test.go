@@ -56,6 +56,11 @@ func (o secondaryOutage) prepareTxn(t *testing.T, suffix string) *primakv.Txn {
 	return txn
 }
 
+func requireCleanupPending(t require.TestingT, err error) {
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	require.ErrorContains(t, err, "is aborted, but some of its locks may remain")
+}
+
 func TestGatewayAbortDoesNotWaitForAnUnavailableSecondary(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
@@ -67,7 +72,9 @@ func TestGatewayAbortDoesNotWaitForAnUnavailableSecondary(t *testing.T) {
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		ctx, cancel := context.WithTimeout(t.Context(), coordinator.RequestTimeout/2)
 		defer cancel()
-		outcome, err := outage.gateway.Abort(ctx, &api.AbortRequest{Txn: prepared.ID().String()})
+		_, err := outage.gateway.Abort(ctx, &api.AbortRequest{Txn: prepared.ID().String()})
+		requireCleanupPending(collector, err)
+		outcome, err := outage.gateway.GetOutcome(ctx, &api.GetOutcomeRequest{Txn: prepared.ID().String()})
 		require.NoError(collector, err)
 		require.Equal(collector, api.State_ABORTED, outcome.State)
 		_, err = outage.gateway.Abort(ctx, &api.AbortRequest{Txn: committed.ID().String()})
@@ -94,7 +101,9 @@ func TestFirstAbortOfAForwardingGatewayDoesNotWaitForAnUnavailableSecondary(t *t
 	time.Sleep(8 * time.Second) // The other shards elect leaders.
 
 	start := time.Now()
-	outcome, err := outage.gateway.Abort(newContext(t), &api.AbortRequest{Txn: prepared.ID().String()})
+	_, err := outage.gateway.Abort(newContext(t), &api.AbortRequest{Txn: prepared.ID().String()})
+	requireCleanupPending(t, err)
+	outcome, err := outage.gateway.GetOutcome(newContext(t), &api.GetOutcomeRequest{Txn: prepared.ID().String()})
 	require.NoError(t, err)
 	require.Equal(t, api.State_ABORTED, outcome.State)
 	require.LessOrEqual(t, time.Since(start), coordinator.RequestTimeout/2)
