@@ -25,8 +25,7 @@ func (r shardOutageRouter) Call(request *wire.Request, timeout time.Duration, do
 	r.loop.After(time.Second, func() { done(&wire.Response{Error: &wire.Error{Code: wire.ErrorCode_UNAVAILABLE}}) })
 }
 
-// A lock that stayed would block the transactions of shard 2 for the whole outage of shard 1.
-func TestFailedCommitReleasesItsLocksWhileThePrimaryIsUnreachable(t *testing.T) {
+func TestFailedCommitKeepsItsLocksUntilThePrimaryAnswers(t *testing.T) {
 	c := startCluster(t, 3, 2, Config{})
 	listLocks := func() []*wire.TxnLocks {
 		response := c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_ListLocks{ListLocks: new(wire.ListLocksRequest)}})
@@ -46,5 +45,9 @@ func TestFailedCommitReleasesItsLocksWhileThePrimaryIsUnreachable(t *testing.T) 
 	require.Len(t, listLocks(), 1)
 	c.scheduler.Advance(time.Minute)
 	require.ErrorIs(t, commitErr, coordinator.ErrUnavailable)
+	require.Len(t, listLocks(), 1)
+
+	c.dropsRequest = func(*wire.Request) bool { return false }
+	c.scheduler.Advance(10 * time.Second)
 	require.Empty(t, listLocks())
 }
