@@ -20,6 +20,8 @@ func addTimeFlags(flags *pflag.FlagSet, options *bench.Options) {
 func addTrafficFlags(flags *pflag.FlagSet, options *bench.Options, defaultAbandon float64) {
 	addTimeFlags(flags, options)
 	flags.Float64Var(&options.Rate, "rate", 0, "open loop: write transactions per second, of all generators together")
+	flags.Float64Var(&options.BurstRate, "burst-rate", 0, "rate that replaces --rate for the first --burst-duration after the warm-up")
+	flags.DurationVar(&options.BurstDuration, "burst-duration", 0, "duration of --burst-rate")
 	flags.IntVar(&options.Workers, "workers", 0, fmt.Sprintf(
 		"transactions in flight per generator: exactly (default %d), or with --rate at most (default %d)", bench.DefaultWorkers, bench.DefaultMaxInFlight))
 	flags.Float64Var(&options.Abandon, "abandon", defaultAbandon, "`fraction` of commits that stop as if the client had crashed")

@@ -48,6 +48,7 @@ func RunBatch(ctx context.Context, client *primakv.Client, options Options) (Res
 	r, start := &batchRun{options: &options, client: client, queue: queue, batches: make([]jobBatch, options.Workers)}, time.Now()
 	result, err := measure(ctx, &options, "batch", start, r.step, newIntervalLogger(&options, start))
 	result.JobsPerSecond = divide(float64(r.deletedCount.Load()), result.DurationSeconds)
+	result.CompletedJobsPerSecond = result.JobsPerSecond
 	for index := 0; index < len(r.batches) && err == nil; index++ {
 		checkCtx, cancel := context.WithTimeout(ctx, controlTimeout)
 		if err = r.damage.record(client.View(checkCtx, func(txn *primakv.Txn) error { return r.checkCounts(checkCtx, txn, index) })); err != nil {

@@ -17,6 +17,9 @@ const (
 	// slot, or the garbage collector would keep scanning the thousands of stacks that an outage leaves.
 	maxIdleTime       = 20 * time.Millisecond
 	maxLoggedFailures = 5
+	// parentContextCount spreads the workers' contexts over that many parents. Each has a mutex, for which
+	// tens of thousands of workers would otherwise queue after a burst.
+	parentContextCount = 1024
 )
 
 // errExhausted is returned by a stepFunc that has no work left.
@@ -48,9 +51,23 @@ type worker struct {
 	renewAt time.Time
 }
 
-func (d *driver) newWorker(ctx context.Context, index int) *worker {
+// newParentContexts returns the parents of the workers' contexts, and the function that releases them.
+func newParentContexts(ctx context.Context) (parents []context.Context, cancelAll func()) {
+	parents = make([]context.Context, parentContextCount)
+	cancels := make([]context.CancelFunc, parentContextCount)
+	for index := range parents {
+		parents[index], cancels[index] = context.WithCancel(ctx)
+	}
+	return parents, func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}
+}
+
+func (d *driver) newWorker(parents []context.Context, index int) *worker {
 	source := rand.NewPCG(d.options.Seed, hashUint64(uint64(d.options.GeneratorIndex)<<40|uint64(index)))
-	return &worker{driver: d, index: index, random: rand.New(source), runCtx: ctx, cancel: func() {}}
+	return &worker{driver: d, index: index, random: rand.New(source), runCtx: parents[index%len(parents)], cancel: func() {}}
 }
 
 func (w *worker) renewContext(now time.Time) {
@@ -93,13 +110,15 @@ func (w *worker) logFailure(err error) {
 
 func (d *driver) runClosedLoop(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	parents, cancelParents := newParentContexts(ctx)
+	defer cancelParents()
 	for index := range d.options.Workers {
 		group.Go(func() (err error) {
-			w := d.newWorker(ctx, index)
+			w := d.newWorker(parents, index)
 			defer func() { w.cancel() }()
 			for now := time.Now(); err == nil && now.Before(d.recorder.end); {
 				if now, err = w.fillSlot(now, now); err == nil {
-					err = ctx.Err()
+					err = w.runCtx.Err()
 				}
 			}
 			if errors.Is(err, errExhausted) {
@@ -115,11 +134,12 @@ func (d *driver) runClosedLoop(ctx context.Context) error {
 // queued, so an overloaded run needs no more memory than a healthy one.
 func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 	group, groupCtx := errgroup.WithContext(ctx)
+	parents, cancelParents := newParentContexts(groupCtx)
+	defer cancelParents()
 	slots := make(chan time.Time)
 	workerTokens := make(chan struct{}, d.options.Workers)
-	spacing := float64(time.Second) / d.options.Rate
 	for slot := d.options.GeneratorIndex; groupCtx.Err() == nil; slot += d.options.GeneratorCount {
-		offset := float64(slot) * spacing
+		offset := d.getSlotOffset(slot)
 		if offset >= float64(d.recorder.end.Sub(start)) {
 			break
 		}
@@ -135,7 +155,7 @@ func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 		case workerTokens <- struct{}{}:
 			group.Go(func() error {
 				defer func() { <-workerTokens }()
-				return d.newWorker(groupCtx, slot/d.options.GeneratorCount).fillSlots(scheduled, slots)
+				return d.newWorker(parents, slot/d.options.GeneratorCount).fillSlots(scheduled, slots)
 			})
 		}
 	}
@@ -145,6 +165,17 @@ func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 		return err
 	}
 	return ctx.Err()
+}
+
+// getSlotOffset returns the time of slot since the start of the warm-up, in nanoseconds.
+func (d *driver) getSlotOffset(slot int) float64 {
+	o := d.options
+	burstSlotCount := min(max(float64(slot)-o.Rate*o.Warmup.Seconds(), 0), o.BurstRate*o.BurstDuration.Seconds())
+	offset := (float64(slot) - burstSlotCount) * (float64(time.Second) / o.Rate)
+	if burstSlotCount > 0 {
+		offset += burstSlotCount * (float64(time.Second) / o.BurstRate)
+	}
+	return offset
 }
 
 func (w *worker) fillSlots(scheduled time.Time, slots <-chan time.Time) error {

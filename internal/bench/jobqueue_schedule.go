@@ -7,6 +7,9 @@ import (
 	"github.com/primakv/primakv/jobqueue"
 )
 
+// failureRetryDelay is how long a worker whose lease is still valid waits before it repeats a failed call.
+const failureRetryDelay = 100 * time.Millisecond
+
 // The functions of this file run under the mutex of stripe. They keep this invariant over all
 // generators: each Ready job has one taskClaim for its partition, each ended job one deletion
 // task, and each lease has a worker or a taskStallCheck. A scan takes whichever job is first.
@@ -61,8 +64,12 @@ func (r *jobQueueRun) scheduleRecovery(stripe *jobQueueStripe, current task, cau
 			stripe.schedule(current, taskStallCheck, now)
 		}
 	case taskHeartbeat, taskComplete, taskRetry, taskLateComplete:
-		if !errors.Is(cause, jobqueue.ErrLeaseLost) {
-			stripe.schedule(current, taskStallCheck, time.Unix(0, current.time))
+		switch retryAt, expiry := now.Add(failureRetryDelay), time.Unix(0, current.time); {
+		case errors.Is(cause, jobqueue.ErrLeaseLost):
+		case cause != nil && retryAt.Before(expiry):
+			stripe.postpone(current, current.kind, retryAt)
+		default:
+			stripe.schedule(current, taskStallCheck, expiry)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 		stripe.recordTransition(change)
 		r.scheduleSuccessors(w, stripe, current, change, int32(tenant), result.isAcknowledged(), now)
 	} else {
-		r.scheduleRecovery(stripe, current, result.err, now)
+		r.scheduleRecovery(stripe, current, result.err, time.Now())
 	}
 	stripe.mutex.Unlock()
 	return r.classifyResult(w, current, change, tenant, result), nil

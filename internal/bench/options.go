@@ -50,6 +50,9 @@ type Options struct {
 	// Rate, if positive, selects an open loop: the acknowledged write transactions per second of all
 	// generators together.
 	Rate float64
+	// BurstRate replaces Rate for the first BurstDuration of the measured time.
+	BurstRate     float64
+	BurstDuration time.Duration
 	// Workers is the concurrency of this generator: exact in a closed loop, and an upper bound
 	// (DefaultMaxInFlight) in an open loop.
 	Workers      int
@@ -97,7 +100,7 @@ func (o Options) Validate() error {
 		{"duration", o.Duration < 0}, {"warmup", o.Warmup < 0}, {"timeout", o.Timeout < 0}, {"rate", !(o.Rate >= 0)},
 		{"workers", o.Workers < 0}, {"tenants", o.Tenants < 0}, {"backlog", o.Backlog < 0}, {"partitions", o.Partitions < 0},
 		{"resident-keys", o.ResidentKeys < 0}, {"retention", o.EndedRetention < 0}, {"keys", o.Keys < 0},
-		{"generator-count", o.GeneratorCount < 0},
+		{"generator-count", o.GeneratorCount < 0}, {"burst-rate", !(o.BurstRate >= 0)}, {"burst-duration", o.BurstDuration < 0},
 	} {
 		if field.isNegative {
 			return fmt.Errorf("--%s must not be negative", field.flag)
@@ -108,6 +111,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--distribution is %q, expected %s or %s", o.Distribution, Uniform, Zipf)
 	case !(o.Abandon >= 0 && o.Abandon < 1):
 		return fmt.Errorf("--abandon is %v, expected a fraction from 0 to less than 1", o.Abandon)
+	case (o.BurstRate > 0) != (o.BurstDuration > 0) || o.BurstRate > 0 && o.Rate == 0:
+		return errors.New("a burst needs --rate, --burst-rate and --burst-duration")
 	case o.GeneratorIndex < 0 || o.GeneratorIndex >= generatorCount:
 		return fmt.Errorf("--generator-index is %d, expected 0 to %d", o.GeneratorIndex, generatorCount-1)
 	case strings.ContainsAny(o.RunID, "{}/"):

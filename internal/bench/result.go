@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -32,16 +33,17 @@ type Result struct {
 	Attempts     int64            `json:"attempts"`     // The attempts of the acknowledged transactions.
 	KeysWritten  int64            `json:"keys_written,omitempty"`
 
-	TxnPerSecond     float64 `json:"txn_per_s"`
-	KeysPerSecond    float64 `json:"keys_per_s,omitempty"`
-	JobsPerSecond    float64 `json:"jobs_per_s,omitempty"` // Whole life cycles, in RunBatch.
-	AttemptsPerTxn   float64 `json:"attempts_per_txn"`
-	P50Milliseconds  float64 `json:"p50_ms"`
-	P99Milliseconds  float64 `json:"p99_ms"`
-	P999Milliseconds float64 `json:"p999_ms"`
-	MaxMilliseconds  float64 `json:"max_ms"`
-	BusiestTenantP99 float64 `json:"busiest_tenant_p99_ms"`
-	OtherTenantsP99  float64 `json:"other_tenants_p99_ms"`
+	TxnPerSecond           float64 `json:"txn_per_s"`
+	KeysPerSecond          float64 `json:"keys_per_s,omitempty"`
+	JobsPerSecond          float64 `json:"jobs_per_s,omitempty"` // Whole life cycles, in RunBatch.
+	CompletedJobsPerSecond float64 `json:"completed_jobs_per_s"` // The goodput of RunJobQueue.
+	AttemptsPerTxn         float64 `json:"attempts_per_txn"`
+	P50Milliseconds        float64 `json:"p50_ms"`
+	P99Milliseconds        float64 `json:"p99_ms"`
+	P999Milliseconds       float64 `json:"p999_ms"`
+	MaxMilliseconds        float64 `json:"max_ms"`
+	BusiestTenantP99       float64 `json:"busiest_tenant_p99_ms"`
+	OtherTenantsP99        float64 `json:"other_tenants_p99_ms"`
 
 	ClientCores     float64 `json:"client_cores"`
 	ServerCores     float64 `json:"server_cores"`  // 0 without Options.PIDFile.
@@ -100,6 +102,9 @@ func (r Result) WriteText(output io.Writer) error {
 	default:
 		fmt.Fprintf(table, "p99 by tenant\tbusiest %.2f ms, others %.2f ms\n", r.BusiestTenantP99, r.OtherTenantsP99)
 	}
+	if r.Workload == "jobqueue" {
+		fmt.Fprintf(table, "completed jobs\t%.0f jobs/s\n", r.CompletedJobsPerSecond)
+	}
 	fmt.Fprintf(table, "client CPU\t%.0f µs/txn, %.2f cores\n", r.ClientCPUPerTxn, r.ClientCores)
 	if r.ServerCores > 0 {
 		fmt.Fprintf(table, "server CPU\t%.0f µs/txn, %.2f cores\n", r.ServerCPUPerTxn, r.ServerCores)
@@ -127,6 +132,7 @@ func (r *Result) summarize(latencies latencyHistograms) {
 	r.P999Milliseconds, r.MaxMilliseconds = getMilliseconds(overall, 99.9), getMilliseconds(overall, 100)
 	r.BusiestTenantP99, r.OtherTenantsP99 = getMilliseconds(latencies.busiestTenant, 99), getMilliseconds(latencies.otherTenants, 99)
 	r.TxnPerSecond = divide(float64(r.Acknowledged), r.DurationSeconds)
+	r.CompletedJobsPerSecond = cmp.Or(r.JobsPerSecond, divide(float64(r.Mix[operationNames[operationComplete]]), r.DurationSeconds))
 	r.KeysPerSecond = divide(float64(r.KeysWritten), r.DurationSeconds)
 	r.AttemptsPerTxn = divide(float64(r.Attempts), float64(r.Acknowledged))
 	r.ClientCPUPerTxn = divide(r.ClientCores*1e6, r.TxnPerSecond)
