@@ -23,9 +23,10 @@ the replacement of a dead node usually has that node in its list.
 | --- | --- |
 | Wait for every address. | Safe, but a wiped node beside a dead seed, and the replacement of that seed, would need an operator. |
 | In a mix, prefer the cluster that has the node's address (the earlier rule). | Wrong for a new node that reuses a dead member's address. A mix is now refused. |
+| Accept only a silent peer that is a present member. | Tried first. A new node whose `--join` still named a removed node never joined (simulator seeds 4 and 49). |
 | Accept a silent peer only if the cluster's map has it, and add `--cluster-id`. | Chosen. A new node beside a dead member also no longer waits 6 s. |
 
 `--cluster-id` needed almost no code: it sets the ID that handshakes already compare, from the start of the process.
 
-**Limit.** Addresses are the only evidence without `--cluster-id`. If another cluster still lists all silent peers as members, and `--join` names one of
+**Limit.** Addresses are the only evidence without `--cluster-id`. If another cluster has all silent peers in its map, and `--join` names one of
 its live nodes or it has the node's own address, the flags describe that cluster exactly. A dead seed that `--join` names by an alias needs `--cluster-id`.

@@ -43,11 +43,14 @@ func checkJoinPeers(peers []joinPeer, clusterMap *wire.ClusterMap, ownAddress st
 	if !isNamed && len(peers) > 0 && (!isMember(ownAddress) || !hasMemberPeer) {
 		return fmt.Errorf("--join names no node of cluster %s", clusterMap.ClusterId)
 	}
+	isInMap := func(address string) bool {
+		return slices.ContainsFunc(clusterMap.Nodes, func(node *wire.Node) bool { return node.Address == address })
+	}
+	// If the cluster has removed both this node and a peer, another cluster may have taken over their machines.
+	isRemoved := isInMap(ownAddress) && !isMember(ownAddress)
 	var unknownAddresses []string
 	for _, peer := range peers {
-		// The address of a removed node is likely to be reused, so it is evidence only for a wiped member.
-		isInMap := slices.ContainsFunc(clusterMap.Nodes, func(node *wire.Node) bool { return node.Address == peer.address })
-		if isKnown := isNamed && peer.hasAnswered || isMember(peer.address) || isInMap && isMember(ownAddress); !isKnown {
+		if isKnown := isNamed && peer.hasAnswered || isMember(peer.address) || isInMap(peer.address) && !isRemoved; !isKnown {
 			unknownAddresses = append(unknownAddresses, peer.address)
 		}
 	}

@@ -335,3 +335,16 @@ func TestClusterIDSelectsTheOnlyClusterOfANode(t *testing.T) {
 	c.scheduler.Advance(time.Minute)
 	require.Nil(t, c.getNode(4).ClusterMap())
 }
+
+func TestRemovedJoinPeerDelaysOnlyANodeAtARemovedAddress(t *testing.T) {
+	c := startCluster(t, 5, 2, Config{})
+	for number := 4; number <= 5; number++ {
+		c.removeNode(number)
+		c.stopNode(number)
+	}
+	c.startEmptyNode(6, 1, 4)
+	c.waitUntilMember(6, "test")
+	c.startEmptyNode(5, 1, 4)
+	c.scheduler.Advance(time.Minute)
+	require.Empty(t, c.getNode(5).ClusterID())
+}
