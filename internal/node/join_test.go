@@ -342,6 +342,7 @@ func TestRemovedJoinPeerDelaysOnlyANodeAtARemovedAddress(t *testing.T) {
 		c.removeNode(number)
 		c.stopNode(number)
 	}
+	c.waitUntil(100*time.Millisecond, func() bool { return placement.FindAddress(c.getNode(1).ClusterMap(), getAddress(5)) == nil })
 	c.startEmptyNode(6, 1, 4)
 	c.waitUntilMember(6, "test")
 	c.startEmptyNode(5, 1, 4)
