@@ -46,6 +46,7 @@ var sentinelByCode = map[wire.ErrorCode]error{
 	wire.ErrorCode_NOT_PREPARED:       ErrNotPrepared,
 	wire.ErrorCode_TXN_TOO_OLD:        ErrTxnTooOld,
 	wire.ErrorCode_TXN_MISMATCH:       ErrTxnMismatch,
+	wire.ErrorCode_READS_OMITTED:      ErrReadsOmitted,
 	wire.ErrorCode_WRONG_PRIMARY:      ErrWrongPrimary,
 	wire.ErrorCode_NOT_INTEGER:        ErrNotInteger,
 	wire.ErrorCode_TOO_LARGE:          ErrTooLarge,

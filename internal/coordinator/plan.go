@@ -83,6 +83,9 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 			Mutations: byShard[start:], Conditions: conditions, Digest: digest, RestoreLoad: t.options.RestoreLoad,
 			FailFast: t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
+		if shard == primaryShard {
+			p.prewrite.ReadSetDigest = t.options.ReadSetDigest
+		}
 		if t.turn.isGranted {
 			p.prewrite.TurnTicket = t.options.Retry.Ticket
 		}

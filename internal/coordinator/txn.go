@@ -26,6 +26,8 @@ type Options struct {
 	HasOldStartTS bool
 	// RestoreLoad is wire.PrewriteRequest.RestoreLoad. It requires DisableForwarding.
 	RestoreLoad keyspace.Timestamp
+	// ReadSetDigest is wire.PrewriteRequest.ReadSetDigest, for Resume.
+	ReadSetDigest uint64
 }
 
 func (o *Options) check() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/readregistry"
 )
 
 // nextTxnTimeout is how long a commit's response waits for next_txn while the oracle is unavailable.
@@ -32,7 +33,25 @@ func (s service) Commit(ctx context.Context, request *api.CommitRequest) (*api.O
 	if err != nil {
 		return nil, err
 	}
-	txn, err := resumeForCommit(ctx, cluster, handle, reads, request)
+	if err := checkIsolationFields(handle, request); err != nil {
+		return nil, err
+	}
+	if request.SnapshotIsolation || handle.isWriteOnly {
+		return s.commitWithReads(ctx, cluster, handle, request, reads, 0)
+	}
+	var outcome *api.Outcome
+	err = commitWithAllReads(ctx, cluster, handle.id, request.ReadTokens, reads, func(reads coordinator.ReadSet, digest readregistry.Digest) (err error) {
+		outcome, err = s.commitWithReads(ctx, cluster, handle, request, reads, digest)
+		return err
+	})
+	return outcome, err
+}
+
+// commitWithReads validates reads. A digest of 0 lets the primary's leader accept any reads.
+func (s service) commitWithReads(ctx context.Context, cluster *client.Client, handle txnHandle, request *api.CommitRequest,
+	reads coordinator.ReadSet, digest readregistry.Digest,
+) (*api.Outcome, error) {
+	txn, err := resumeForCommit(ctx, cluster, handle, reads, digest, request)
 	if err != nil {
 		return nil, err
 	}
@@ -95,17 +114,12 @@ func (s service) startNextTxn(ctx context.Context, request *api.CommitRequest) (
 	return result, nil
 }
 
-func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHandle, reads coordinator.ReadSet, request *api.CommitRequest) (*client.Txn, error) {
-	err := checkIsolationFields(request)
-	if err == nil && !request.NoReads {
-		err = handle.checkSnapshot()
-	}
-	if err != nil {
-		return nil, err
-	}
+func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHandle, reads coordinator.ReadSet, digest readregistry.Digest,
+	request *api.CommitRequest,
+) (*client.Txn, error) {
 	txn, err := cluster.Resume(ctx, handle.id, reads, coordinator.Options{
 		LockTTL: cmp.Or(time.Duration(request.LockTtlMs)*time.Millisecond, defaultLockTTL), Retry: handle.retry, HasOldStartTS: handle.isWriteOnly,
-		SnapshotIsolation: request.SnapshotIsolation,
+		SnapshotIsolation: request.SnapshotIsolation, ReadSetDigest: uint64(digest),
 	})
 	if err != nil {
 		return nil, err
@@ -119,7 +133,7 @@ func resumeForCommit(ctx context.Context, cluster *client.Client, handle txnHand
 }
 
 // checkIsolationFields keeps a caller that forgot its read tokens from getting snapshot isolation.
-func checkIsolationFields(request *api.CommitRequest) error {
+func checkIsolationFields(handle txnHandle, request *api.CommitRequest) error {
 	setCount := 0
 	for _, isSet := range []bool{len(request.ReadTokens) > 0, request.NoReads, request.SnapshotIsolation} {
 		if isSet {
@@ -129,6 +143,9 @@ func checkIsolationFields(request *api.CommitRequest) error {
 	if setCount != 1 {
 		return newArgumentError("%d of read_tokens, no_reads and snapshot_isolation are set, expected 1: "+
 			"send the token of every Read and Scan, or no_reads if there was none", setCount)
+	}
+	if !request.NoReads {
+		return handle.checkSnapshot()
 	}
 	return nil
 }

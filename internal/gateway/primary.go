@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// availabilityTimeout is how long a shard counts as available after its answer, and how long a caller waits for one.
 	availabilityTimeout = time.Second
+
+	drawnPrimarySize = 4
 )
 
 // shardPinger is implemented by client.Client.
@@ -37,7 +40,7 @@ func newPrimarySelector() *primarySelector {
 	return &primarySelector{answeredAt: map[keyspace.GroupID]time.Time{}, nextAnswer: make(chan struct{})}
 }
 
-// drawPrimary returns a random key. Its shard is arbitrary if none answers in time.
+// drawPrimary returns a random key that can serve as a tag. Its shard is arbitrary if none answers in time.
 func (s *primarySelector) drawPrimary(ctx context.Context, cluster shardPinger) []byte {
 	shard, nextAnswer := s.selectShard(cluster)
 	if nextAnswer != nil {
@@ -48,8 +51,8 @@ func (s *primarySelector) drawPrimary(ctx context.Context, cluster shardPinger) 
 		}
 		shard, _ = s.selectShard(cluster)
 	}
-	for key := make([]byte, 4); ; {
-		if binary.BigEndian.PutUint32(key, rand.Uint32()); keyspace.LocateKey(key, cluster.ShardCount()) == shard {
+	for key := make([]byte, drawnPrimarySize); ; {
+		if binary.BigEndian.PutUint32(key, rand.Uint32()); keyspace.LocateKey(key, cluster.ShardCount()) == shard && !bytes.ContainsAny(key, "{}") {
 			return key
 		}
 	}

@@ -191,7 +191,8 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func(shardCount int) resultLimit,
 	addNeeds func(*callNeeds), read func(*client.Txn) error,
 ) (string, []byte, error) {
-	if txnText == "" {
+	isFirstRead := txnText == ""
+	if isFirstRead {
 		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
 			return "", nil, err
@@ -203,7 +204,11 @@ func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func
 		return "", nil, err
 	}
 	var txn *client.Txn
-	permit := s.gate.newPermit(cluster, handle.id.StartTS, addNeeds)
+	permit := s.gate.newPermit(cluster, handle.id.StartTS, func(needs *callNeeds) {
+		if addNeeds(needs); !isFirstRead {
+			needs.addShardOf(handle.id.Primary)
+		}
+	})
 	defer permit.release()
 	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{}); err != nil {
@@ -223,5 +228,16 @@ func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func
 		return "", nil, err
 	}
 	token, err := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, txn.ExportReadSet())
+	switch {
+	case err != nil, coversNothing(handle.id, token):
+	case !isFirstRead:
+		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return registerRead(ctx, cluster, handle.id, token) })
+	default:
+		handle.id.Primary = addFirstRead(handle.id.Primary, token)
+		txnText = handle.String()
+	}
+	if err != nil {
+		txn.Release()
+	}
 	return txnText, token, err
 }

@@ -16,12 +16,13 @@ import (
 type tokenFormat byte
 
 const (
-	cursorFormat    tokenFormat = 3 // The payload is the last key of a page.
-	attemptFormat   tokenFormat = 4 // The payload is an attemptHeader and a queue key.
-	readTokenFormat tokenFormat = 5 // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
-	turnTimeFormat  tokenFormat = 6 // The payload is a turnTime.
-	turnRangeFormat tokenFormat = 7 // The payload is a wire.KeyRange.
-	openTurnsFormat tokenFormat = 8 // The payload is empty. See attemptState.usesOpenTurns.
+	cursorFormat    tokenFormat = 3  // The payload is the last key of a page.
+	attemptFormat   tokenFormat = 4  // The payload is an attemptHeader and a queue key.
+	readTokenFormat tokenFormat = 5  // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
+	firstReadFormat tokenFormat = 16 // The payload is the hash of a read token. See addFirstRead.
+	turnTimeFormat  tokenFormat = 6  // The payload is a turnTime.
+	turnRangeFormat tokenFormat = 7  // The payload is a wire.KeyRange.
+	openTurnsFormat tokenFormat = 8  // The payload is empty. See attemptState.usesOpenTurns.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {

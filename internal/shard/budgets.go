@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/shard/readregistry"
 )
 
 var _ multiraft.LockHolder = (*Shard)(nil)
@@ -20,12 +21,15 @@ type Budgets struct {
 	preloadSlots       preloadSemaphore
 	freeWatchBytes     atomic.Int64 // Negative after an overdraft.
 	waiters            waiterBudget
+	registeredReads    *readregistry.Budget
 }
 
-// NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, and twice as many to watches.
+// NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, twice as many to watches,
+// and half as many to registered reads.
 func NewBudgets(limit int64) *Budgets {
 	b := &Budgets{limit: limit, locks: lockbudget.New(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
 	b.freeWatchBytes.Store(2 * limit)
+	b.registeredReads = readregistry.NewBudget(limit / 2)
 	b.waiters.limits = [waiterClassCount]int64{smallWaiters: limit / 2, largeLockWaiters: limit / 4, otherLargeWaiters: limit / 4}
 	return b
 }

@@ -49,8 +49,6 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 		return body.Finalize.CommitTs
 	case *wire.Request_Fence:
 		return body.Fence.Ts
-	case *wire.Request_Watch:
-		return getMaxAfterTS(body.Watch.Added)
 	}
 	return 0
 }

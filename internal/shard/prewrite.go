@@ -31,7 +31,11 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		return
 	}
 	record := l.getRecord(prewrite.StartTs)
-	if _, err := l.decidePrewrite(prewrite, record); err != nil || record.State != wire.TxnState_NONE {
+	_, err := l.decidePrewrite(prewrite, record)
+	if err == nil && !record.IsDecided() {
+		err = l.checkRegisteredReads(prewrite)
+	}
+	if err != nil || record.State != wire.TxnState_NONE {
 		l.completePrewrite(r, prewriteResult{record: record, err: err})
 		return
 	}

@@ -15,6 +15,10 @@ import (
 const maxResponseSize = 1 << 20
 
 func (l *leader) handleRead(r request, read *wire.ReadRequest) {
+	if read.RegisteredToken != nil || read.ListsRegisteredTokens {
+		l.handleRegistryRead(r, read)
+		return
+	}
 	ts := l.chooseReadTS(read.Ts, read.SinceTs)
 	if ts == 0 || read.Ts == 0 && slices.ContainsFunc(read.Keys, l.hasUndecidedWrite) {
 		// Without a fixed timestamp, a waiting read could starve.

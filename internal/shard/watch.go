@@ -94,13 +94,6 @@ func checkWatches(added []*wire.Watch) *wire.Error {
 	return nil
 }
 
-func getMaxAfterTS(added []*wire.Watch) (ts keyspace.Timestamp) {
-	for _, w := range added {
-		ts = max(ts, w.AfterTs)
-	}
-	return ts
-}
-
 func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 	l.removeWatch(session.watches[added.Id])
 	if l.watches.byteCount >= maxWatchBytes || !l.hasWatchMemory() {
@@ -119,7 +112,6 @@ func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
 		l.deferOffers(watched)
 		return
 	}
-	l.observeTimestamp(w.afterTS) // A later prewrite commits above it, even while the client replaces its session.
 	l.fireIfChanged(w, added.Range.GetStart())
 	if w.element != nil && added.LockDigest != 0 {
 		w.lockDigest = added.LockDigest

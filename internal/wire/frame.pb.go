@@ -45,6 +45,8 @@ const (
 	ErrorCode_INVARIANT_VIOLATION ErrorCode = 15
 	ErrorCode_PERMISSION_DENIED   ErrorCode = 16
 	ErrorCode_CONDITION_FAILED    ErrorCode = 17
+	// PrewriteRequest.read_set_digest lacks reads that the leader can list. The prewrite has changed nothing.
+	ErrorCode_READS_OMITTED ErrorCode = 18
 	// The leader still holds the request, and sends another response later. The sender keeps waiting.
 	ErrorCode_QUEUED ErrorCode = 24
 	// The oracle refuses applications until a restore has finished, and a shard those that began before it.
@@ -72,6 +74,7 @@ var (
 		15: "INVARIANT_VIOLATION",
 		16: "PERMISSION_DENIED",
 		17: "CONDITION_FAILED",
+		18: "READS_OMITTED",
 		24: "QUEUED",
 		30: "RESTORE_INCOMPLETE",
 	}
@@ -94,6 +97,7 @@ var (
 		"INVARIANT_VIOLATION":    15,
 		"PERMISSION_DENIED":      16,
 		"CONDITION_FAILED":       17,
+		"READS_OMITTED":          18,
 		"QUEUED":                 24,
 		"RESTORE_INCOMPLETE":     30,
 	}
@@ -1466,7 +1470,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12 \n" +
 	"\fis_lock_wait\x18\x05 \x01(\bR\n" +
-	"isLockWait*\xfe\x02\n" +
+	"isLockWait*\x91\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1488,7 +1492,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0fINVALID_REQUEST\x10\x0e\x12\x17\n" +
 	"\x13INVARIANT_VIOLATION\x10\x0f\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\x10\x12\x14\n" +
-	"\x10CONDITION_FAILED\x10\x11\x12\n" +
+	"\x10CONDITION_FAILED\x10\x11\x12\x11\n" +
+	"\rREADS_OMITTED\x10\x12\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x18\x12\x16\n" +
 	"\x12RESTORE_INCOMPLETE\x10\x1eB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"

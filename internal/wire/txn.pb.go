@@ -317,8 +317,8 @@ type ReadRequest struct {
 	HolderStartTs uint64 `protobuf:"varint,4,opt,name=holder_start_ts,json=holderStartTs,proto3" json:"holder_start_ts,omitempty"`
 	// If set, the response has a lock_digest.
 	WatchedRange *KeyRange `protobuf:"bytes,5,opt,name=watched_range,json=watchedRange,proto3" json:"watched_range,omitempty"`
-	// The leader, which is that of the primary, keeps this gateway read token of the transaction at ts in its memory.
-	RegisteredToken []byte `protobuf:"bytes,15,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
+	// The leader, which is that of the primary, registers this read of the transaction at ts. See package readregistry.
+	RegisteredToken *ReadToken `protobuf:"bytes,15,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
 	// The response has registered_tokens.
 	ListsRegisteredTokens bool `protobuf:"varint,16,opt,name=lists_registered_tokens,json=listsRegisteredTokens,proto3" json:"lists_registered_tokens,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -390,7 +390,7 @@ func (x *ReadRequest) GetWatchedRange() *KeyRange {
 	return nil
 }
 
-func (x *ReadRequest) GetRegisteredToken() []byte {
+func (x *ReadRequest) GetRegisteredToken() *ReadToken {
 	if x != nil {
 		return x.RegisteredToken
 	}
@@ -404,6 +404,59 @@ func (x *ReadRequest) GetListsRegisteredTokens() bool {
 	return false
 }
 
+// ReadToken is a readregistry.Token.
+type ReadToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadToken) Reset() {
+	*x = ReadToken{}
+	mi := &file_wire_txn_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadToken) ProtoMessage() {}
+
+func (x *ReadToken) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadToken.ProtoReflect.Descriptor instead.
+func (*ReadToken) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadToken) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *ReadToken) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The values of a non-empty prefix of the keys. The sender requests the remainder again.
@@ -411,7 +464,7 @@ type ReadResponse struct {
 	Validity *Validity `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
 	// A hash of the set of undecided transactions that started below ts and hold a lock in watched_range, or 0 if it is empty.
 	LockDigest uint64 `protobuf:"fixed64,3,opt,name=lock_digest,json=lockDigest,proto3" json:"lock_digest,omitempty"`
-	// The tokens of the transaction at ts that the leader still has.
+	// The contents of the tokens of the transaction at ts, if the leader has all of them.
 	RegisteredTokens [][]byte `protobuf:"bytes,15,rep,name=registered_tokens,json=registeredTokens,proto3" json:"registered_tokens,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -419,7 +472,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +484,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[3]
+	mi := &file_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +497,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadResponse) GetValues() []*Value {
@@ -488,7 +541,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +553,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[4]
+	mi := &file_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +566,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Validity) GetFirstTs() uint64 {
@@ -551,7 +604,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +616,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[5]
+	mi := &file_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +629,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Value) GetValue() []byte {
@@ -618,7 +671,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +683,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[6]
+	mi := &file_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +696,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -686,7 +739,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +751,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[7]
+	mi := &file_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +764,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanRequest) GetTs() uint64 {
@@ -809,7 +862,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +874,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[8]
+	mi := &file_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +887,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanResponse) GetEntries() []*KeyValue {
@@ -889,7 +942,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +954,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[9]
+	mi := &file_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +967,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -947,7 +1000,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1012,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[10]
+	mi := &file_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1025,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -1024,7 +1077,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1089,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[11]
+	mi := &file_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1102,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetMutationIndex() uint32 {
@@ -1096,14 +1149,16 @@ type PrewriteRequest struct {
 	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
 	ProofSecret uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
 	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
-	RestoreLoad   uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	RestoreLoad uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
+	// Unless 0, the readregistry.Digest of the registered reads that the sender validates. Set only on the primary's shard.
+	ReadSetDigest uint64 `protobuf:"fixed64,15,opt,name=read_set_digest,json=readSetDigest,proto3" json:"read_set_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1170,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[12]
+	mi := &file_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1183,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewriteRequest) GetStartTs() uint64 {
@@ -1215,6 +1270,13 @@ func (x *PrewriteRequest) GetRestoreLoad() uint64 {
 	return 0
 }
 
+func (x *PrewriteRequest) GetReadSetDigest() uint64 {
+	if x != nil {
+		return x.ReadSetDigest
+	}
+	return 0
+}
+
 type ValidateRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -1229,7 +1291,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1303,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[13]
+	mi := &file_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1316,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ValidateRequest) GetStartTs() uint64 {
@@ -1306,7 +1368,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1380,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[14]
+	mi := &file_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1393,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -1376,7 +1438,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1450,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[15]
+	mi := &file_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1463,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortRequest) GetStartTs() uint64 {
@@ -1442,7 +1504,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1516,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[16]
+	mi := &file_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1529,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusRequest) GetStartTs() uint64 {
@@ -1500,7 +1562,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[17]
+	mi := &file_wire_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{17}
+	return file_wire_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinalizeRequest) GetStartTs() uint64 {
@@ -1576,7 +1638,7 @@ type InspectLockRequest struct {
 
 func (x *InspectLockRequest) Reset() {
 	*x = InspectLockRequest{}
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1650,7 @@ func (x *InspectLockRequest) String() string {
 func (*InspectLockRequest) ProtoMessage() {}
 
 func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[18]
+	mi := &file_wire_txn_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1663,7 @@ func (x *InspectLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectLockRequest.ProtoReflect.Descriptor instead.
 func (*InspectLockRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{18}
+	return file_wire_txn_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InspectLockRequest) GetStartTs() uint64 {
@@ -1635,7 +1697,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1709,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[19]
+	mi := &file_wire_txn_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1722,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{19}
+	return file_wire_txn_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeartbeatRequest) GetStartTs() []uint64 {
@@ -1707,7 +1769,7 @@ type AcquireTurnRequest struct {
 
 func (x *AcquireTurnRequest) Reset() {
 	*x = AcquireTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1781,7 @@ func (x *AcquireTurnRequest) String() string {
 func (*AcquireTurnRequest) ProtoMessage() {}
 
 func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[20]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1794,7 @@ func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTurnRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{20}
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcquireTurnRequest) GetKey() []byte {
@@ -1833,7 +1895,7 @@ type InferredRetry struct {
 
 func (x *InferredRetry) Reset() {
 	*x = InferredRetry{}
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1907,7 @@ func (x *InferredRetry) String() string {
 func (*InferredRetry) ProtoMessage() {}
 
 func (x *InferredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1920,7 @@ func (x *InferredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InferredRetry.ProtoReflect.Descriptor instead.
 func (*InferredRetry) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InferredRetry) GetDurationUs() uint32 {
@@ -1892,7 +1954,7 @@ type ReleaseTurnRequest struct {
 
 func (x *ReleaseTurnRequest) Reset() {
 	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1966,7 @@ func (x *ReleaseTurnRequest) String() string {
 func (*ReleaseTurnRequest) ProtoMessage() {}
 
 func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1979,7 @@ func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseTurnRequest) GetKey() []byte {
@@ -1959,7 +2021,7 @@ type ReleaseReservationsRequest struct {
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2033,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2046,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -2020,7 +2082,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2094,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2107,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{24}
+	return file_wire_txn_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -2101,7 +2163,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2175,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2188,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{25}
+	return file_wire_txn_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -2155,7 +2217,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[26]
+	mi := &file_wire_txn_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2229,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[26]
+	mi := &file_wire_txn_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2242,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{26}
+	return file_wire_txn_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -2229,15 +2291,18 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
 	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\x12,\n" +
-	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\x94\x02\n" +
+	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\xad\x02\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
 	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\x12&\n" +
 	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\x12;\n" +
-	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\x12)\n" +
-	"\x10registered_token\x18\x0f \x01(\fR\x0fregisteredToken\x126\n" +
-	"\x17lists_registered_tokens\x18\x10 \x01(\bR\x15listsRegisteredTokens\"\xbd\x01\n" +
+	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\x12B\n" +
+	"\x10registered_token\x18\x0f \x01(\v2\x17.primakv.wire.ReadTokenR\x0fregisteredToken\x126\n" +
+	"\x17lists_registered_tokens\x18\x10 \x01(\bR\x15listsRegisteredTokens\"9\n" +
+	"\tReadToken\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xbd\x01\n" +
 	"\fReadResponse\x12+\n" +
 	"\x06values\x18\x01 \x03(\v2\x13.primakv.wire.ValueR\x06values\x122\n" +
 	"\bvalidity\x18\x02 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x1f\n" +
@@ -2290,7 +2355,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xaf\x03\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xd7\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2307,7 +2372,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
 	"conditions\x12!\n" +
 	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12!\n" +
-	"\frestore_load\x18( \x01(\x04R\vrestoreLoadJ\x04\b\r\x10\x0e\"\xa6\x01\n" +
+	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\x12&\n" +
+	"\x0fread_set_digest\x18\x0f \x01(\x06R\rreadSetDigestJ\x04\b\r\x10\x0e\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
@@ -2411,63 +2477,65 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
 	(*TxnStatus)(nil),                  // 2: primakv.wire.TxnStatus
 	(*AbortReason)(nil),                // 3: primakv.wire.AbortReason
 	(*ReadRequest)(nil),                // 4: primakv.wire.ReadRequest
-	(*ReadResponse)(nil),               // 5: primakv.wire.ReadResponse
-	(*Validity)(nil),                   // 6: primakv.wire.Validity
-	(*Value)(nil),                      // 7: primakv.wire.Value
-	(*KeyRange)(nil),                   // 8: primakv.wire.KeyRange
-	(*ScanRequest)(nil),                // 9: primakv.wire.ScanRequest
-	(*ScanResponse)(nil),               // 10: primakv.wire.ScanResponse
-	(*KeyValue)(nil),                   // 11: primakv.wire.KeyValue
-	(*Mutation)(nil),                   // 12: primakv.wire.Mutation
-	(*Condition)(nil),                  // 13: primakv.wire.Condition
-	(*PrewriteRequest)(nil),            // 14: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 15: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 16: primakv.wire.CommitRequest
-	(*AbortRequest)(nil),               // 17: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 18: primakv.wire.GetStatusRequest
-	(*FinalizeRequest)(nil),            // 19: primakv.wire.FinalizeRequest
-	(*InspectLockRequest)(nil),         // 20: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 21: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 22: primakv.wire.AcquireTurnRequest
-	(*InferredRetry)(nil),              // 23: primakv.wire.InferredRetry
-	(*ReleaseTurnRequest)(nil),         // 24: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 25: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 26: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 27: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 28: primakv.wire.TxnLocks
+	(*ReadToken)(nil),                  // 5: primakv.wire.ReadToken
+	(*ReadResponse)(nil),               // 6: primakv.wire.ReadResponse
+	(*Validity)(nil),                   // 7: primakv.wire.Validity
+	(*Value)(nil),                      // 8: primakv.wire.Value
+	(*KeyRange)(nil),                   // 9: primakv.wire.KeyRange
+	(*ScanRequest)(nil),                // 10: primakv.wire.ScanRequest
+	(*ScanResponse)(nil),               // 11: primakv.wire.ScanResponse
+	(*KeyValue)(nil),                   // 12: primakv.wire.KeyValue
+	(*Mutation)(nil),                   // 13: primakv.wire.Mutation
+	(*Condition)(nil),                  // 14: primakv.wire.Condition
+	(*PrewriteRequest)(nil),            // 15: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 16: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 17: primakv.wire.CommitRequest
+	(*AbortRequest)(nil),               // 18: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 19: primakv.wire.GetStatusRequest
+	(*FinalizeRequest)(nil),            // 20: primakv.wire.FinalizeRequest
+	(*InspectLockRequest)(nil),         // 21: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 22: primakv.wire.HeartbeatRequest
+	(*AcquireTurnRequest)(nil),         // 23: primakv.wire.AcquireTurnRequest
+	(*InferredRetry)(nil),              // 24: primakv.wire.InferredRetry
+	(*ReleaseTurnRequest)(nil),         // 25: primakv.wire.ReleaseTurnRequest
+	(*ReleaseReservationsRequest)(nil), // 26: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 27: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 28: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 29: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
 	3,  // 1: primakv.wire.TxnStatus.abort_reason:type_name -> primakv.wire.AbortReason
-	8,  // 2: primakv.wire.ReadRequest.watched_range:type_name -> primakv.wire.KeyRange
-	7,  // 3: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
-	6,  // 4: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
-	8,  // 5: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
-	11, // 6: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
-	8,  // 7: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
-	6,  // 8: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
-	1,  // 9: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
-	12, // 10: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
-	13, // 11: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
-	8,  // 12: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
-	3,  // 13: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
-	0,  // 14: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	8,  // 15: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
-	23, // 16: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
-	8,  // 17: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
-	28, // 18: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 2: primakv.wire.ReadRequest.watched_range:type_name -> primakv.wire.KeyRange
+	5,  // 3: primakv.wire.ReadRequest.registered_token:type_name -> primakv.wire.ReadToken
+	8,  // 4: primakv.wire.ReadResponse.values:type_name -> primakv.wire.Value
+	7,  // 5: primakv.wire.ReadResponse.validity:type_name -> primakv.wire.Validity
+	9,  // 6: primakv.wire.ScanRequest.range:type_name -> primakv.wire.KeyRange
+	12, // 7: primakv.wire.ScanResponse.entries:type_name -> primakv.wire.KeyValue
+	9,  // 8: primakv.wire.ScanResponse.remainder:type_name -> primakv.wire.KeyRange
+	7,  // 9: primakv.wire.ScanResponse.validity:type_name -> primakv.wire.Validity
+	1,  // 10: primakv.wire.Mutation.operation:type_name -> primakv.wire.Operation
+	13, // 11: primakv.wire.PrewriteRequest.mutations:type_name -> primakv.wire.Mutation
+	14, // 12: primakv.wire.PrewriteRequest.conditions:type_name -> primakv.wire.Condition
+	9,  // 13: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
+	3,  // 14: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
+	0,  // 15: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
+	9,  // 16: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
+	24, // 17: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
+	9,  // 18: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
+	29, // 19: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -2481,7 +2549,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/shard/readregistry"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file lets a Commit detect each read whose token it lacks. The read that begins a transaction is recorded in its
+// primary key, so a transaction of one call needs no further request and no memory. Any other read is registered
+// with the leader of that key.
+
+// drawnTagSize is the size of a result of drawPrimary in braces.
+const drawnTagSize = drawnPrimarySize + len("{}")
+
+// addFirstRead returns a primary key with the hash of token, on the shard of drawn, which is a result of drawPrimary.
+func addFirstRead(drawn, token []byte) []byte {
+	return slices.Concat([]byte("{"), drawn, []byte("}"), firstReadFormat.encode(binary.LittleEndian.AppendUint64(nil, xxh3.Hash(token))))
+}
+
+// getFirstReadHash returns false unless primary is a result of addFirstRead.
+func getFirstReadHash(primary []byte) (hash uint64, exists bool) {
+	payload, ok := firstReadFormat.decode(primary[min(drawnTagSize, len(primary)):])
+	if !ok || len(payload) != 8 {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(payload), true
+}
+
+// coversNothing reports whether token, which belongs to id, has no key and no range, as after an empty skip_locked scan.
+func coversNothing(id coordinator.TxnID, token []byte) bool {
+	empty, _ := encodeReadToken(id.Cluster, id.StartTS, coordinator.ReadSet{}) // The generated encoder never fails.
+	return len(token) == len(empty)
+}
+
+// registerRead must succeed before the caller gets the result that token covers.
+func registerRead(ctx context.Context, cluster *client.Client, id coordinator.TxnID, token []byte) error {
+	registered := &wire.ReadToken{Hash: xxh3.Hash(token)}
+	if firstHash, exists := getFirstReadHash(id.Primary); exists && firstHash == registered.Hash {
+		return nil
+	}
+	if len(token) <= readregistry.MaxContentSize {
+		registered.Content = token
+	}
+	err := cluster.RegisterReadToken(ctx, id, registered)
+	if errors.Is(err, coordinator.ErrUnavailable) || errors.Is(err, coordinator.ErrTxnTooOld) {
+		return fmt.Errorf("%w; %w", err, errRestart) // A repetition would need the same shard, but a rerun draws another primary.
+	}
+	return err
+}
+
+// digestReadTokens returns the digest of those of tokens that registerRead registers. lacksFirstRead
+// means that id began with a read whose token is missing.
+func digestReadTokens(id coordinator.TxnID, tokens [][]byte) (digest readregistry.Digest, lacksFirstRead bool) {
+	hashes := make([]uint64, 0, len(tokens))
+	for _, token := range tokens {
+		if !coversNothing(id, token) {
+			hashes = append(hashes, xxh3.Hash(token))
+		}
+	}
+	slices.Sort(hashes)
+	firstHash, lacksFirstRead := getFirstReadHash(id.Primary)
+	digest = readregistry.EmptyDigest
+	for _, hash := range slices.Compact(hashes) {
+		if lacksFirstRead && hash == firstHash {
+			lacksFirstRead = false
+		} else {
+			digest = digest.Add(hash)
+		}
+	}
+	return digest, lacksFirstRead
+}
+
+// commitWithAllReads calls commit with reads, which tokens cover, and again with the registered reads if they include others.
+// That need not be the caller's mistake: a skip_locked scan that is repeated after a lost reply may return another token.
+func commitWithAllReads(ctx context.Context, cluster *client.Client, id coordinator.TxnID, tokens [][]byte, reads coordinator.ReadSet,
+	commit func(coordinator.ReadSet, readregistry.Digest) error,
+) error {
+	digest, lacksFirstRead := digestReadTokens(id, tokens)
+	if lacksFirstRead {
+		return newArgumentError("read_tokens lacks the token of the Read or Scan that began the transaction")
+	}
+	err := commit(reads, digest)
+	for errors.Is(err, coordinator.ErrReadsOmitted) { // It repeats only if a concurrent read registers another token.
+		registered, listErr := cluster.ListReadTokens(ctx, id)
+		if listErr != nil && !errors.Is(listErr, coordinator.ErrTxnTooOld) { // commit aborts a transaction that is too old.
+			return listErr
+		}
+		if reads, err = decodeReadTokens(cluster.ClusterTag(), id.StartTS, mergeTokens(tokens, registered)); err != nil {
+			return err
+		}
+		digest, _ = digestReadTokens(id, registered)
+		err = commit(reads, digest)
+	}
+	return err
+}
+
+func mergeTokens(sent, registered [][]byte) [][]byte {
+	tokens := slices.Concat(sent, registered)
+	slices.SortFunc(tokens, bytes.Compare)
+	return slices.CompactFunc(tokens, bytes.Equal)
+}
