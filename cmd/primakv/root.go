@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/internal/clusterversion"
 )
 
 const rootDescription = `PrimaKV is a sharded, replicated, transactional key-value store.
@@ -24,7 +26,7 @@ func newRootCommand() *cobra.Command {
   primakv local --data-dir /tmp/primakv &
   primakv put greeting hello
   primakv get greeting`,
-		Version:       getVersion(),
+		Version:       clusterversion.Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -35,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Read and write:",
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newScanCommand(), newWatchCommand(), newTxnCommand())
 	addCommandGroup(root, "Operate a cluster:",
-		newInitCommand(), newStatusCommand(), newNodeCommand(), newCertCommand(), newRecoverCommand())
+		newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newCertCommand(), newRecoverCommand())
 	addCommandGroup(root, "Back up and restore:", newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Inspect and end transactions:", newLocksCommand(), newResolveCommand(), newAbortCommand())
 	root.AddCommand(newBenchCommand(), newVersionCommand())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -103,11 +104,12 @@ func formatStatus(status *wire.ClusterStatus, showAll bool) string {
 	if !showAll {
 		shards = slices.DeleteFunc(slices.Clone(shards), (*wire.GroupStatus).GetReady)
 		if len(nodes) > maxStatusRows {
-			nodes = slices.DeleteFunc(slices.Clone(nodes), isHealthyNode)
+			latest := clusterstatus.FindLatestVersion(status)
+			nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *wire.NodeStatus) bool { return isHealthyNode(node) && node.Version.GetLatest() >= latest })
 		}
 	}
 	writeSection(table, "PROBLEMS", status.Problems, showAll, formatProblem)
-	writeSection(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS", nodes, showAll, formatNodeRow)
+	writeSection(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tVERSIONS\tRELEASE", nodes, showAll, formatNodeRow)
 	writeSection(table, "SHARD\tSTATE\tLEADER\tLIVE REPLICAS\tNODES\tLOCKS", shards, showAll, formatShardRow)
 	_ = table.Flush() // A strings.Builder does not fail.
 	return escapeControlCharacters(text.String())
@@ -140,6 +142,10 @@ func writeSummary(table io.Writer, status *wire.ClusterStatus) {
 		countFunc(status.Shards, isServing), len(status.Shards), countFunc(status.Shards, (*wire.GroupStatus).GetReady))
 	fmt.Fprintf(table, "metadata:\t%s\n", metadata)
 	fmt.Fprintf(table, "locks:\t%s\n", locks)
+	fmt.Fprintf(table, "version:\t%d\n", status.Upgrade.GetClusterVersion())
+	if nextStep := status.Upgrade.GetNextStep(); nextStep != "" {
+		fmt.Fprintf(table, "upgrade:\t%s\n", nextStep)
+	}
 }
 
 func writeSection[Row any](table io.Writer, header string, rows []Row, showAll bool, formatRow func(Row) string) {
@@ -167,6 +173,8 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	state := "down"
 	if node.Live {
 		state = "live"
+	} else if node.Version.GetIsIncompatible() {
+		state = "incompatible"
 	}
 	separator := ", "
 	if node.Health.GetCondition() == wire.HealthCondition_HEALTH_COOLDOWN {
@@ -184,7 +192,8 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	if zone == "" {
 		zone = "-"
 	}
-	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d", node.Id, node.Address, zone, state, node.ReplicaCount, node.LeaderCount)
+	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s", node.Id, node.Address, zone, state, node.ReplicaCount, node.LeaderCount,
+		cmp.Or(clusterstatus.FormatVersions(node.Version), "-"), cmp.Or(node.Version.GetRelease(), "-"))
 }
 
 func formatShardRow(shard *wire.GroupStatus) string {

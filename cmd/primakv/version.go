@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/primakv/primakv/internal/clusterversion"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -17,22 +18,15 @@ func newVersionCommand() *cobra.Command {
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			build := struct {
-				Version   string `json:"version"`
-				GoVersion string `json:"go_version"`
-				Platform  string `json:"platform"`
-			}{getVersion(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
-			text := fmt.Sprintf("primakv %s %s %s", build.Version, build.GoVersion, build.Platform)
+				Version         string `json:"version"`
+				GoVersion       string `json:"go_version"`
+				Platform        string `json:"platform"`
+				ClusterVersions string `json:"cluster_versions"`
+			}{clusterversion.Release, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH, clusterversion.Supported.FormatBounds()}
+			text := fmt.Sprintf("primakv %s %s %s (cluster %v)", build.Version, build.GoVersion, build.Platform, clusterversion.Supported)
 			return writeResult(command.OutOrStdout(), asJSON, build, text)
 		},
 	}
 	addJSONFlag(command.Flags(), &asJSON)
 	return command
-}
-
-// getVersion returns the module version, which the Go toolchain derives from the tag or the commit.
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -20,13 +20,10 @@ func NewIncompatibleReport(nodeID uint32, versions clusterversion.Range) *wire.N
 
 // FormatVersions returns the versions that a node supports for a table, as "4" or "4-5", or "" if they are unknown.
 func FormatVersions(version *wire.NodeVersion) string {
-	switch {
-	case version == nil:
+	if version == nil {
 		return ""
-	case version.Oldest == version.Latest:
-		return fmt.Sprint(version.Latest)
 	}
-	return fmt.Sprintf("%d-%d", version.Oldest, version.Latest)
+	return clusterversion.GetRange(version).FormatBounds()
 }
 
 // FindLatestVersion returns the highest version of the cluster or of a live node's binary.

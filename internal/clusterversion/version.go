@@ -45,6 +45,14 @@ func (r Range) String() string {
 	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Latest)
 }
 
+// FormatBounds returns "4" or "4-5".
+func (r Range) FormatBounds() string {
+	if r.Oldest == r.Latest {
+		return fmt.Sprint(r.Latest)
+	}
+	return fmt.Sprintf("%d-%d", r.Oldest, r.Latest)
+}
+
 // MismatchError reports that the two sides of a connection accept no common version. A node accepts none below
 // the version of its cluster.
 type MismatchError struct {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -66,6 +67,16 @@ func (c *Cluster) Restart(index int) error {
 	return c.writePIDs()
 }
 
+// SetExecutable replaces Config.Executable for the later processes of a node.
+func (c *Cluster) SetExecutable(index int, executable string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.executables == nil {
+		c.executables = map[int]string{}
+	}
+	c.executables[index] = executable
+}
+
 // AddNode starts a node with an empty data directory and returns its index. It does not wait until
 // the node has joined.
 func (c *Cluster) AddNode() (int, error) {
@@ -119,7 +130,7 @@ func (c *Cluster) startNode(index int) (*subprocess.Process, error) {
 		"--advertise", endpoints[index],
 		"--join", strings.Join(endpoints[:min(len(endpoints), maxJoinAddresses)], ","),
 	}, c.config.ServerArguments...)
-	command := exec.Command(c.config.Executable, arguments...)
+	command := exec.Command(cmp.Or(c.executables[index], c.config.Executable), arguments...)
 	command.Env = buildEnvironment(len(endpoints))
 	process, err := subprocess.StartWithLog(command, c.LogPath(index))
 	if err != nil {

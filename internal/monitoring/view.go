@@ -19,6 +19,8 @@ const maxListedKeyCount = 10
 // clusterView is what the status page displays. It is private to the page, and may change with it.
 type clusterView struct {
 	ClusterID       string          `json:"clusterId"`
+	ClusterVersion  uint32          `json:"clusterVersion"`
+	UpgradeStep     string          `json:"upgradeStep"` // Empty unless an upgrade is in progress.
 	Problems        []*wire.Problem `json:"problems,omitempty"`
 	Nodes           []nodeView      `json:"nodes"`
 	Groups          []groupView     `json:"groups"` // Indexed by group.
@@ -28,15 +30,18 @@ type clusterView struct {
 }
 
 type nodeView struct {
-	ID            uint32 `json:"id"`
-	Address       string `json:"address"`
-	Zone          string `json:"zone"`
-	State         string `json:"state"`
-	IsLive        bool   `json:"isLive"`
-	SlowCause     string `json:"slowCause"` // Empty unless the node is or recently was slow.
-	ReplicaCount  uint32 `json:"replicaCount"`
-	LeaderCount   uint32 `json:"leaderCount"`
-	HoldsMetadata bool   `json:"holdsMetadata"`
+	ID             uint32 `json:"id"`
+	Address        string `json:"address"`
+	Zone           string `json:"zone"`
+	State          string `json:"state"`
+	IsLive         bool   `json:"isLive"`
+	SlowCause      string `json:"slowCause"` // Empty unless the node is or recently was slow.
+	ReplicaCount   uint32 `json:"replicaCount"`
+	LeaderCount    uint32 `json:"leaderCount"`
+	HoldsMetadata  bool   `json:"holdsMetadata"`
+	Versions       string `json:"versions"`
+	Release        string `json:"release"`
+	IsIncompatible bool   `json:"isIncompatible"`
 }
 
 type groupView struct {
@@ -73,6 +78,7 @@ type keyView struct {
 
 func buildClusterView(status *wire.ClusterStatus) clusterView {
 	view := clusterView{ClusterID: status.ClusterId, Problems: status.Problems}
+	view.ClusterVersion, view.UpgradeStep = status.Upgrade.GetClusterVersion(), status.Upgrade.GetNextStep()
 	for index := range shard.LatencyBoundCount {
 		view.LatencyBoundsMs = append(view.LatencyBoundsMs, shard.GetLatencyBound(index).Seconds()*1e3)
 	}
@@ -81,6 +87,7 @@ func buildClusterView(status *wire.ClusterStatus) clusterView {
 			ID: node.Id, Address: node.Address, Zone: node.Zone, State: strings.ToLower(node.State.String()), IsLive: node.Live,
 			SlowCause:    health.GetCauseName(node.Health.GetCause()),
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, HoldsMetadata: node.HoldsMetadata,
+			Versions: clusterstatus.FormatVersions(node.Version), Release: node.Version.GetRelease(), IsIncompatible: node.Version.GetIsIncompatible(),
 		})
 	}
 	for _, group := range clusterstatus.ListGroups(status) {

@@ -23,9 +23,10 @@ const (
 type buildVariant string
 
 const (
-	standardBuild  buildVariant = ""
-	clockSkewBuild buildVariant = "-clockskew"
-	syncFaultBuild buildVariant = "-syncfault"
+	standardBuild    buildVariant = ""
+	clockSkewBuild   buildVariant = "-clockskew"
+	syncFaultBuild   buildVariant = "-syncfault"
+	nextVersionBuild buildVariant = "-nextversion"
 )
 
 // Builder provides the executables of any number of runs. It builds each once, from the module of
@@ -53,6 +54,8 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	switch variant {
 	case syncFaultBuild:
 		arguments = append(arguments, "-tags", syncfault.BuildTag)
+	case nextVersionBuild:
+		arguments = append(arguments, "-tags", "nextversion")
 	case clockSkewBuild:
 		goRoot, err := runCommand(ctx, "go", "env", "GOROOT")
 		if err != nil {

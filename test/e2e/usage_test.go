@@ -12,7 +12,7 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 	require.Contains(t, cli.requireSuccess("--help"), "Exit codes:")
 	for _, command := range []string{
 		"demo", "local", "server", "init", "get", "put", "delete", "scan", "txn", "status", "locks", "resolve", "abort",
-		"recover", "cert ca", "cert node", "cert admin", "cert client", "node drain", "node remove", "version",
+		"recover", "cert ca", "cert node", "cert admin", "cert client", "node drain", "node remove", "upgrade finalize", "version",
 		"backup", "restore", "bench",
 	} {
 		require.Contains(t, cli.requireSuccess(append(strings.Fields(command), "--help")...), "Examples:", command)

@@ -52,6 +52,9 @@ function renderGrid(id, rows, getTitle) {
 const sortBySeverity = (rows) => rows.toSorted((a, b) => severities.indexOf(a.severity) - severities.indexOf(b.severity));
 
 function classifyNode(node) {
+  if (node.isIncompatible) {
+    return { severity: "error", condition: "incompatible" };
+  }
   if (!node.isLive) {
     return { severity: "error", condition: node.state === "active" ? "down" : `down, ${node.state}` };
   }
@@ -86,7 +89,7 @@ function listRefusedLoad(ratesByGroup) {
   }];
 }
 
-function renderSummary({ clusterId, nodes, groups }, problems) {
+function renderSummary({ clusterId, clusterVersion, upgradeStep, nodes, groups }, problems) {
   if (groups.some((group) => group.leaderNodeId === 0)) {
     renderHealth("unavailable", "error");
   } else if (problems.length > 0) {
@@ -98,8 +101,11 @@ function renderSummary({ clusterId, nodes, groups }, problems) {
   updateText("summary", [
     `${nodes.filter((node) => node.isLive).length} of ${nodes.length} nodes live`,
     `${shards.filter((shard) => shard.leaderNodeId !== 0).length} of ${shards.length} shards serving`,
+    `version ${clusterVersion}`,
     `cluster ${clusterId}`,
   ].join(" · "));
+  getElement("upgrade-section").hidden = !upgradeStep;
+  updateText("upgrade", `Next step: ${upgradeStep}`);
   getElement("problems-section").hidden = problems.length === 0;
   updateChildren(getElement("problems"), problems.map((problem) =>
     createElement("div", "problem", problem.description, createElement("div", "action", `Action: ${problem.action}`))));
@@ -116,6 +122,8 @@ function renderNodes(view) {
     ["Replicas", "number", (node) => node.replicaCount],
     ["Leaders", "number", (node) => node.leaderCount],
     ["Metadata", "", (node) => (node.holdsMetadata ? "yes" : "")],
+    ["Versions", "", (node) => node.versions || "–"],
+    ["Release", "", (node) => node.release || "–"],
   ], sortBySeverity(nodes));
 }
 
