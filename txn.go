@@ -28,6 +28,9 @@ type Txn client.Txn
 
 func (t *Txn) unwrap() *client.Txn { return (*client.Txn)(t) }
 
+// Unwrap returns t. A type that wraps a Txn for package jobqueue has this method too, by embedding or forwarding it.
+func (t *Txn) Unwrap() *Txn { return t }
+
 // KeyValue is an entry of a scan.
 type KeyValue struct{ Key, Value []byte }
 

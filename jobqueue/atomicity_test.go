@@ -49,12 +49,10 @@ func TestOperationsAreAtomic(t *testing.T) {
 	})
 }
 
-// opaqueTxn passes no context on, and so stands for an implementation that is no wrapper.
+// opaqueTxn has no ID, and so stands for an implementation that is no wrapper.
 type opaqueTxn struct{ jobqueue.Txn }
 
-func (t *opaqueTxn) BatchGet(_ context.Context, keys [][]byte) ([][]byte, error) {
-	return t.Txn.BatchGet(context.Background(), keys)
-}
+func (*opaqueTxn) ID() primakv.TxnID { return primakv.TxnID{} }
 
 // failingReadTxn fails each BatchGet for which getError returns an error.
 type failingReadTxn struct {
@@ -93,16 +91,24 @@ func testConcurrentClaimsInOneTxn(f fixture, wrap func(*primakv.Txn) jobqueue.Tx
 	require.Equal(f, jobqueue.Counts{jobqueue.Running: roundCount * claimCount}, f.readCounts())
 }
 
-// A Plain enqueue reads its counter between its writes.
+// slowAddTxn delays an enqueue between its writes.
+type slowAddTxn struct{ *primakv.Txn }
+
+func (t slowAddTxn) Add(key []byte, delta int64) error {
+	time.Sleep(time.Millisecond)
+	return t.Txn.Add(key, delta)
+}
+
 func testCommitDuringEnqueue(f fixture) {
-	f = f.openQueue(jobqueue.Config{Prefix: f.prefix, Plain: true})
 	var expected jobqueue.Counts
 	for index := range 100 {
 		txn, err := f.client.Begin(f.Context())
 		require.NoError(f, err)
 		var enqueueErr error
 		var group sync.WaitGroup
-		group.Go(func() { _, enqueueErr = f.enqueueMany(txn, 1, jobqueue.Job{}) })
+		group.Go(func() {
+			_, enqueueErr = f.queue.Enqueue(f.Context(), slowAddTxn{txn}, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant})
+		})
 		time.Sleep(time.Duration(index) * time.Microsecond)
 		commitErr := txn.Commit(f.Context())
 		if group.Wait(); enqueueErr == nil && commitErr == nil {
@@ -125,28 +131,33 @@ func testIgnoredUnavailableRead(f fixture) {
 	require.Empty(f, f.listJobs())
 }
 
+// Without Unwrap, an enqueue stores the count in its own transaction.
 func testTwoQueuesInAbortedTxn(f fixture) {
 	config := jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{tenant: 4}}
 	first, second := f.openQueue(config), f.openQueue(config)
 	require.ErrorIs(f, f.update(func(txn *primakv.Txn) error {
 		for _, user := range []fixture{first, second} {
-			if _, err := user.enqueueMany(txn, 1, jobqueue.Job{}); err != nil {
+			if _, err := user.queue.Enqueue(f.Context(), &countingTxn{Txn: txn}, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant}); err != nil {
 				return err
 			}
 		}
 		return os.ErrClosed
 	}), os.ErrClosed)
-	second.enqueue(jobqueue.Job{ID: jobqueue.ID{15: 3}})
-	require.Equal(f, uint8(4), f.readKey("{p}" + tenant)[0])
-}
-
-// readKey returns the value of a key under the queue's prefix.
-func (f fixture) readKey(key string) (value []byte) {
-	require.NoError(f, f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
-		value, err = txn.Get(f.Context(), []byte(f.prefix+key))
+	require.NoError(f, f.update(func(txn *primakv.Txn) error {
+		_, err := second.queue.Enqueue(f.Context(), &countingTxn{Txn: txn}, jobqueue.Job{ID: jobqueue.ID{15: 3}, Tenant: tenant})
 		return err
 	}))
-	return value
+	require.Equal(f, uint8(4), f.readPartitionCount())
+}
+
+// readPartitionCount returns the lowest byte of the tenant's stored count.
+func (f fixture) readPartitionCount() uint8 {
+	var value []byte
+	require.NoError(f, f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
+		value, err = txn.Get(f.Context(), []byte(f.prefix+"{p}"+tenant))
+		return err
+	}))
+	return value[0]
 }
 
 // countingTxn counts the calls of BatchGet that have keys, and the bytes that they return.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // MaxBatchSize is the highest limit of ClaimBatch and DeleteOldestBatch.
@@ -28,11 +29,11 @@ func checkBatchSize(limit int) error {
 // getClaimOverhead bounds the bytes that the claim of job writes beside its payload. It has 6 keys: the
 // record, the lease, two entries and two counters. Each holds the tenant in its key or its value.
 func (q *Queue) getClaimOverhead(job Job) int {
-	return 6 * (len(q.config.Prefix) + len(job.Tenant) + jobHeaderSize + maxEntrySuffixSize)
+	return 6 * q.keys.MaxPairSize(job.Tenant)
 }
 
 // readBatch returns the jobs of the first valid entries that fit one batch. Each read takes as many records as fit.
-func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries []storedEntry, now time.Time) ([]indexedJob, error) {
+func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries []layout.StoredEntry, now time.Time) ([]indexedJob, error) {
 	if len(entries) <= 1 {
 		return q.readIndexedJobs(ctx, txn, entries, now)
 	}
@@ -63,13 +64,13 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 
 // countFittingEntries counts entries through the first whose payload exceeds the rest of freeSize. An entry
 // without a size has a small payload, unless an earlier version wrote it, so it counts with the last mean of such entries.
-func (q *Queue) countFittingEntries(tenant string, entries []storedEntry, freeSize int) int {
+func (q *Queue) countFittingEntries(tenant string, entries []layout.StoredEntry, freeSize int) int {
 	meanSize := primakv.MaxValueSize
 	if stored, exists := q.meanPayloadSizes.Load(tenant); exists {
 		meanSize = stored.(int)
 	}
 	for index, entry := range entries {
-		if freeSize -= cmp.Or(entry.payloadSize, meanSize); freeSize < 0 {
+		if freeSize -= cmp.Or(entry.PayloadSize, meanSize); freeSize < 0 {
 			return index + 1
 		}
 	}
@@ -79,7 +80,7 @@ func (q *Queue) countFittingEntries(tenant string, entries []storedEntry, freeSi
 func (q *Queue) recordPayloadSizes(tenant string, jobs []indexedJob) {
 	size, count := 0, 0
 	for _, indexed := range jobs {
-		if indexed.entry.payloadSize == 0 {
+		if indexed.entry.PayloadSize == 0 {
 			size, count = size+len(indexed.job.Payload), count+1
 		}
 	}

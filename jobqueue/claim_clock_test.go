@@ -28,7 +28,7 @@ func TestWaitAndClaimReadsTheClockAfterItsReads(t *testing.T) {
 	require.NoError(t, err)
 	holder, err := client.Begin(ctx, primakv.WithLockTTL(time.Minute))
 	require.NoError(t, err)
-	require.NoError(t, holder.Delete(queue.appendRecordKey(nil, kindJob, overdue.ID[:])))
+	require.NoError(t, holder.Delete(queue.keys.AppendJob(nil, overdue.ID[:])))
 	_, err = holder.Prepare(ctx)
 	require.NoError(t, err)
 	unlockAt, rollbackResult := time.Now().Add(lockDuration), make(chan error, 1)

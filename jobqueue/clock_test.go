@@ -1,17 +1,18 @@
 package jobqueue
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv"
 )
 
 // discardingTxn accepts the writes of an Enqueue.
 type discardingTxn struct{ Txn }
 
-func (discardingTxn) BatchGet(context.Context, [][]byte) ([][]byte, error) { return nil, nil }
+func (discardingTxn) ID() primakv.TxnID { return primakv.TxnID{} }
 
 func (discardingTxn) PutIf(_, _, _ []byte) error { return nil }
 func (discardingTxn) Put(_, _ []byte) error      { return nil }

@@ -20,7 +20,7 @@ func TestQueueStoresItsPartitionCountInEachCluster(t *testing.T) {
 		for range 3 {
 			f.enqueue(jobqueue.Job{})
 		}
-		require.Equal(t, uint8(4), f.readKey("{p}" + tenant)[0])
+		require.Equal(t, uint8(4), f.readPartitionCount())
 	}
 }
 

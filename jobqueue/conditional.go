@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // The operations of this file read nothing: the caller supplies the records, and the commit checks them.
@@ -14,16 +15,14 @@ import (
 // lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
 // lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
 func (q *Queue) HeartbeatIf(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
-	return q.renewLease(ctx, txn, lease, appendLease(nil, lease), now)
+	defer lockOperation(txn)()
+	return q.renewLease(ctx, txn, lease, layout.AppendLease(nil, layout.Lease(lease)), now)
 }
 
 // CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
 // claimed.Job is what the claim returned and claimed.Lease is as for HeartbeatIf. Call Complete then.
 func (q *Queue) CompleteIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time) (Job, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	job := claimed.Job
 	job.State, job.EndedAt = Finished, now
 	return job, q.endAttemptIf(ctx, txn, claimed, job)
@@ -31,8 +30,7 @@ func (q *Queue) CompleteIf(ctx context.Context, txn Txn, claimed ClaimedJob, now
 
 // RetryIf is Retry without a read, with the condition of CompleteIf. Call Retry if that fails.
 func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time, delay time.Duration) (Job, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	job := requeueOrExpire(claimed.Job, now, delay)
 	return job, q.endAttemptIf(ctx, txn, claimed, job)
 }
@@ -40,15 +38,14 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	buffers := acquireBuffers()
 	defer buffers.release()
 	if err := checkEnded(entry.State); err != nil {
 		return err
 	}
-	stored := storedEntry{Entry: entry, key: q.appendEntryKey(nil, entry)}
-	if err := txn.DeleteIf(stored.key, appendEntryValue(buffers.expected, entry, 0)); err != nil {
+	stored := q.locateSharedEntry(entry)
+	if err := txn.DeleteIf(stored.Key, layout.AppendEntryValue(buffers.expected, layout.Entry(entry), 0)); err != nil {
 		return err
 	}
 	return q.deleteJob(ctx, txn, stored)
@@ -61,11 +58,11 @@ func (q *Queue) endAttemptIf(ctx context.Context, txn Txn, claimed ClaimedJob, e
 	if claimed.Lease.JobID != claimed.Job.ID {
 		return fmt.Errorf("the lease is for job %v, expected %v: %w", claimed.Lease.JobID, claimed.Job.ID, primakv.ErrInvalidArgument)
 	}
-	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, ended.ID[:]), appendJob(buffers.value, ended), appendJob(buffers.expected, claimed.Job)); err != nil {
+	if err := txn.PutIf(q.keys.AppendJob(buffers.key, ended.ID[:]), layout.AppendJob(buffers.value, layout.Job(ended)), layout.AppendJob(buffers.expected, layout.Job(claimed.Job))); err != nil {
 		return err
 	}
-	if err := q.moveEntry(ctx, txn, q.locateLease(claimed.Lease), ended.Entry(), len(ended.Payload)); err != nil {
+	if err := q.moveEntry(ctx, txn, q.locateSharedEntry(claimed.Lease.Entry()), ended.Entry(), len(ended.Payload)); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.DeleteIf(q.appendRecordKey(buffers.key, kindLease, ended.ID[:]), appendLease(buffers.expected, claimed.Lease)))
+	return checkWrites(ctx, txn, txn.DeleteIf(q.keys.AppendLease(buffers.key, ended.ID[:]), layout.AppendLease(buffers.expected, layout.Lease(claimed.Lease))))
 }

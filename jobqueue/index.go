@@ -3,38 +3,39 @@ package jobqueue
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // indexedJob is an index entry with the records that it refers to.
 type indexedJob struct {
-	entry storedEntry
+	entry layout.StoredEntry
 	job   Job   // Zero if entry is Finished or Dead and needed no check.
 	lease Lease // Set if entry is Running.
 }
 
-// takeHead returns the first 1 to limit jobs of an index partition whose time is at most latest, or
-// ErrEmpty. It repairs the invalid entries that precede them, so that those block no job, and passes those that an outage blocks.
-func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) ([]indexedJob, error) {
-	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
-	end := binary.BigEndian.AppendUint64(prefix, encodeTime(latest)+1)
+// takeHead returns the first 0 to limit jobs of an index partition whose time is at most latest. It repairs the invalid
+// entries that precede them, so that those block no job. isHiding means that it returns none because of an outage.
+func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) (jobs []indexedJob, isHiding bool, err error) {
+	prefix := q.keys.AppendPartition(nil, state, tenant, partition)
+	end := layout.AppendDueEnd(prefix, latest)
 	filter, start := q.startOutageFilter(txn, prefix)
+	if filter.isUnavailable(prefix) {
+		return nil, true, nil
+	}
 	defer filter.recordHead()
 	for filter.passedCount < maxPassedCount {
-		var entries []storedEntry
+		var entries []layout.StoredEntry
 		var lastKey []byte
-		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit + filter.passedCount, SkipLocked: !q.config.Plain}) {
+		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit + filter.passedCount, SkipLocked: true}) {
 			if err != nil {
-				return nil, err
+				filter.checkPartition(ctx, err)
+				return nil, false, err
 			}
-			if entry, ok := decodeEntry(state, pair, len(prefix)); ok {
-				entry.Tenant = cmp.Or(tenant, entry.Tenant) // In the Ready index, the key decides.
-				if filter.acceptsEntry(entry) {
-					entries = append(entries, entry)
-				}
+			if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && filter.acceptsEntry(entry) {
+				entries = append(entries, entry)
 			}
 			if lastKey = pair.Key; len(entries) == limit {
 				break
@@ -43,41 +44,36 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		if lastKey == nil {
 			break
 		}
-		if target := getClientTxn(txn); target != nil {
-			target.CheckShardsOnFailure(q.iterateNeededKeys(txn, entries...))
-			if !q.config.Plain {
-				target.FailIfLockedInOutage(q.iterateRecordKeys(entries...))
-			}
-		}
+		filter.checkEntries(entries)
 		jobs, err := q.readBatch(ctx, txn, tenant, entries, latest)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if len(jobs) > 0 {
-			lastKey = jobs[len(jobs)-1].entry.key // The batch may end before the last entry.
+			lastKey = jobs[len(jobs)-1].entry.Key // The batch may end before the last entry.
 		}
-		if jobs = filter.passExpiringJobs(getClientTxn(txn), jobs, latest); len(jobs) > 0 {
-			return jobs, nil
+		if jobs = filter.passExpiringJobs(jobs, latest); len(jobs) > 0 {
+			return jobs, false, nil
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.
 	}
-	return nil, ErrEmpty
+	return nil, filter.head.resumeKey != nil, nil
 }
 
 // listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or
 // Dead job never changes, so deleting it needs no read.
-func (q *Queue) listRecordKeys(keys [][]byte, entry storedEntry) [][]byte {
+func (q *Queue) listRecordKeys(keys [][]byte, entry layout.StoredEntry) [][]byte {
 	switch {
 	case entry.State == Running:
-		return append(keys, q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendRecordKey(nil, kindLease, entry.JobID[:]))
-	case entry.State == Ready || entry.isVersion1:
-		return append(keys, q.appendRecordKey(nil, kindJob, entry.JobID[:]))
+		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendLease(nil, entry.JobID[:]))
+	case entry.State == Ready || entry.IsVersion1:
+		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]))
 	}
 	return keys
 }
 
 // readIndexedJobs returns the jobs of the valid entries, in one round trip, and repairs the others.
-func (q *Queue) readIndexedJobs(ctx context.Context, txn Txn, entries []storedEntry, now time.Time) ([]indexedJob, error) {
+func (q *Queue) readIndexedJobs(ctx context.Context, txn Txn, entries []layout.StoredEntry, now time.Time) ([]indexedJob, error) {
 	var keys [][]byte
 	offsets := make([]int, len(entries)+1)
 	for index, entry := range entries {
@@ -110,7 +106,7 @@ const (
 )
 
 // checkEntry compares entry with the values of the keys of listRecordKeys.
-func checkEntry(entry storedEntry, values [][]byte) (indexedJob, entryDefect) {
+func checkEntry(entry layout.StoredEntry, values [][]byte) (indexedJob, entryDefect) {
 	if len(values) == 0 {
 		return indexedJob{entry: entry}, noDefect
 	}
@@ -122,7 +118,7 @@ func checkEntry(entry storedEntry, values [][]byte) (indexedJob, entryDefect) {
 			return indexed, staleEntry
 		}
 		// No worker can end a job whose lease is absent or unreadable, so that job has stalled too.
-		indexed.lease, implied.Time = Lease{entry.JobID, job.Tenant, job.Attempt, entry.Time, lease.Token}, entry.Time
+		indexed.lease, implied.Time = Lease{entry.JobID, job.Tenant, job.countClaims(), entry.Time, lease.Token}, entry.Time
 	}
 	switch {
 	case values[0] == nil:
@@ -148,75 +144,36 @@ func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, de
 	if err := q.moveEntry(ctx, txn, from, to, 0); err != nil || indexed.lease == (Lease{}) {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindLease, from.JobID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendLease(buffers.key, from.JobID[:])))
 }
 
-func (q *Queue) locateLease(lease Lease) storedEntry {
-	return storedEntry{Entry: lease.Entry(), key: q.appendEntryKey(nil, lease.Entry())}
+// locateSharedEntry takes an entry that is not Ready. Only a scan finds the key of a Ready one.
+func (q *Queue) locateSharedEntry(entry Entry) layout.StoredEntry {
+	return layout.StoredEntry{Entry: layout.Entry(entry), Key: q.keys.AppendSharedEntry(nil, layout.Entry(entry))}
 }
 
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
 // new job, and to is zero for a deleted one. payloadSize matters only if to is Ready.
-func (q *Queue) moveEntry(ctx context.Context, txn Txn, from storedEntry, to Entry, payloadSize int) error {
-	partition, err := q.preparePartition(ctx, txn, cmp.Or(to, from.Entry), from.State == 0)
+func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, payloadSize int) error {
+	partition, err := q.preparePartition(ctx, txn, Entry(from.Entry), to)
 	buffers := acquireBuffers()
 	defer buffers.release()
-	changes := make([]counterChange, 0, 2)
+	addToCounter := func(entry layout.Entry, delta int64) error {
+		return txn.Add(q.keys.AppendCounter(buffers.key, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition}), delta)
+	}
 	if from.State != 0 && err == nil {
-		err, changes = txn.Delete(from.key), append(changes, counterChange{from.Entry, -1})
+		err = cmp.Or(txn.Delete(from.Key), addToCounter(from.Entry, -1))
 	}
-	if to.State != 0 && err == nil {
-		err, changes = txn.Put(q.appendEntryKeyInPartition(buffers.key, to, q.selectIndexPartition(to, partition)), appendEntryValue(buffers.value, to, payloadSize)), append(changes, counterChange{to, 1})
-	}
-	if err == nil {
-		err = q.addToCounters(ctx, txn, partition, changes, buffers.key)
+	if next := layout.Entry(to); to.State != 0 && err == nil {
+		err = cmp.Or(txn.Put(q.appendEntryKey(buffers.key, next, partition), layout.AppendEntryValue(buffers.value, next, payloadSize)), addToCounter(next, 1))
 	}
 	return checkWrites(ctx, txn, err)
 }
 
-// selectIndexPartition is LocateEntry for a job whose partition of the Ready index is readyPartition.
-func (q *Queue) selectIndexPartition(entry Entry, readyPartition int) int {
+// appendEntryKey appends a new key for each call with a Ready entry.
+func (q *Queue) appendEntryKey(buffer []byte, entry layout.Entry, readyPartition int) []byte {
 	if entry.State == Ready {
-		return readyPartition
+		return q.keys.AppendReadyEntry(buffer, entry, readyPartition, readIncreasingClock())
 	}
-	return q.LocateEntry(entry)
-}
-
-// counterChange adds delta to the counter that includes entry.
-type counterChange struct {
-	entry Entry
-	delta int64
-}
-
-func (q *Queue) addToCounters(ctx context.Context, txn Txn, partition int, changes []counterChange, keyBuffer []byte) error {
-	var keys [][]byte
-	for _, change := range changes {
-		if q.config.Plain {
-			keys = append(keys, q.appendCounterKey(nil, change.entry.State, change.entry.Tenant, partition))
-		} else if err := txn.Add(q.appendCounterKey(keyBuffer, change.entry.State, change.entry.Tenant, partition), change.delta); err != nil {
-			return err
-		}
-	}
-	if !q.config.Plain {
-		return nil
-	}
-	counts, err := readCounters(ctx, txn, keys)
-	for index := 0; index < len(counts) && err == nil; index++ {
-		err = txn.Put(keys[index], binary.LittleEndian.AppendUint64(nil, uint64(counts[index]+changes[index].delta)))
-	}
-	return err
-}
-
-func readCounters(ctx context.Context, txn Txn, keys [][]byte) ([]int64, error) {
-	values, err := txn.BatchGet(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	counts := make([]int64, len(keys))
-	for index, value := range values {
-		if counts[index], err = decodeCounter(keys[index], value); err != nil {
-			return nil, err
-		}
-	}
-	return counts, nil
+	return q.keys.AppendSharedEntry(buffer, entry)
 }

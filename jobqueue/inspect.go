@@ -1,11 +1,15 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"time"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // Counts holds a number of jobs per State.
@@ -13,41 +17,22 @@ type Counts [Dead + 1]int64
 
 // GetJob returns the job with id, or an error that matches primakv.ErrNotFound.
 func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error) {
-	value, err := txn.Get(ctx, q.appendRecordKey(nil, kindJob, id[:]))
+	value, err := txn.Get(ctx, q.keys.AppendJob(nil, id[:]))
 	if err != nil {
 		return Job{}, err
 	}
 	return decodeJob(id, value)
 }
 
-// GetCounts returns the number of jobs of tenant in each state. The first call for a tenant with ready jobs
-// also recounts those, in transactions of its own, and waits for that except in an outage. See docs/jobqueue.md.
+// GetCounts returns the exact number of jobs of tenant in each state in the snapshot of txn. If an earlier version wrote
+// the queue, it runs Migrate in the background, and returns primakv.ErrUnavailable, which View and Update retry, for
+// a snapshot in which that has not finished.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
-	counts, err := q.GetStoredCounts(ctx, txn, tenant)
-	if err != nil || counts[Ready] <= 0 {
-		return counts, err
-	}
-	excess, err := q.findReadyExcess(ctx, txn, tenant)
-	if err != nil || excess == 0 {
-		return counts, err
-	}
-	counts, err = q.GetStoredCounts(ctx, txn, tenant) // The discovery may have found further partitions meanwhile.
-	counts[Ready] -= excess
-	return counts, err
-}
-
-// GetStoredCounts is GetCounts without the recount, for a program that checks the counters against the indexes.
-func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
 	}
-	defer (*client.Txn)(txn).LockOperation()()
-	q.discoverPartitions(ctx, txn)
-	q.repeatDiscovery(ctx, getClient(txn))
-	if err := q.discoverTenantPartitions(ctx, txn, tenant); err != nil {
-		return Counts{}, err
-	}
-	partitionCount, err := q.countUsedPartitions(ctx, txn, tenant)
+	defer lockOperation(txn)()
+	partitionCount, err := q.readMigratedPartitionCount(ctx, txn, tenant)
 	if err != nil {
 		return Counts{}, err
 	}
@@ -55,32 +40,78 @@ func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant st
 	var states []State
 	for partition := range partitionCount {
 		for state := Ready; state <= Dead; state++ {
-			keys, states = append(keys, q.appendCounterKey(nil, state, tenant, partition)), append(states, state)
+			// The cluster cannot refuse a gateway program that still adds to legacy counters.
+			for _, isLegacy := range []bool{false, true} {
+				keys = append(keys, q.keys.AppendCounter(nil, layout.Counter{State: state, Tenant: tenant, Partition: partition, IsLegacy: isLegacy}))
+				states = append(states, state)
+			}
 		}
 	}
-	values, err := readCounters(ctx, txn, keys)
+	values, err := txn.BatchGet(ctx, keys)
 	var counts Counts
 	for index, value := range values {
-		counts[states[index]] += value
+		count, err := layout.DecodeInteger(keys[index], value)
+		if err != nil {
+			return Counts{}, err
+		}
+		counts[states[index]] += count
 	}
 	return counts, err
 }
 
-// countUsedPartitions returns the number of partitions of tenant that can hold a job or a counter.
-func (q *Queue) countUsedPartitions(ctx context.Context, txn Txn, tenant string) (int, error) {
-	_, err := q.readPartitionCount(ctx, txn, tenant)
-	return max(q.PartitionCount(tenant), q.partitions.getCount(tenant)), err
+// GetStoredCounts is GetCounts.
+//
+// Deprecated: Use GetCounts, which no longer recounts.
+func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
+	return q.GetCounts(ctx, txn, tenant)
+}
+
+// readMigratedPartitionCount returns the stored count of tenant if the snapshot of txn itself proves that no migration
+// is pending: by the marker, or else by a scan of all shards. Cached state would be wrong after a restore.
+func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn, tenant string) (int, error) {
+	client := getClient(txn)
+	cluster := q.getCluster(client)
+	startMigration := func() *task {
+		return cluster.tasks.start(taskKey{client, migrationTask, ""}, func(ctx context.Context) error { return q.Migrate(ctx, client) })
+	}
+	if cluster.migratedTS.Load() == 0 {
+		migration := startMigration()
+		if err := migration.wait(ctx, migration.startedAt.Add(taskWaitTimeout)); errors.Is(err, ErrCorrupt) {
+			return 0, err // Any other failure matters only if there are legacy counters.
+		}
+	}
+	keys := [][]byte{q.keys.PartitionCount(tenant)}
+	// In an earlier snapshot, a read of the marker would only make txn conflict with the migration.
+	if migratedTS := cluster.migratedTS.Load(); migratedTS != 0 && getClientTxn(txn).ReadsAfter(migratedTS) {
+		keys = append(keys, q.keys.Marker())
+	}
+	values, err := txn.BatchGet(ctx, keys)
+	if err != nil {
+		return 0, err
+	}
+	partitionCount := max(layout.DecodePartitionCount(values[0]), q.countKnownPartitions(client, tenant)) // txn may have enqueued under a later count.
+	if len(keys) > 1 {
+		if stepCount, err := q.countFinishedSteps(values[1]); err != nil || stepCount == migrationStepCount {
+			return partitionCount, err
+		}
+		cluster.migratedTS.Store(0)
+	}
+	isLegacy, err := q.hasCounter(ctx, txn, true)
+	if err == nil && isLegacy {
+		err = fmt.Errorf("migration of queue %q: %w", q.config.Prefix, cmp.Or(startMigration().wait(ctx, time.Now().Add(taskWaitTimeout)), errTaskPending))
+	}
+	return partitionCount, err
 }
 
 // ListJobs iterates over the jobs whose ID starts with idPrefix, which may be empty. It yields
 // ErrCorrupt for an unreadable record, and then continues. Any other error ends the sequence.
 func (q *Queue) ListJobs(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Job, error] {
-	return listRecords(ctx, txn, q.appendRecordKey(nil, kindJob, idPrefix), len(idPrefix), decodeJob)
+	return listRecords(ctx, txn, q.keys, q.keys.AppendJob(nil, idPrefix), decodeJob)
 }
 
 // ListLeases is like ListJobs for the leases.
 func (q *Queue) ListLeases(ctx context.Context, txn *primakv.Txn, idPrefix []byte) iter.Seq2[Lease, error] {
-	return listRecords(ctx, txn, q.appendRecordKey(nil, kindLease, idPrefix), len(idPrefix), decodeLease)
+	return listRecords(ctx, txn, q.keys, q.keys.AppendLease(nil, idPrefix), decodeLease)
 }
 
 // ListIndex iterates in time order over one partition of the index of state. tenant is ignored
@@ -89,21 +120,19 @@ func (q *Queue) ListIndex(ctx context.Context, txn *primakv.Txn, state State, te
 	if err := q.checkPartition(state, tenant, partition); err != nil {
 		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
 	}
-	prefix := q.appendIndexPrefix(nil, state, tenant, partition)
+	prefix := q.keys.AppendPartition(nil, state, tenant, partition)
 	return func(yield func(Entry, error) bool) {
 		for pair, err := range scanPrefix(ctx, txn, prefix) {
 			if err != nil {
 				yield(Entry{}, err)
-			} else if entry, ok := decodeEntry(state, pair, len(prefix)); ok && !yield(entry.Entry, nil) {
+			} else if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && !yield(Entry(entry.Entry), nil) {
 				return
 			}
 		}
 	}
 }
 
-// listRecords skips the keys of a queue whose prefix overlaps. Those have another length than a
-// record's key, or else are counters, which are shorter than any record.
-func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, prefix []byte, idPrefixSize int, decode func(ID, []byte) (T, error)) iter.Seq2[T, error] {
+func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, keys layout.Keys, prefix []byte, decode func(ID, []byte) (T, error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for pair, err := range scanPrefix(ctx, txn, prefix) {
 			if err != nil {
@@ -111,8 +140,7 @@ func listRecords[T Job | Lease](ctx context.Context, txn *primakv.Txn, prefix []
 				yield(zero, err)
 				return
 			}
-			id := pair.Key[len(prefix)-idPrefixSize:]
-			if len(id) == len(ID{}) && len(pair.Value) != integerSize && !yield(decode(ID(id), pair.Value)) {
+			if id, ok := keys.DecodeRecordKey(pair.Key, pair.Value); ok && !yield(decode(id, pair.Value)) {
 				return
 			}
 		}

@@ -2,15 +2,15 @@ package jobqueue
 
 import (
 	"crypto/rand"
-	"encoding/binary"
-	"encoding/hex"
-	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
-// ID identifies a job. Any value but zero is valid. The last 4 bytes select the partitions of the job.
-type ID [16]byte
+// ID is a [16]byte that identifies a job, and prints in hexadecimal. Any value but zero is valid. The last 4 bytes
+// select the partitions of the job.
+type ID = layout.ID
 
 // NewID returns a random ID.
 func NewID() (id ID) {
@@ -18,29 +18,16 @@ func NewID() (id ID) {
 	return id
 }
 
-func (id ID) String() string { return hex.EncodeToString(id[:]) }
-
-func (id ID) selectPartition(partitionCount int) int {
-	return int(binary.BigEndian.Uint32(id[12:]) % uint32(partitionCount))
-}
-
-// State is the stage of a job's life cycle.
-type State uint8
+// State is the stage of a job's life cycle. It is a uint8 that prints as its name.
+type State = layout.State
 
 // The states of a job.
 const (
-	Ready State = iota + 1
-	Running
-	Finished
-	Dead
+	Ready    = layout.Ready
+	Running  = layout.Running
+	Finished = layout.Finished
+	Dead     = layout.Dead
 )
-
-func (s State) String() string {
-	if s < Ready || s > Dead {
-		return fmt.Sprintf("State(%d)", uint8(s))
-	}
-	return [...]string{Ready: "ready", Running: "running", Finished: "finished", Dead: "dead"}[s]
-}
 
 // Job is the record of one job. A non-zero time is stored as the nearest one between 1970 and April 2262.
 type Job struct {
@@ -49,20 +36,23 @@ type Job struct {
 	Payload     []byte
 	ReadyAt     time.Time // The earliest time of the next claim. Enqueue replaces zero with the current time.
 	Deadline    time.Time // The latest time of a claim, or zero for no limit.
-	MaxAttempts uint32    // The most claims, or 0 for no limit.
+	MaxAttempts uint32    // The most attempts, or 0 for no limit.
 
 	// The queue sets the remaining fields.
 	State   State
-	Attempt uint32    // The number of claims so far.
+	Attempt uint32    // The number of attempts so far.
 	EndedAt time.Time // Set if State is Finished or Dead.
+	// UncountedClaims is the number of claims that were no attempt, because WaitAndClaim never returned them.
+	UncountedClaims uint32
 }
 
 // Lease is a worker's right to end one attempt of a job. It stays valid after Expiry until
 // RequeueStalled revokes it.
 type Lease struct {
-	JobID   ID
-	Tenant  string
-	Attempt uint32 // The fencing token: no two leases of a job have the same.
+	JobID  ID
+	Tenant string
+	// Attempt is the fencing token: it increases with each lease of a job. It is Job.Attempt plus Job.UncountedClaims.
+	Attempt uint32
 	Expiry  time.Time
 	// Token is random, and distinguishes the lease from those of a deleted job with the same ID. A
 	// Token of 0 is not compared.
@@ -87,6 +77,19 @@ func (j Job) Entry() Entry {
 
 // Entry returns the entry of the leased job in the lease-expiry index.
 func (l Lease) Entry() Entry { return Entry{Running, l.Expiry, l.JobID, l.Tenant} }
+
+// countClaims never decreases for a job.
+func (j Job) countClaims() uint32 { return j.Attempt + j.UncountedClaims }
+
+func decodeJob(id ID, value []byte) (Job, error) {
+	job, err := layout.DecodeJob(id, value)
+	return Job(job), err
+}
+
+func decodeLease(id ID, value []byte) (Lease, error) {
+	lease, err := layout.DecodeLease(id, value)
+	return Lease(lease), err
+}
 
 func (l Lease) isSameAttempt(stored Lease) bool {
 	return l.Attempt == stored.Attempt && (l.Token == 0 || l.Token == stored.Token)

@@ -26,10 +26,7 @@ func TestLockedPartitionCount(t *testing.T) {
 		"first version":     testFirstVersionWithLockedCountOfAnotherTenant,
 		"locked counter":    testFirstVersionClaimWithLockedCounter,
 		"repeated probe":    testRepeatedFirstVersionProbe,
-		"counts, counter":   func(_ context.Context, f fixture) { testFirstVersionCounts(f, f.lockCounter) },
-		"counts, count": func(_ context.Context, f fixture) {
-			testFirstVersionCounts(f, func(name string) { f.lockPartitionCount(name) })
-		},
+		"prepared enqueue":  testPreparedEnqueueOfAnotherTenant,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,10 +73,10 @@ func testJobLifeCycleWithLockedCount(ctx context.Context, f fixture, workerParti
 	}))
 	require.NoError(f, holder.Rollback(ctx))
 
-	require.Equal(f, uint8(4), f.readKey("{p}" + tenant)[0])
+	require.GreaterOrEqual(f, f.readPartitionCount(), uint8(4)) // The worker may have stored its own count by now.
 	require.NoError(f, f.client.View(ctx, func(txn *primakv.Txn) error {
-		_, err := txn.Get(ctx, []byte(f.prefix+"{c7:"+tenant+"}r"))
-		require.ErrorIs(f, err, primakv.ErrNotFound, "no counter is in a partition above the stored count")
+		_, err := txn.Get(ctx, []byte(f.prefix+"}{c7:"+tenant+"}r"))
+		require.ErrorIs(f, err, primakv.ErrNotFound, "no counter is in a partition above the count that was stored at its write")
 		return nil
 	}))
 	claimJob(f) // This Queue knows only the stored count.
@@ -95,6 +92,20 @@ func testLockedCountOfAnotherTenant(ctx context.Context, f fixture) {
 	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
 	require.NoError(f, err)
 	require.Equal(f, sparseID, claimed[0].Job.ID)
+}
+
+// The enqueue raises a partition count, but must not keep it locked.
+func testPreparedEnqueueOfAnotherTenant(ctx context.Context, f fixture) {
+	f.openPartitionedQueue(1000).enqueue(jobqueue.Job{ID: sparseID})
+	holder, err := f.client.Begin(ctx, primakv.WithLockTTL(5*time.Minute))
+	require.NoError(f, err)
+	producer := f.openQueue(jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{"a": 8}})
+	_, err = producer.queue.Enqueue(ctx, holder, jobqueue.Job{ID: jobqueue.ID{1}, Tenant: "a"})
+	require.NoError(f, err)
+	_, err = holder.Prepare(ctx)
+	require.NoError(f, err)
+
+	require.Equal(f, jobqueue.Counts{jobqueue.Ready: 1}, f.readCounts())
 	require.ErrorIs(f, f.client.Update(ctx, func(txn *primakv.Txn) error {
 		_, _, err := f.queue.Claim(ctx, txn, "idle", 0, epoch)
 		return err
@@ -173,7 +184,7 @@ func testFirstVersionWithLockedCountOfAnotherTenant(ctx context.Context, f fixtu
 	require.Contains(f, expectedIDs, claimed[0].Job.ID)
 }
 
-// lockCounter prepares a transaction that writes a counter of lockedTenant, which blocks the discovery.
+// lockCounter prepares a transaction that writes a legacy counter of lockedTenant, which blocks the migration.
 func (f fixture) lockCounter(lockedTenant string) {
 	f.lockKey("{c1:" + lockedTenant + "}r")
 }
@@ -200,11 +211,4 @@ func testRepeatedFirstVersionProbe(ctx context.Context, f fixture) {
 	claimed, err := f.queue.WaitAndClaim(ctx, f.client, tenant, 1)
 	require.NoError(f, err)
 	require.Contains(f, expectedIDs, claimed[0].Job.ID)
-}
-
-func testFirstVersionCounts(f fixture, lockKeyOf func(lockedTenant string)) {
-	f.openPartitionedQueue(1000).enqueue(jobqueue.Job{ID: sparseID})
-	expectedCount := int64(1 + len(f.enqueueAsFirstVersion()))
-	lockKeyOf("a")
-	require.Equal(f, jobqueue.Counts{jobqueue.Ready: expectedCount}, f.readCounts())
 }

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // ClaimedJob is a result of a claim. If the job was past its deadline, it is Dead and Lease is zero.
@@ -19,8 +22,7 @@ type ClaimedJob struct {
 // Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
 // transaction fails with primakv.ErrConditionFailed.
 func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	buffers := acquireBuffers()
 	defer buffers.release()
 	if job.ID == (ID{}) {
@@ -29,19 +31,25 @@ func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
 	if err := q.checkTenant(job.Tenant); err != nil {
 		return job, err
 	}
-	job.State, job.Attempt, job.EndedAt = Ready, 0, time.Time{}
+	if limit := layout.MaxPayloadSize(job.Tenant); len(job.Payload) > limit {
+		return job, fmt.Errorf("payload of job %v is %w: %d bytes, the limit with its tenant is %d", job.ID, primakv.ErrTooLarge, len(job.Payload), limit)
+	}
+	job.State, job.Attempt, job.UncountedClaims, job.EndedAt = Ready, 0, 0, time.Time{}
 	if job.ReadyAt.IsZero() {
 		job.ReadyAt = time.Now().Round(0)
 	}
-	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job), nil); err != nil {
+	if err := txn.PutIf(q.keys.AppendJob(buffers.key, job.ID[:]), layout.AppendJob(buffers.value, layout.Job(job)), nil); err != nil {
 		return job, fmt.Errorf("enqueue job %v: %w", job.ID, err)
 	}
-	return job, q.moveEntry(ctx, txn, storedEntry{}, job.Entry(), len(job.Payload))
+	return job, q.moveEntry(ctx, txn, layout.StoredEntry{}, job.Entry(), len(job.Payload))
 }
 
 // Claim leases the oldest due job in one partition of tenant, or returns ErrEmpty. It skips the jobs that
 // concurrent claims have reserved, so those get different jobs. If its job is past its deadline, Claim
 // expires it instead: the returned job is Dead and the lease is zero.
+//
+// In an outage it takes the jobs that need no unavailable shard. If there is none, but the outage hides or
+// may hide a due job, it returns primakv.ErrUnavailable, which Update retries.
 func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int, now time.Time) (Job, Lease, error) {
 	claimed, err := q.ClaimBatch(ctx, txn, tenant, partition, now, 1)
 	if err != nil {
@@ -54,59 +62,62 @@ func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int
 // fields, exceed 4 MiB, and before a job with which CompleteIf of all its jobs might not fit one transaction.
 // It takes the round trips of Claim, and more for the Queue's first batch of a tenant.
 func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	if err := cmp.Or(q.checkPartition(Ready, tenant, partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
-	storedCount, err := q.getCachedPartitionCount(ctx, txn, tenant)
-	if err != nil {
+	catalog := &q.getCluster(getClient(txn)).catalog
+	if err := q.refreshCatalog(ctx, txn, tenant); err != nil {
 		return nil, err
 	}
-	claimed, err := q.claimServedPartitions(ctx, txn, tenant, partition, storedCount, now, limit)
-	if !errors.Is(err, ErrEmpty) {
+	isCurrent := catalog.IsCurrent(time.Now()) // Before GetCount, since a load may end in between.
+	knownCount := catalog.GetCount(tenant)
+	claimed, err := q.claimServedPartitions(ctx, txn, tenant, partition, knownCount, now, limit)
+	if isCurrent || !errors.Is(err, ErrEmpty) {
 		return claimed, err
 	}
-	confirmedCount, err := q.confirmPartitionCount(ctx, txn, tenant)
-	if err != nil || confirmedCount == storedCount {
-		return nil, cmp.Or(err, ErrEmpty)
+	loadErr := q.waitForCatalog(ctx, txn)
+	if loadedCount := catalog.GetCount(tenant); loadedCount > max(knownCount, q.PartitionCount(tenant)) {
+		claimed, err = q.claimServedPartitions(ctx, txn, tenant, partition, loadedCount, now, limit)
 	}
-	return q.claimServedPartitions(ctx, txn, tenant, partition, confirmedCount, now, limit)
+	if errors.Is(err, ErrEmpty) {
+		return nil, cmp.Or(loadErr, err)
+	}
+	return claimed, err
 }
 
-func (q *Queue) claimServedPartitions(ctx context.Context, txn Txn, tenant string, partition, storedCount int, now time.Time, limit int) ([]ClaimedJob, error) {
-	configuredCount := q.PartitionCount(tenant)
-	partitions := iterateServedPartitions(partition, configuredCount, storedCount)
-	if partition+configuredCount < storedCount {
-		partitions = q.passUnavailablePartitions(txn, tenant, partitions)
-	}
-	for served := range partitions {
-		if claimed, err := q.claimPartition(ctx, txn, tenant, served, func() time.Time { return now }, limit); !errors.Is(err, ErrEmpty) {
-			return claimed, err
+// claimServedPartitions claims in partition, or in one below knownCount that equals it modulo the configured
+// count. It starts at a random one, so that none starves.
+func (q *Queue) claimServedPartitions(ctx context.Context, txn Txn, tenant string, partition, knownCount int, now time.Time, limit int) ([]ClaimedJob, error) {
+	configuredCount, emptyErr := q.PartitionCount(tenant), ErrEmpty
+	servedCount := 1 + max(0, knownCount-1-partition)/configuredCount
+	offset := rand.IntN(servedCount)
+	for index := range servedCount {
+		due, isHiding, err := q.takeHead(ctx, txn, Ready, tenant, partition+(offset+index)%servedCount*configuredCount, now, limit)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(due) > 0:
+			return q.startAttempts(ctx, txn, due, now, q.config.LeaseDuration)
+		case isHiding:
+			emptyErr = fmt.Errorf("%w: the due jobs of tenant %q in partition %d need a shard that does not answer", primakv.ErrUnavailable, tenant, partition)
 		}
 	}
-	return nil, ErrEmpty
+	return nil, emptyErr
 }
 
-// claimPartition calls readClock again after its reads, which may have waited for a lock or a shard.
-func (q *Queue) claimPartition(ctx context.Context, txn Txn, tenant string, partition int, readClock func() time.Time, limit int) ([]ClaimedJob, error) {
-	due, err := q.takeHead(ctx, txn, Ready, tenant, partition, readClock(), limit)
-	if err != nil {
-		return nil, err
-	}
-	claimed, now := make([]ClaimedJob, 0, len(due)), readClock()
-	for _, indexed := range due {
-		next, err := q.startAttempt(ctx, txn, indexed, now)
-		if err != nil {
+func (q *Queue) startAttempts(ctx context.Context, txn Txn, due []indexedJob, now time.Time, leaseDuration time.Duration) (claimed []ClaimedJob, err error) {
+	claimed = make([]ClaimedJob, len(due))
+	for index, indexed := range due {
+		if claimed[index], err = q.startAttempt(ctx, txn, indexed, now, leaseDuration); err != nil {
 			return nil, err
 		}
-		claimed = append(claimed, next)
 	}
 	return claimed, nil
 }
 
 // startAttempt leases or expires a Ready job.
-func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, now time.Time) (ClaimedJob, error) {
+func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, now time.Time, leaseDuration time.Duration) (ClaimedJob, error) {
 	buffers := acquireBuffers()
 	defer buffers.release()
 	job := indexed.job
@@ -116,18 +127,17 @@ func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, n
 	}
 	job.State = Running
 	job.Attempt++
-	lease := Lease{job.ID, job.Tenant, job.Attempt, now.Add(q.config.LeaseDuration), rand.Uint64()}
+	lease := Lease{job.ID, job.Tenant, job.countClaims(), now.Add(leaseDuration), rand.Uint64()}
 	if err := q.putJob(ctx, txn, job, indexed.entry, lease.Entry()); err != nil {
 		return ClaimedJob{}, err
 	}
-	return ClaimedJob{job, lease}, checkWrites(ctx, txn, txn.Put(q.appendRecordKey(buffers.key, kindLease, job.ID[:]), appendLease(buffers.value, lease)))
+	return ClaimedJob{job, lease}, checkWrites(ctx, txn, txn.Put(q.keys.AppendLease(buffers.key, job.ID[:]), layout.AppendLease(buffers.value, layout.Lease(lease))))
 }
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
 func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
-	values, err := txn.BatchGet(ctx, [][]byte{q.appendRecordKey(nil, kindLease, lease.JobID[:])})
+	defer lockOperation(txn)()
+	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendLease(nil, lease.JobID[:])})
 	if err != nil {
 		return Lease{}, err
 	}
@@ -144,50 +154,47 @@ func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedVal
 	defer buffers.release()
 	renewed := stored
 	renewed.Expiry = now.Add(q.config.LeaseDuration)
-	if err := txn.PutIf(q.appendRecordKey(buffers.key, kindLease, stored.JobID[:]), appendLease(buffers.value, renewed), storedValue); err != nil {
+	if err := txn.PutIf(q.keys.AppendLease(buffers.key, stored.JobID[:]), layout.AppendLease(buffers.value, layout.Lease(renewed)), storedValue); err != nil {
 		return Lease{}, err
 	}
 	return renewed, checkWrites(ctx, txn,
-		txn.Delete(q.appendEntryKey(buffers.key, stored.Entry())),
-		txn.Put(q.appendEntryKey(buffers.key, renewed.Entry()), appendEntryValue(buffers.value, renewed.Entry(), 0)))
+		txn.Delete(q.keys.AppendSharedEntry(buffers.key, layout.Entry(stored.Entry()))),
+		txn.Put(q.keys.AppendSharedEntry(buffers.key, layout.Entry(renewed.Entry())), layout.AppendEntryValue(buffers.value, layout.Entry(renewed.Entry()), 0)))
 }
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
 func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Time) (Job, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
 	}
 	job.State, job.EndedAt = Finished, now
-	return job, q.endAttempt(ctx, txn, job, q.locateLease(stored))
+	return job, q.endAttempt(ctx, txn, job, q.locateSharedEntry(stored.Entry()))
 }
 
 // Retry makes the leased job Ready after delay, or returns ErrLeaseLost. A job that could not run
 // by then expires.
 func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, delay time.Duration) (Job, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
 		return Job{}, err
 	}
 	job = requeueOrExpire(job, now, delay)
-	return job, q.endAttempt(ctx, txn, job, q.locateLease(stored))
+	return job, q.endAttempt(ctx, txn, job, q.locateSharedEntry(stored.Entry()))
 }
 
 // RequeueStalled revokes the oldest expired lease in one shared partition, or returns ErrEmpty. The
 // job becomes Ready, or expires if it cannot run again.
 func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	if err := q.checkPartition(Running, "", partition); err != nil {
 		return Job{}, Lease{}, err
 	}
-	stalled, err := q.takeHead(ctx, txn, Running, "", partition, now, 1)
-	if err != nil {
-		return Job{}, Lease{}, err
+	stalled, _, err := q.takeHead(ctx, txn, Running, "", partition, now, 1)
+	if len(stalled) == 0 {
+		return Job{}, Lease{}, cmp.Or(err, ErrEmpty)
 	}
 	job = requeueOrExpire(stalled[0].job, now, 0)
 	return job, stalled[0].lease, q.endAttempt(ctx, txn, job, stalled[0].entry)
@@ -205,18 +212,17 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partitio
 
 // DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
-	txn, unlock := beginOperation(ctx, txn)
-	defer unlock()
+	defer lockOperation(txn)()
 	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
-	ended, err := q.takeHead(ctx, txn, state, "", partition, endedBy, limit)
-	if err != nil {
-		return nil, err
+	ended, _, err := q.takeHead(ctx, txn, state, "", partition, endedBy, limit)
+	if len(ended) == 0 {
+		return nil, cmp.Or(err, ErrEmpty)
 	}
 	deleted := make([]Entry, len(ended))
 	for index, indexed := range ended {
-		deleted[index] = indexed.entry.Entry
+		deleted[index] = Entry(indexed.entry.Entry)
 		if err := q.deleteJob(ctx, txn, indexed.entry); err != nil {
 			return nil, err
 		}
@@ -233,13 +239,13 @@ func checkEnded(state State) error {
 
 // deleteJob deletes the entry first, which makes it the primary key. The shard of the unread record may be
 // unavailable, and nobody could abort a delegated commit whose primary is there.
-func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry storedEntry) error {
+func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry layout.StoredEntry) error {
 	buffers := acquireBuffers()
 	defer buffers.release()
 	if err := q.moveEntry(ctx, txn, entry, Entry{}, 0); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindJob, entry.JobID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendJob(buffers.key, entry.JobID[:])))
 }
 
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
@@ -253,7 +259,7 @@ func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
 
 // readLeasedJob returns the job and the stored form of lease, in one round trip.
 func (q *Queue) readLeasedJob(ctx context.Context, txn Txn, lease Lease) (job Job, stored Lease, err error) {
-	values, err := txn.BatchGet(ctx, [][]byte{q.appendRecordKey(nil, kindJob, lease.JobID[:]), q.appendRecordKey(nil, kindLease, lease.JobID[:])})
+	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendJob(nil, lease.JobID[:]), q.keys.AppendLease(nil, lease.JobID[:])})
 	if err != nil {
 		return Job{}, Lease{}, err
 	}
@@ -275,19 +281,19 @@ func checkLease(held Lease, storedValue []byte) (Lease, error) {
 }
 
 // endAttempt stores job, which is no longer Running, and deletes its lease.
-func (q *Queue) endAttempt(ctx context.Context, txn Txn, job Job, leaseEntry storedEntry) error {
+func (q *Queue) endAttempt(ctx context.Context, txn Txn, job Job, leaseEntry layout.StoredEntry) error {
 	buffers := acquireBuffers()
 	defer buffers.release()
 	if err := q.putJob(ctx, txn, job, leaseEntry, job.Entry()); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.appendRecordKey(buffers.key, kindLease, job.ID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendLease(buffers.key, job.ID[:])))
 }
 
-func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from storedEntry, to Entry) error {
+func (q *Queue) putJob(ctx context.Context, txn Txn, job Job, from layout.StoredEntry, to Entry) error {
 	buffers := acquireBuffers()
 	defer buffers.release()
-	if err := checkWrites(ctx, txn, txn.Put(q.appendRecordKey(buffers.key, kindJob, job.ID[:]), appendJob(buffers.value, job))); err != nil {
+	if err := checkWrites(ctx, txn, txn.Put(q.keys.AppendJob(buffers.key, job.ID[:]), layout.AppendJob(buffers.value, layout.Job(job)))); err != nil {
 		return err
 	}
 	return q.moveEntry(ctx, txn, from, to, len(job.Payload))

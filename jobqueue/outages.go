@@ -1,7 +1,9 @@
 package jobqueue
 
 import (
+	"context"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // The keys of a job are on several shards, so an unavailable shard soon has a job at the head of every partition.
@@ -33,7 +36,7 @@ type passedHead struct {
 	blockedUntil time.Time
 }
 
-// passedHeadTable is indexed by the prefix of a partition. The zero value is empty.
+// passedHeadTable is indexed by the prefix of a partition.
 type passedHeadTable struct {
 	mutex       sync.Mutex
 	byPrefix    map[string]passedHead
@@ -54,45 +57,17 @@ func (t *passedHeadTable) setHead(prefix []byte, head passedHead) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now := time.Now(); now.After(t.nextPurgeAt) {
-		current := map[string]passedHead{}
-		for prefix, head := range t.byPrefix {
-			if now.Before(head.rescanAt) {
-				current[prefix] = head
-			}
-		}
-		t.byPrefix, t.nextPurgeAt = current, now.Add(minHeadRescanDelay)
+		maps.DeleteFunc(t.byPrefix, func(_ string, head passedHead) bool { return now.After(head.rescanAt) })
+		t.nextPurgeAt = now.Add(minHeadRescanDelay)
 	}
 	t.byPrefix[string(prefix)] = head
-}
-
-// passUnavailablePartitions omits those of the Ready partitions of tenant whose shard is unavailable. If that holds
-// for all, it omits none, so that the claim fails as it does with a single partition.
-func (q *Queue) passUnavailablePartitions(txn Txn, tenant string, partitions iter.Seq[int]) iter.Seq[int] {
-	target := getClientTxn(txn)
-	if target == nil || q.config.Plain {
-		return partitions
-	}
-	return func(yield func(int) bool) {
-		hasAvailablePartition := false
-		for partition := range partitions {
-			if prefix := q.appendIndexPrefix(nil, Ready, tenant, partition); !target.GetClient().IsUnavailable(prefix) {
-				hasAvailablePartition = true
-				if target.CheckShardsOnFailure(slices.Values([][]byte{prefix})); !yield(partition) {
-					return
-				}
-			}
-		}
-		if !hasAvailablePartition {
-			partitions(yield)
-		}
-	}
 }
 
 // outageFilter passes the entries of one head scan whose jobs need an unavailable shard.
 type outageFilter struct {
 	queue       *Queue
-	target      *client.Txn      // Nil unless there may be an outage.
-	heads       *passedHeadTable // Set with target.
+	txn         *client.Txn      // Nil for another implementation of Txn, which passes nothing.
+	heads       *passedHeadTable // Nil unless there may be an outage.
 	prefix      []byte
 	head        passedHead
 	passedCount int
@@ -101,59 +76,69 @@ type outageFilter struct {
 
 // startOutageFilter also returns the key at which the scan of the partition prefix starts.
 func (q *Queue) startOutageFilter(txn Txn, prefix []byte) (filter outageFilter, start []byte) {
-	target := getClientTxn(txn)
-	if target == nil || q.config.Plain || !target.GetClient().MayHaveOutage() {
-		return outageFilter{queue: q}, prefix
+	filter = outageFilter{queue: q, txn: getClientTxn(txn), prefix: prefix}
+	if filter.txn != nil && filter.txn.GetClient().MayHaveOutage() {
+		filter.heads = &q.getCluster(getClient(txn)).passedHeads
+		if filter.head = filter.heads.getHead(prefix); filter.head.resumeKey != nil {
+			return filter, filter.head.resumeKey
+		}
 	}
-	heads := &q.getClusterState(getClient(txn)).passedHeads
-	filter = outageFilter{queue: q, target: target, heads: heads, prefix: prefix, head: heads.getHead(prefix)}
-	if filter.head.resumeKey == nil {
-		return filter, prefix
-	}
-	return filter, filter.head.resumeKey
+	return filter, prefix
 }
 
-func (f *outageFilter) acceptsEntry(entry storedEntry) bool {
-	if f.target == nil {
+func (f *outageFilter) isUnavailable(key []byte) bool {
+	return f.heads != nil && f.txn.GetClient().IsUnavailable(key)
+}
+
+// checkPartition lets the client find out whether an outage has made the scan fail with scanErr.
+func (f *outageFilter) checkPartition(ctx context.Context, scanErr error) {
+	if f.txn != nil {
+		f.txn.GetClient().CheckShards(ctx, scanErr, slices.Values([][]byte{f.prefix}))
+	}
+}
+
+// checkEntries lets the client find the outage if the further reads or the commit for entries get no answer.
+func (f *outageFilter) checkEntries(entries []layout.StoredEntry) {
+	if f.txn != nil {
+		f.txn.CheckShardsOnFailure(f.queue.iterateNeededKeys((*primakv.Txn)(f.txn), entries...))
+		f.txn.FailIfLockedInOutage(f.queue.iterateRecordKeys(entries...))
+	}
+}
+
+func (f *outageFilter) acceptsEntry(entry layout.StoredEntry) bool {
+	if f.heads == nil {
 		return true
 	}
-	for key := range f.queue.iterateNeededKeys((*primakv.Txn)(f.target), entry) {
-		if f.target.GetClient().IsUnavailable(key) {
-			f.passEntry(entry)
-			return false
-		}
-	}
-	for key := range f.queue.iterateRecordKeys(entry) {
-		if f.target.GetClient().IsLockedInOutage(key) {
-			f.passEntry(entry)
-			return false
-		}
+	if slices.ContainsFunc(slices.Collect(f.queue.iterateNeededKeys((*primakv.Txn)(f.txn), entry)), f.isUnavailable) ||
+		slices.ContainsFunc(slices.Collect(f.queue.iterateRecordKeys(entry)), f.txn.GetClient().IsLockedInOutage) {
+		f.passEntry(entry)
+		return false
 	}
 	f.hasAccepted = true
 	return true
 }
 
-func (f *outageFilter) passEntry(entry storedEntry) {
+func (f *outageFilter) passEntry(entry layout.StoredEntry) {
 	if f.passedCount++; !f.hasAccepted { // The operation may leave an accepted entry in the index.
-		f.head.resumeKey, f.head.passedCount = keyspace.Successor(entry.key), f.head.passedCount+1
+		f.head.resumeKey, f.head.passedCount = keyspace.Successor(entry.Key), f.head.passedCount+1
 	}
 }
 
 // passExpiringJobs removes the accepted jobs that cannot run at now, and whose partition of the Dead index is
-// unavailable. Only their records show that they need it. txn may be nil.
-func (f *outageFilter) passExpiringJobs(txn *client.Txn, jobs []indexedJob, now time.Time) []indexedJob {
-	if txn == nil {
+// unavailable. Only their records show that they need it.
+func (f *outageFilter) passExpiringJobs(jobs []indexedJob, now time.Time) []indexedJob {
+	if f.txn == nil {
 		return jobs
 	}
 	f.hasAccepted = false
 	return slices.DeleteFunc(jobs, func(indexed indexedJob) bool {
 		if entry := indexed.entry; (entry.State == Ready || entry.State == Running) && !indexed.job.canRunAt(now) {
-			key := f.queue.appendIndexPrefix(nil, Dead, entry.Tenant, f.queue.LocateEntry(Entry{State: Dead, JobID: entry.JobID}))
-			if f.target != nil && f.target.GetClient().IsUnavailable(key) {
+			key := f.queue.keys.AppendPartition(nil, Dead, entry.Tenant, f.queue.LocateEntry(Entry{State: Dead, JobID: entry.JobID}))
+			if f.isUnavailable(key) {
 				f.passEntry(entry)
 				return true
 			}
-			txn.CheckShardsOnFailure(slices.Values([][]byte{key}))
+			f.txn.CheckShardsOnFailure(slices.Values([][]byte{key}))
 		}
 		f.hasAccepted = true
 		return false
@@ -175,11 +160,11 @@ func (f *outageFilter) recordHead() {
 }
 
 // iterateRecordKeys yields the keys of the jobs and leases that taking entries from their index writes.
-func (q *Queue) iterateRecordKeys(entries ...storedEntry) iter.Seq[[]byte] {
+func (q *Queue) iterateRecordKeys(entries ...layout.StoredEntry) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, entry := range entries {
 			hasLease := entry.State == Ready || entry.State == Running
-			if !yield(q.appendRecordKey(nil, kindJob, entry.JobID[:])) || hasLease && !yield(q.appendRecordKey(nil, kindLease, entry.JobID[:])) {
+			if !yield(q.keys.AppendJob(nil, entry.JobID[:])) || hasLease && !yield(q.keys.AppendLease(nil, entry.JobID[:])) {
 				return
 			}
 		}
@@ -187,14 +172,14 @@ func (q *Queue) iterateRecordKeys(entries ...storedEntry) iter.Seq[[]byte] {
 }
 
 // iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.
-func (q *Queue) iterateNeededKeys(txn Txn, entries ...storedEntry) iter.Seq[[]byte] {
+func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, entry := range entries {
-			partition := q.predictPartition(txn, entry.Entry)
-			keys := [][]byte{q.appendRecordKey(nil, kindJob, entry.JobID[:]), q.appendCounterKey(nil, entry.State, entry.Tenant, partition)}
+			partition := q.selectKnownPartition(getClient(txn), Entry(entry.Entry))
+			keys := [][]byte{q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendCounter(nil, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition})}
 			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
-				next := Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
-				keys = append(keys, q.appendRecordKey(nil, kindLease, entry.JobID[:]), q.appendIndexPrefix(nil, nextState, next.Tenant, q.selectIndexPartition(next, partition)))
+				next := layout.Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
+				keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]), q.appendEntryKey(nil, next, partition))
 			}
 			for _, key := range keys {
 				if !yield(key) {

@@ -1,258 +1,241 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-	"iter"
-	"math/rand/v2"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/primakv/primakv"
+	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/queue/catalog"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
-// The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each
-// stores a count above 1 before it first uses it, unless a higher one is stored, so that the others
-// find every partition that can hold a job or a counter.
+// The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each writes only
+// partitions below the tenant's stored count, which it raises first, so that the others find every job and counter.
+// A claim that finds a job needs no count. Only ErrEmpty needs a current catalog.
 
 const (
-	// partitionCountLifetime is the documented time after which claims serve a partition that another user added.
-	partitionCountLifetime = 10 * time.Second
-	// partitionRefreshInterval leaves a second for the refresh.
-	partitionRefreshInterval = partitionCountLifetime - time.Second
+	// probeDistance is the number of partitions above the known ones that a probe reads.
+	probeDistance = 32
+	maxProbeCount = 32
 )
 
-// partitionCache keeps the stored partition counts off the path of most transactions.
-type partitionCache struct {
-	mutex sync.RWMutex
-	// counts holds the highest count seen per tenant. One that never commits, or is of another cluster, only adds empty partitions.
-	counts map[string]int
-	// committedCounts lets a writer skip its read.
-	committedCounts map[clusterTenant]committedCount
-	// generation ends, and is replaced, when a count increases.
-	generation    context.Context
-	endGeneration context.CancelFunc
+// clusterState is the part of a Queue that is valid for only one cluster. A Queue can outlive a restore.
+type clusterState struct {
+	catalog        catalog.Catalog
+	tasks          taskTable
+	probeSemaphore *semaphore.Weighted
+	passedHeads    passedHeadTable
+	migratedTS     atomic.Uint64 // A snapshot that has the marker of a finished migration, or 0.
+	// countExpiries maps a tenant to the time.Time until which storeCountInTxn assumes that its configured count is stored.
+	countExpiries sync.Map
 }
 
-// clusterTenant names a stored count. A Queue can outlive a restore, or be used with several clusters.
-type clusterTenant struct {
-	cluster coordinator.ClusterTag // Zero if the Txn is not of the Go client.
-	tenant  string
-}
-
-func locateCount(txn Txn, tenant string) clusterTenant {
-	if target := getClientTxn(txn); target != nil {
-		return clusterTenant{target.GetClient().ClusterTag(), tenant}
+// getCluster takes a nil client for the unknown cluster of another implementation of Txn.
+func (q *Queue) getCluster(client *primakv.Client) *clusterState {
+	var tag coordinator.ClusterTag
+	if client != nil {
+		tag = (*internalclient.Client)(client).ClusterTag()
 	}
-	return clusterTenant{tenant: tenant}
-}
-
-type committedCount struct {
-	count  int // Invariant: at most the stored one.
-	readAt time.Time
-}
-
-// countWriters holds, per key of a count, the highest start timestamp of a transaction in which any Queue has
-// raised it. A transaction above it cannot read such a write before it is committed.
-var countWriters = struct {
-	sync.Mutex
-	latestTS map[string]uint64
-}{latestTS: map[string]uint64{}}
-
-func recordCountWriter(txn Txn, key []byte) {
-	startTS := txn.ID().StartTS
-	countWriters.Lock()
-	defer countWriters.Unlock()
-	countWriters.latestTS[string(key)] = max(countWriters.latestTS[string(key)], startTS)
-}
-
-func mayHaveWrittenCount(txn Txn, key []byte) bool {
-	startTS := txn.ID().StartTS
-	countWriters.Lock()
-	defer countWriters.Unlock()
-	return startTS <= countWriters.latestTS[string(key)]
-}
-
-func newPartitionCache() *partitionCache {
-	c := &partitionCache{counts: map[string]int{}, committedCounts: map[clusterTenant]committedCount{}}
-	c.generation, c.endGeneration = context.WithCancel(context.Background())
-	return c
-}
-
-// afterIncrease calls callback once any count has increased, unless unsubscribe is called first.
-func (c *partitionCache) afterIncrease(callback func()) (unsubscribe func() bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return context.AfterFunc(c.generation, callback)
-}
-
-func (c *partitionCache) getCount(tenant string) int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.counts[tenant]
-}
-
-func (c *partitionCache) raiseCount(tenant string, count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if count > c.counts[tenant] {
-		c.counts[tenant] = count
-		c.endGeneration()
-		c.generation, c.endGeneration = context.WithCancel(context.Background())
+	stored, exists := q.clusters.Load(tag)
+	if !exists {
+		stored, _ = q.clusters.LoadOrStore(tag, &clusterState{
+			probeSemaphore: semaphore.NewWeighted(maxProbeCount), passedHeads: passedHeadTable{byPrefix: map[string]passedHead{}},
+		})
 	}
+	return stored.(*clusterState)
 }
 
-// getCommittedCount trusts a count of an unknown cluster for one partitionRefreshInterval.
-func (c *partitionCache) getCommittedCount(key clusterTenant) int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	committed := c.committedCounts[key]
-	if key == (clusterTenant{tenant: key.tenant}) && time.Since(committed.readAt) > partitionRefreshInterval {
-		return 0
+// loadCatalog reads the stored counts. Unless isMigrated, it also derives counts from the legacy counters, on all shards.
+func (q *Queue) loadCatalog(ctx context.Context, txn Txn) (isMigrated bool, err error) {
+	counts, startedAt, prefix := &q.getCluster(getClient(txn)).catalog, time.Now(), q.keys.PartitionCount("")
+	for pair, err := range scanPrefix(ctx, txn, prefix) {
+		if err != nil {
+			return false, err
+		}
+		counts.RaiseCount(string(pair.Key[len(prefix):]), layout.DecodePartitionCount(pair.Value))
 	}
-	return committed.count
-}
-
-func (c *partitionCache) setCommittedCount(key clusterTenant, count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.committedCounts[key] = committedCount{count, time.Now()}
-}
-
-// refreshSchedule holds until when a partitionCache includes the counts of one cluster.
-type refreshSchedule struct {
-	mutex     sync.RWMutex
-	refreshAt time.Time
-	expiresAt time.Time // Zero until finishRefresh.
-}
-
-func (s *refreshSchedule) getRefreshTime() time.Time {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.refreshAt
-}
-
-// startRefresh reports whether the caller must load the counts. Concurrent claims then use the cached
-// counts. They would otherwise all scan the same shard.
-func (s *refreshSchedule) startRefresh(now time.Time) (isDue bool) {
-	if now.Before(s.getRefreshTime()) {
-		return false
+	stepCount, err := q.readFinishedStepCount(ctx, txn)
+	if isMigrated = stepCount >= claimStepCount; err == nil && !isMigrated {
+		err = q.scanCounters(ctx, txn, true, func(counter layout.Counter, _ int64) bool {
+			counts.RaiseCount(counter.Tenant, min(counter.Partition+1, MaxPartitionCount))
+			return true
+		})
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isDue = !now.Before(s.refreshAt); isDue {
-		s.refreshAt = now.Add(partitionRefreshInterval)
+	if err == nil {
+		counts.FinishLoad(startedAt)
 	}
-	return isDue
+	return isMigrated, err
 }
 
-func (s *refreshSchedule) setRefreshTime(refreshAt time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.refreshAt = refreshAt
+func (q *Queue) startLoad(client *primakv.Client) *task {
+	tasks := &q.getCluster(client).tasks
+	return tasks.start(taskKey{client, loadTask, ""}, func(ctx context.Context) error {
+		return client.View(ctx, func(txn *primakv.Txn) error {
+			isMigrated, err := q.loadCatalog(ctx, txn)
+			if err == nil && !isMigrated {
+				tasks.start(taskKey{client, claimMigrationTask, ""}, func(ctx context.Context) error { return q.runMigration(ctx, client, claimStepCount) })
+			}
+			return err
+		})
+	})
 }
 
-// finishRefresh follows a successful load in the background.
-func (s *refreshSchedule) finishRefresh(refreshAt time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.refreshAt, s.expiresAt = refreshAt, refreshAt.Add(partitionCountLifetime-partitionRefreshInterval)
-}
-
-func (s *refreshSchedule) isCurrent() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return time.Now().Before(s.expiresAt)
-}
-
-// decodePartitionCount returns 0 for an absent or malformed value, which the next writer replaces.
-func decodePartitionCount(value []byte) int {
-	if len(value) != integerSize {
-		return 0
-	}
-	return int(min(binary.LittleEndian.Uint64(value), MaxPartitionCount))
-}
-
-// readPartitionCount returns the stored count of tenant, or 0.
-func (q *Queue) readPartitionCount(ctx context.Context, txn Txn, tenant string) (int, error) {
-	values, err := txn.BatchGet(ctx, [][]byte{q.encodePartitionCountKey(tenant)})
-	if err != nil || values[0] == nil {
-		return 0, err
-	}
-	count := decodePartitionCount(values[0])
-	q.partitions.raiseCount(tenant, count)
-	return count, nil
-}
-
-// isCountRecorded reports whether the stored count of tenant is known to cover the configured one.
-func (q *Queue) isCountRecorded(txn Txn, tenant string) bool {
-	count := q.PartitionCount(tenant)
-	return count == 1 || q.partitions.getCommittedCount(locateCount(txn, tenant)) >= count
-}
-
-func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, count int) error {
-	storedCount, err := q.readPartitionCount(ctx, txn, tenant)
-	if err != nil {
-		return err
-	}
-	key := q.encodePartitionCountKey(tenant)
-	if storedCount < count {
-		recordCountWriter(txn, key)
-		return txn.Put(key, binary.LittleEndian.AppendUint64(nil, uint64(count)))
-	}
-	if !mayHaveWrittenCount(txn, key) {
-		q.partitions.setCommittedCount(locateCount(txn, tenant), storedCount)
-	}
-	return nil
-}
-
-// getCachedPartitionCount is like readPartitionCount, but reads once per partitionRefreshInterval,
-// for all tenants together.
-func (q *Queue) getCachedPartitionCount(ctx context.Context, txn Txn, tenant string) (count int, err error) {
-	if cluster := getClient(txn); cluster != nil {
-		q.refreshInBackground(ctx, cluster)
-		q.refreshTenantCount(cluster, tenant)
-	} else {
-		err = q.refreshPartitionCounts(ctx, txn)
-	}
-	return q.partitions.getCount(tenant), err
-}
-
-// refreshPartitionCounts loads the counts in txn if that is due. After a failure, it leaves claims twice the whole
-// seconds that the failure took, so that they continue while the shard of the counts is unreachable.
-func (q *Queue) refreshPartitionCounts(ctx context.Context, txn Txn) error {
-	schedule, startedAt := &q.getClusterState(nil).schedule, time.Now()
-	if !schedule.startRefresh(startedAt) {
-		return nil
-	}
-	err := q.scanPartitionCounts(ctx, txn, q.partitions.raiseCount)
-	if err != nil {
-		schedule.setRefreshTime(time.Now().Add(min(2*time.Since(startedAt).Truncate(time.Second), partitionRefreshInterval)))
+// refreshCatalog loads the catalog if that is due: in the background if txn has a client, and otherwise in txn.
+func (q *Queue) refreshCatalog(ctx context.Context, txn Txn, tenant string) (err error) {
+	if client := getClient(txn); client != nil {
+		q.startRefresh(client, tenant)
+	} else if q.getCluster(nil).catalog.StartLoad(time.Now()) {
+		_, err = q.loadCatalog(ctx, txn)
 	}
 	return err
 }
 
-func (q *Queue) scanPartitionCounts(ctx context.Context, txn Txn, visit func(tenant string, count int)) error {
-	prefix := q.encodePartitionCountKey("")
-	for pair, err := range scanPrefix(ctx, txn, prefix) {
-		if err != nil {
-			return err
-		}
-		visit(string(pair.Key[len(prefix):]), decodePartitionCount(pair.Value))
+// startRefresh starts a load if that is due, and a probe for tenant while no load succeeds.
+func (q *Queue) startRefresh(client *primakv.Client, tenant string) {
+	cluster, now := q.getCluster(client), time.Now()
+	if cluster.catalog.StartLoad(now) {
+		q.startLoad(client)
+	}
+	if !cluster.catalog.IsCurrent(now) {
+		cluster.tasks.start(taskKey{client, probeTask, tenant}, func(ctx context.Context) error { return q.probeTenant(ctx, client, tenant) })
+	}
+}
+
+// waitForCatalog returns nil once a load has succeeded.
+func (q *Queue) waitForCatalog(ctx context.Context, txn Txn) (err error) {
+	switch client := getClient(txn); {
+	case q.getCluster(client).catalog.IsCurrent(time.Now()):
+	case client != nil:
+		err = q.startLoad(client).wait(ctx, time.Now().Add(taskWaitTimeout))
+	default:
+		_, err = q.loadCatalog(ctx, txn)
+	}
+	if err != nil {
+		return fmt.Errorf("read of the partition counts of queue %q: %w", q.config.Prefix, err)
 	}
 	return nil
 }
 
-// iterateServedPartitions yields partition and those below storedCount that equal it modulo
-// configuredCount. It starts at a random one, so that none starves.
-func iterateServedPartitions(partition, configuredCount, storedCount int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		servedCount := 1 + max(0, storedCount-1-partition)/configuredCount
-		offset := rand.IntN(servedCount)
-		for index := range servedCount {
-			if !yield(partition + (offset+index)%servedCount*configuredCount) {
-				return
+// probeTenant raises the known count of tenant while an outage or a lock blocks the load: each partition that has
+// held a job has a ready counter. It reads those and the stored count in separate transactions, since any may be unavailable.
+func (q *Queue) probeTenant(ctx context.Context, client *primakv.Client, tenant string) error {
+	cluster := q.getCluster(client)
+	time.Sleep(taskWaitTimeout / 2)
+	if err := cluster.probeSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer cluster.probeSemaphore.Release(1)
+	if cluster.catalog.IsCurrent(time.Now()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, coordinator.RequestTimeout)
+	defer cancel()
+	read := func(key []byte, getCount func(value []byte) int) {
+		_ = client.View(ctx, func(txn *primakv.Txn) error {
+			value, err := txn.Get(ctx, key)
+			if err == nil {
+				cluster.catalog.RaiseCount(tenant, getCount(value))
 			}
+			return err
+		})
+	}
+	go read(q.keys.PartitionCount(tenant), layout.DecodePartitionCount)
+	knownCount := cluster.catalog.GetCount(tenant)
+	for partition := knownCount; partition < min(knownCount+probeDistance, MaxPartitionCount); partition++ {
+		for _, isLegacy := range []bool{false, true} {
+			counter := layout.Counter{State: Ready, Tenant: tenant, Partition: partition, IsLegacy: isLegacy}
+			go read(q.keys.AppendCounter(nil, counter), func([]byte) int { return partition + 1 })
 		}
 	}
+	<-ctx.Done() // This also limits the rate of the probes.
+	return nil
+}
+
+// selectKnownPartition returns the configured partition of the job of entry, or a lower one if the stored count
+// is not known to cover that.
+func (q *Queue) selectKnownPartition(client *primakv.Client, entry Entry) int {
+	partition := layout.SelectPartition(entry.JobID, q.PartitionCount(entry.Tenant))
+	if partition == 0 {
+		return 0
+	}
+	return partition % q.getCluster(client).catalog.GetCount(entry.Tenant)
+}
+
+// preparePartition returns the partition for the counters and the ready entry of a job whose entry moves as in moveEntry.
+// A new job always gets its configured one, which determines its order. No other move depends on the stored count.
+func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (int, error) {
+	entry, client := cmp.Or(to, from), getClient(txn)
+	tenant := entry.Tenant
+	partition := layout.SelectPartition(entry.JobID, q.PartitionCount(tenant))
+	switch {
+	case q.PartitionCount(tenant) == 1:
+		return 0, nil
+	case client == nil:
+		return partition, q.storeCountInTxn(ctx, txn, tenant)
+	}
+	if cluster := q.getCluster(client); cluster.catalog.GetCount(tenant) < q.PartitionCount(tenant) {
+		if q.startRefresh(client, tenant); to.State == Ready {
+			store := cluster.tasks.start(taskKey{client, storeCountTask, tenant}, func(ctx context.Context) error {
+				return q.storeCount(ctx, client, tenant, q.PartitionCount(tenant))
+			})
+			_ = store.wait(ctx, store.startedAt.Add(taskWaitTimeout)) // The catalog shows the result.
+		}
+	}
+	if known := q.selectKnownPartition(client, entry); known == partition || from.State != 0 {
+		return known, nil
+	}
+	return partition, q.storeCountInTxn(ctx, txn, tenant)
+}
+
+// storeCount raises the stored count of tenant in a transaction of one shard, which holds no lock that could block a load.
+func (q *Queue) storeCount(ctx context.Context, client *primakv.Client, tenant string, count int) error {
+	err := client.Update(ctx, func(txn *primakv.Txn) error {
+		_, err := q.raiseStoredCount(ctx, txn, tenant, count)
+		return err
+	})
+	if err == nil {
+		q.getCluster(client).catalog.RaiseCount(tenant, count)
+	}
+	return err
+}
+
+func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, count int) (isWritten bool, err error) {
+	key := q.keys.PartitionCount(tenant)
+	values, err := txn.BatchGet(ctx, [][]byte{key})
+	if err != nil || layout.DecodePartitionCount(values[0]) >= count {
+		return false, err
+	}
+	return true, txn.Put(key, layout.EncodeInteger(int64(count)))
+}
+
+// latestCountWriterTS is the highest start timestamp of a transaction in which storeCountInTxn of any Queue has
+// written. A later transaction reads only committed counts.
+var latestCountWriterTS atomic.Uint64
+
+// storeCountInTxn ensures that the stored count of tenant covers the configured one once txn has committed.
+func (q *Queue) storeCountInTxn(ctx context.Context, txn Txn, tenant string) error {
+	expiries := &q.getCluster(getClient(txn)).countExpiries
+	if expiry, exists := expiries.Load(tenant); exists && time.Now().Before(expiry.(time.Time)) {
+		return nil
+	}
+	isWritten, err := q.raiseStoredCount(ctx, txn, tenant, q.PartitionCount(tenant))
+	if err != nil {
+		return err
+	}
+	startTS, latestTS := txn.ID().StartTS, latestCountWriterTS.Load()
+	if !isWritten && startTS > latestTS {
+		expiries.Store(tenant, time.Now().Add(catalog.Lifetime))
+	}
+	for isWritten && startTS > latestTS && !latestCountWriterTS.CompareAndSwap(latestTS, startTS) {
+		latestTS = latestCountWriterTS.Load()
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/legacyqueue"
 	"github.com/primakv/primakv/test/testcluster"
 )
 
@@ -30,15 +31,20 @@ func TestPartitionsAreFound(t *testing.T) {
 	})
 }
 
-// enqueueAsFirstVersion stores jobs in 12 partitions, but no partition count.
+// enqueueAsFirstVersion stores jobs in 2 of 12 partitions.
 func (f fixture) enqueueAsFirstVersion() []jobqueue.ID {
-	producer := f.openQueue(jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{tenant: 12}})
-	expected := []jobqueue.ID{{15: 2}, {15: 11}}
-	for _, id := range expected {
-		producer.enqueue(jobqueue.Job{ID: id})
+	ids := []jobqueue.ID{{15: 2}, {15: 11}}
+	for _, id := range ids {
+		f.enqueueLegacyJob(id)
 	}
-	require.NoError(f, f.update(func(txn *primakv.Txn) error { return txn.Delete([]byte(f.prefix + "{p}" + tenant)) }))
-	return expected
+	f.listPairs() // This waits for the locks.
+	return ids
+}
+
+func (f fixture) enqueueLegacyJob(id jobqueue.ID) {
+	require.NoError(f, f.update(func(txn *primakv.Txn) error {
+		return legacyqueue.Enqueue(txn, f.prefix, jobqueue.Job{ID: id, Tenant: tenant}, int(id[15]))
+	}))
 }
 
 func testPartitionsOfFirstVersion(f fixture) {
@@ -55,7 +61,7 @@ func testPartitionsOfFirstVersion(f fixture) {
 			return err
 		}) == nil
 	}, wakeupTimeout, time.Millisecond, "workers in other languages need the stored count")
-	require.Equal(f, uint8(12), f.readKey("{p}" + tenant)[0])
+	require.Equal(f, uint8(12), f.readPartitionCount())
 }
 
 // requireRefresh requires that a waiting worker finds a new partition well before a further refresh interval ends.
@@ -90,13 +96,12 @@ func TestRefreshSurvivesClosedClientOfAnotherWaiter(t *testing.T) {
 	expiresAt := time.Now().Add(time.Second)
 	f.queue.SetRefreshTime(f.client, expiresAt)
 	receiveJob := f.startWorkers(1)
-	require.Eventually(t, func() bool { return f.queue.CountWaitingWorkers() == 1 }, wakeupTimeout, time.Millisecond)
 	result := make(chan error)
 	go func() {
 		_, err := f.queue.WaitAndClaim(context.Background(), clients[1], tenant, 1)
 		result <- err
 	}()
-	require.Eventually(t, func() bool { return f.queue.CountWaitingWorkers() == 2 }, wakeupTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return f.queue.ClaimAttemptCount() >= 2 }, wakeupTimeout, time.Millisecond)
 	require.NoError(t, clients[1].Close())
 	require.ErrorIs(t, <-result, primakv.ErrClosed)
 	f.requireRefresh(receiveJob, expiresAt)

@@ -131,7 +131,7 @@ func testDifferentPartitionCounts(f fixture) {
 	for _, counts := range [][2]int{{1, 4}, {4, 1}, {5, 2}} {
 		prefix := fmt.Sprint(f.prefix, counts)
 		producer := f.openQueue(jobqueue.Config{Prefix: prefix, Partitions: map[string]int{tenant: counts[0]}})
-		worker := f.openQueue(jobqueue.Config{Prefix: prefix, Partitions: map[string]int{tenant: counts[1]}, Plain: true})
+		worker := f.openQueue(jobqueue.Config{Prefix: prefix, Partitions: map[string]int{tenant: counts[1]}})
 		// A transaction that reads its own write of the count and then fails must not count as recorded.
 		require.ErrorIs(f, f.update(func(txn *primakv.Txn) error {
 			if _, err := producer.enqueueMany(txn, 2, jobqueue.Job{}); err != nil {
@@ -141,6 +141,7 @@ func testDifferentPartitionCounts(f fixture) {
 		}), os.ErrClosed)
 		expected := producer.enqueueBatch(jobCount, jobqueue.Job{})
 		require.Equal(f, jobqueue.Counts{jobqueue.Ready: jobCount}, worker.readCounts())
+		worker.listPairs() // A plain read waits for the locks that a SkipLocked scan would skip.
 		var claimed []jobqueue.ID
 		for partition := range counts[1] {
 			job, _, err := worker.claim(partition, epoch)

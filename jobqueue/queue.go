@@ -27,14 +27,15 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // SharedPartitionCount is the number of partitions of the Running, Finished and Dead indexes, which
 // all tenants share.
-const SharedPartitionCount = 1024
+const SharedPartitionCount = layout.SharedPartitionCount // 1,024.
 
 // MaxPartitionCount is the highest count in Config.Partitions.
-const MaxPartitionCount = 10_000
+const MaxPartitionCount = layout.MaxPartitionCount // 10,000.
 
 var (
 	// ErrEmpty means that no job was both due and free. No job was changed.
@@ -42,7 +43,7 @@ var (
 	// ErrLeaseLost means that the lease was revoked or already ended. Nothing was written.
 	ErrLeaseLost = errors.New("lease is no longer held")
 	// ErrCorrupt means that a stored value is malformed, or of an unknown format version.
-	ErrCorrupt = errors.New("job queue data is corrupt")
+	ErrCorrupt = layout.ErrCorrupt
 )
 
 // Config describes a queue.
@@ -55,26 +56,16 @@ type Config struct {
 	// Jobs are ordered within a partition only. A count may change at any time, and may differ between
 	// the users of a queue: a claim also serves the partitions that only a higher count has.
 	Partitions map[string]int
-	// Plain replaces SkipLocked scans and Add with plain scans, reads and puts, so that the workers
-	// of one tenant conflict. It exists to measure that contention; see journal/jobqueue.md.
-	Plain bool
 }
 
 // Queue is safe for concurrent use. A program should create it once, since it caches the partition
 // counts of the queue's other users.
 type Queue struct {
-	config     Config
-	partitions *partitionCache
-	lateClaims *lateClaimTable
+	config Config
+	keys   layout.Keys
 
-	clusterStates  sync.Map // From a coordinator.ClusterTag to a *clusterState.
-	countLookups   sync.Map // From a clusterTenant to a *countLookup.
-	probeSemaphore chan struct{}
-
-	recountWaits      waitLimiter
-	recounts          sync.Map // From a clusterTenant to a *readyRecount.
+	clusters          sync.Map // From a coordinator.ClusterTag to a *clusterState.
 	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.
-	guessAgainAt      sync.Map // From a tenant to a time.Time. See guessPause.
 	claimAttemptCount atomic.Int64
 }
 
@@ -92,10 +83,7 @@ func New(config Config) (*Queue, error) {
 		}
 	}
 	config.Partitions = maps.Clone(config.Partitions)
-	return &Queue{
-		config: config, partitions: newPartitionCache(), lateClaims: newLateClaimTable(),
-		probeSemaphore: make(chan struct{}, maxProbedTenantCount),
-	}, nil
+	return &Queue{config: config, keys: layout.Keys(config.Prefix)}, nil
 }
 
 // PartitionCount returns the number of partitions of the Ready index of tenant.
@@ -103,7 +91,7 @@ func (q *Queue) PartitionCount(tenant string) int { return max(1, q.config.Parti
 
 // LocateEntry returns the partition of its index that holds entry.
 func (q *Queue) LocateEntry(entry Entry) int {
-	return entry.JobID.selectPartition(q.countIndexPartitions(entry.State, entry.Tenant))
+	return layout.SelectPartition(entry.JobID, q.countIndexPartitions(entry.State, entry.Tenant))
 }
 
 func (q *Queue) countIndexPartitions(state State, tenant string) int {
@@ -128,7 +116,7 @@ func (q *Queue) checkPartition(state State, tenant string, partition int) error 
 }
 
 func (q *Queue) checkTenant(tenant string) error {
-	if limit := primakv.MaxKeySize - len(q.config.Prefix) - len("{k0000:}") - maxEntrySuffixSize; len(tenant) > limit {
+	if limit := q.keys.MaxTenantSize(); len(tenant) > limit {
 		return fmt.Errorf("tenant is %w: %d bytes, the limit with this prefix is %d", primakv.ErrTooLarge, len(tenant), limit)
 	}
 	if tenant == "" || strings.ContainsAny(tenant, "{}") {

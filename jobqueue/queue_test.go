@@ -120,7 +120,7 @@ func (f fixture) deleteOldest(job jobqueue.Job, endedBy time.Time) (entry jobque
 func (f fixture) readCounts() (counts jobqueue.Counts) {
 	f.listIndex(jobqueue.Entry{State: jobqueue.Ready, Tenant: tenant})
 	require.NoError(f, f.client.View(f.Context(), func(txn *primakv.Txn) (err error) {
-		counts, err = f.queue.GetStoredCounts(f.Context(), txn, tenant)
+		counts, err = f.queue.GetCounts(f.Context(), txn, tenant)
 		return err
 	}))
 	return counts
@@ -155,7 +155,6 @@ func TestQueue(t *testing.T) {
 		run    func(fixture)
 	}{
 		{"life cycle", jobqueue.Config{}, testLifeCycle},
-		{"plain life cycle", jobqueue.Config{Plain: true}, testLifeCycle},
 		{"claim order", jobqueue.Config{}, testClaimOrder},
 		{"stalled worker", jobqueue.Config{}, testStalledWorker},
 		{"attempt limit", jobqueue.Config{}, testAttemptLimit},
@@ -164,7 +163,6 @@ func TestQueue(t *testing.T) {
 		{"deadline before 1970", jobqueue.Config{}, testDeadlineBefore1970},
 		{"distant ready time", jobqueue.Config{}, testDistantReadyTime},
 		{"concurrent claims", jobqueue.Config{Partitions: map[string]int{tenant: 3}}, testConcurrentClaims},
-		{"plain concurrent claims", jobqueue.Config{Plain: true}, testConcurrentClaims},
 		{"invalid input", jobqueue.Config{}, testInvalidInput},
 		{"enqueue order", jobqueue.Config{}, testEnqueueOrder},
 		{"retry order", jobqueue.Config{}, testRetryPrecedesLaterJobs},

@@ -11,10 +11,12 @@ import (
 )
 
 // Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts. In particular,
-// the methods must copy the keys and values that they retain. Each operation starts with a BatchGet of no keys. A
-// wrapper of a *primakv.Txn must forward that with its context. Any other implementation must not commit while
-// an operation runs. If a wrapper blocks an operation for a second while Commit waits for it, as one that holds
-// a mutex in all its methods does, the transaction fails with primakv.ErrTxnAborted.
+// the methods must copy the keys and values that they retain.
+//
+// A wrapper of a *primakv.Txn should also have its method Unwrap, as one that embeds it does. Any other implementation
+// must not commit while an operation runs, reads the partition counts in its own transactions, and passes no job in an outage.
+// If a wrapper blocks an operation for a second while Commit waits for it, as one that holds a mutex in all its methods
+// does, the transaction fails with primakv.ErrTxnAborted.
 type Txn interface {
 	ID() primakv.TxnID
 	BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error)
@@ -27,24 +29,15 @@ type Txn interface {
 	Rollback(ctx context.Context) error
 }
 
-// wrappedTxn is a caller's wrapper, with the transaction that it forwards to.
-type wrappedTxn struct {
-	Txn
-	target *client.Txn
-}
-
-// getClientTxn returns the transaction behind a result of beginOperation, or nil for another implementation.
+// getClientTxn returns nil unless txn is or wraps a *primakv.Txn.
 func getClientTxn(txn Txn) *client.Txn {
-	switch txn := txn.(type) {
-	case *primakv.Txn:
-		return (*client.Txn)(txn)
-	case wrappedTxn:
-		return txn.target
+	if wrapper, ok := txn.(interface{ Unwrap() *primakv.Txn }); ok {
+		return (*client.Txn)(wrapper.Unwrap())
 	}
 	return nil
 }
 
-// getClient returns the client of a result of beginOperation, or nil for another implementation.
+// getClient returns nil unless txn is or wraps a *primakv.Txn.
 func getClient(txn Txn) *primakv.Client {
 	if target := getClientTxn(txn); target != nil {
 		return (*primakv.Client)(target.GetClient())
@@ -52,31 +45,44 @@ func getClient(txn Txn) *primakv.Client {
 	return nil
 }
 
-// beginOperation waits until no other operation of any Queue uses txn. Two would take the same index entry,
+// lockOperation waits until no other operation of any Queue uses txn. Two would take the same index entry,
 // since the scans of one transaction do not skip each other's entries.
-func beginOperation(ctx context.Context, txn Txn) (resolved Txn, unlock func()) {
+func lockOperation(txn Txn) (unlock func()) {
 	if target := getClientTxn(txn); target != nil {
-		return txn, target.LockOperation()
+		_, isDirect := txn.(*primakv.Txn)
+		return target.LockOperation(!isDirect)
 	}
-	if target := client.FindTxn(ctx, txn.BatchGet); target != nil {
-		return wrappedTxn{txn, target}, target.LockOperation()
+	// Two values may stand for one transaction, and one value may get its ID only at its first read.
+	if !reflect.ValueOf(txn).Comparable() {
+		return lockIdentity(txnIdentity{startTS: txn.ID().StartTS})
 	}
-	return txn, lockOtherTxn(txn)
+	unlockValue := lockIdentity(txnIdentity{value: txn})
+	startTS := txn.ID().StartTS
+	if startTS == 0 {
+		return unlockValue
+	}
+	unlockID := lockIdentity(txnIdentity{startTS: startTS})
+	return func() {
+		unlockID()
+		unlockValue()
+	}
 }
 
-// runningOperations maps a Txn without a client.Txn to a chan struct{} that is closed when its operation ends.
+type txnIdentity struct {
+	value   Txn
+	startTS uint64
+}
+
+// runningOperations maps a txnIdentity to a chan struct{} that is closed when its operation ends.
 var runningOperations sync.Map
 
-func lockOtherTxn(txn Txn) (unlock func()) {
-	if !reflect.ValueOf(txn).Comparable() {
-		txn = nil // Such values have no identity, and share one lock.
-	}
+func lockIdentity(identity txnIdentity) (unlock func()) {
 	ended := make(chan struct{})
 	for {
-		running, isRunning := runningOperations.LoadOrStore(txn, ended)
+		running, isRunning := runningOperations.LoadOrStore(identity, ended)
 		if !isRunning {
 			return func() {
-				runningOperations.Delete(txn)
+				runningOperations.Delete(identity)
 				close(ended)
 			}
 		}

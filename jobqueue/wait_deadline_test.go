@@ -1,4 +1,4 @@
-package jobqueue_test
+package jobqueue
 
 import (
 	"context"
@@ -6,33 +6,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/jobqueue"
 )
 
-// expiringContext has expired once a worker of queue waits, but has not cancelled its children yet.
-type expiringContext struct {
-	context.Context
-	queue *jobqueue.Queue
-}
+// expiredContext has expired, but has not cancelled its children yet.
+type expiredContext struct{ context.Context }
 
-func (c expiringContext) Err() error {
-	if c.queue.CountWaitingWorkers() > 0 {
-		return context.DeadlineExceeded
-	}
-	return nil
-}
+func (expiredContext) Err() error { return context.DeadlineExceeded }
 
 func TestWaitReportsADeadlineThatCoincidesWithARestartOfItsWatch(t *testing.T) {
-	f := startQueue(t)
+	queue, client := startQueueWithJobs(t, time.Hour, 1)
 	errs := make(chan error, 1)
 	go func() {
-		_, err := f.queue.WaitAndClaim(expiringContext{context.Background(), f.queue}, f.client, tenant, 1)
+		_, err := queue.waitForJob(expiredContext{context.Background()}, client, "idle")
 		errs <- err
 	}()
+	catalog := &queue.getCluster(client).catalog
 	require.Eventually(t, func() bool {
-		f.queue.RaiseCachedCount("other")
+		catalog.RaiseCount("other", catalog.GetCount("other")+1)
 		return len(errs) > 0
-	}, wakeupTimeout, time.Millisecond)
+	}, time.Minute, time.Millisecond)
 	require.ErrorIs(t, <-errs, context.DeadlineExceeded)
 }

@@ -1,4 +1,4 @@
-// One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
+// One tenant of a queue of the Go package jobqueue. internal/queue/layout specifies the layout.
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
 import { Gateway, OutcomeUnknownError } from "./gateway.mjs";
@@ -8,6 +8,7 @@ import { PeriodicRead } from "./periodic.mjs";
 export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
 const stateLetters = { [State.ready]: "r", [State.running]: "x", [State.finished]: "f", [State.dead]: "d" };
 const jobVersion = 1;
+const extendedJobVersion = 2;
 const leaseVersion = 2;
 const jobHeaderSize = 38;
 const idSize = 16;
@@ -45,15 +46,17 @@ function encodeTime(time) {
   return bytes;
 }
 
-function encodeJob({ state, attempt, maxAttempts, readyAt, deadline, endedAt, tenant, payload }) {
+function encodeJob({ state, attempt, maxAttempts, readyAt, deadline, endedAt, tenant, payload, uncountedClaims }) {
+  const [version, extension] = uncountedClaims ? [extendedJobVersion, encodeUint32(uncountedClaims)] : [jobVersion, []];
   const fields = [...[attempt, maxAttempts].map(encodeUint32), ...[readyAt, deadline, endedAt].map(encodeTime)];
-  return concatenateBytes([jobVersion, state], ...fields, encodeUint32(tenant.length), tenant, payload);
+  return concatenateBytes([version, state], ...fields, encodeUint32(tenant.length), extension, tenant, payload);
 }
 
 /** Returns undefined if value is malformed or of an unknown version. */
 function decodeJob(id, value) {
-  if (value.length < jobHeaderSize || value[0] !== jobVersion || !stateLetters[value[1]]) return undefined;
-  const payloadOffset = jobHeaderSize + value.readUInt32BE(34);
+  if (value.length < jobHeaderSize || ![jobVersion, extendedJobVersion].includes(value[0]) || !stateLetters[value[1]]) return undefined;
+  const tenantOffset = jobHeaderSize + (value[0] === extendedJobVersion ? 4 : 0);
+  const payloadOffset = tenantOffset + value.readUInt32BE(34);
   if (payloadOffset > value.length) return undefined;
   return {
     id,
@@ -63,13 +66,14 @@ function decodeJob(id, value) {
     readyAt: value.readBigUInt64BE(10),
     deadline: value.readBigUInt64BE(18),
     endedAt: value.readBigUInt64BE(26),
-    tenant: value.subarray(jobHeaderSize, payloadOffset),
+    uncountedClaims: value[0] === extendedJobVersion ? value.readUInt32BE(jobHeaderSize) : 0,
+    tenant: value.subarray(tenantOffset, payloadOffset),
     payload: value.subarray(payloadOffset),
   };
 }
 
 function encodeLease({ job, expiry, token }) {
-  return concatenateBytes([leaseVersion], encodeUint32(job.attempt), encodeTime(expiry), token, job.tenant);
+  return concatenateBytes([leaseVersion], encodeUint32(job.attempt + job.uncountedClaims), encodeTime(expiry), token, job.tenant);
 }
 
 /** Uses the tenant's stored partition count, and never raises it. */
@@ -363,7 +367,7 @@ export class Queue {
   }
 
   #formatCounterPrefix(id) {
-    return `${this.#prefix}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}`;
+    return `${this.#prefix}}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}`;
   }
 
   #formatIndexPrefix(state, id) {

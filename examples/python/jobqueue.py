@@ -1,4 +1,4 @@
-"""One tenant of a queue of the Go package jobqueue. docs/jobqueue.md specifies the layout.
+"""One tenant of a queue of the Go package jobqueue. internal/queue/layout specifies the layout.
 
 Times are Unix nanoseconds, and 0 means none.
 """
@@ -18,7 +18,7 @@ from periodic import PeriodicRead
 
 READY, RUNNING, FINISHED, DEAD = 1, 2, 3, 4
 STATE_LETTERS = {READY: b"r", RUNNING: b"x", FINISHED: b"f", DEAD: b"d"}
-JOB_VERSION, LEASE_VERSION = 1, 2
+JOB_VERSION, EXTENDED_JOB_VERSION, LEASE_VERSION = 1, 2, 2
 JOB_HEADER = struct.Struct(">BBIIQQQI")
 ID_SIZE = 16
 GUESS_PAUSE_SECONDS = 60  # After a shard was unavailable, claims follow only watches, which do not fire there.
@@ -46,6 +46,7 @@ class Job:
     ended_at: int
     tenant: bytes
     payload: bytes
+    uncounted_claims: int = 0
 
     def can_run_at(self, claim_time):
         return (not self.deadline or claim_time <= self.deadline) and (not self.max_attempts or self.attempt < self.max_attempts)
@@ -59,10 +60,11 @@ class Lease:
 
 
 def encode_job(job):
+    version, extension = (EXTENDED_JOB_VERSION, job.uncounted_claims.to_bytes(4, "big")) if job.uncounted_claims else (JOB_VERSION, b"")
     header = JOB_HEADER.pack(
-        JOB_VERSION, job.state, job.attempt, job.max_attempts, job.ready_at, job.deadline, job.ended_at, len(job.tenant)
+        version, job.state, job.attempt, job.max_attempts, job.ready_at, job.deadline, job.ended_at, len(job.tenant)
     )
-    return header + job.tenant + job.payload
+    return header + extension + job.tenant + job.payload
 
 
 def decode_job(job_id, value):
@@ -70,14 +72,15 @@ def decode_job(job_id, value):
     if len(value) < JOB_HEADER.size:
         return None
     version, state, *fields, tenant_size = JOB_HEADER.unpack_from(value)
-    body = value[JOB_HEADER.size :]
-    if version != JOB_VERSION or state not in STATE_LETTERS or tenant_size > len(body):
+    body_offset = JOB_HEADER.size + (4 if version == EXTENDED_JOB_VERSION else 0)
+    extension, body = value[JOB_HEADER.size : body_offset], value[body_offset:]
+    if version not in (JOB_VERSION, EXTENDED_JOB_VERSION) or state not in STATE_LETTERS or tenant_size > len(body):
         return None
-    return Job(job_id, state, *fields, body[:tenant_size], body[tenant_size:])
+    return Job(job_id, state, *fields, body[:tenant_size], body[tenant_size:], int.from_bytes(extension, "big"))
 
 
 def encode_lease(lease):
-    return struct.pack(">BIQ", LEASE_VERSION, lease.job.attempt, lease.expiry) + lease.token + lease.job.tenant
+    return struct.pack(">BIQ", LEASE_VERSION, lease.job.attempt + lease.job.uncounted_claims, lease.expiry) + lease.token + lease.job.tenant
 
 
 def encode_time(nanoseconds):
@@ -351,7 +354,7 @@ class Queue:
         return {"keyBytes": encode_base64(self._encode_counter_prefix(job_id) + STATE_LETTERS[state]), "add": delta}
 
     def _encode_counter_prefix(self, job_id):
-        return b"%b{c%d:%b}" % (self._prefix, select_partition(job_id, self._partition_count), self._tenant)
+        return b"%b}{c%d:%b}" % (self._prefix, select_partition(job_id, self._partition_count), self._tenant)
 
     def _encode_job_key(self, job_id):
         return self._prefix + b"j" + job_id

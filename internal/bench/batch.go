@@ -63,7 +63,7 @@ func RunBatch(ctx context.Context, client *primakv.Client, options Options) (Res
 func (r *batchRun) checkCounts(ctx context.Context, txn *primakv.Txn, tenant int) error {
 	batch := r.batches[tenant]
 	expected := jobqueue.Counts{jobqueue.Ready: int64(len(batch.ready)), jobqueue.Running: int64(len(batch.running)), jobqueue.Finished: int64(len(batch.finished))}
-	counts, err := r.queue.GetStoredCounts(ctx, txn, formatTenant(tenant))
+	counts, err := r.queue.GetCounts(ctx, txn, formatTenant(tenant))
 	if err == nil && counts != expected {
 		return fmt.Errorf("tenant %d has the counts %v, expected %v: %w", tenant, counts, expected, jobqueue.ErrCorrupt)
 	}

@@ -47,7 +47,7 @@ func newJobQueueRun(client *primakv.Client, options Options) (*jobQueueRun, erro
 		tenants: newTenantSampler(options.Distribution, options.Tenants),
 		config: jobqueue.Config{
 			Prefix: "q/" + options.RunID + "/", LeaseDuration: options.LeaseDuration,
-			Partitions: computePartitions(&options), Plain: options.Plain,
+			Partitions: computePartitions(&options),
 		},
 	}
 	for tenant := range options.Tenants {
@@ -80,12 +80,6 @@ func (r *jobQueueRun) generateLoad(ctx context.Context) (Result, error) {
 // enqueueBacklog stores jobs that get no taskClaim, so that the ready indexes keep their length.
 func (r *jobQueueRun) enqueueBacklog(ctx context.Context) error {
 	r.options.logProgress("enqueueing a backlog of %d jobs under the prefix %s", r.options.Backlog, r.config.Prefix)
-	config := r.config
-	config.Plain = false // Concurrent batches would all conflict on the counters.
-	queue, err := jobqueue.New(config)
-	if err != nil {
-		return err
-	}
 	return processShare(ctx, r.options, countBatches(r.options.Backlog, backlogBatchSize), func(ctx context.Context, batchIndex int) error {
 		random := rand.New(rand.NewPCG(r.options.Seed, hashUint64(^uint64(batchIndex))))
 		jobs := make([]jobqueue.Job, min(backlogBatchSize, r.options.Backlog-batchIndex*backlogBatchSize))
@@ -94,7 +88,7 @@ func (r *jobQueueRun) enqueueBacklog(ctx context.Context) error {
 		}
 		err := updateUntilCommitted(ctx, r.client, func(txn *primakv.Txn) (err error) {
 			for index := 0; index < len(jobs) && err == nil; index++ {
-				jobs[index], err = queue.Enqueue(ctx, txn, jobs[index])
+				jobs[index], err = r.queue.Enqueue(ctx, txn, jobs[index])
 			}
 			return err
 		})

@@ -161,7 +161,7 @@ func (s *keySummary) addEntry(entry jobqueue.Entry) error {
 }
 
 func (s *keySummary) addTenant(ctx context.Context, txn *primakv.Txn, queue *jobqueue.Queue, tenant string) error {
-	counts, err := queue.GetStoredCounts(ctx, txn, tenant)
+	counts, err := queue.GetCounts(ctx, txn, tenant)
 	for state, count := range counts {
 		s.Counters[state].add(xxh3.HashString(tenant), count)
 	}

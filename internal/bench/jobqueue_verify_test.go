@@ -42,7 +42,9 @@ func (f *damageFixture) applyTask(kind taskKind, lease jobqueue.Lease) func(*pri
 	if kind == taskStallCheck {
 		t.partition = int32(f.run.queue.LocateEntry(lease.Entry()))
 	}
-	return func(txn *primakv.Txn) (transition, error) { return f.run.applyTask(w, txn, t, time.Now()) }
+	return func(txn *primakv.Txn) (transition, error) {
+		return f.run.applyTask(w, plainTxn{txn, f.Context()}, t, time.Now())
+	}
 }
 
 func (f *damageFixture) claimJob() jobqueue.Lease {
@@ -65,8 +67,8 @@ func (f *damageFixture) changeKey(prefix string, change func(*primakv.Txn, prima
 }
 
 func newDamageFixture(t *testing.T, client *primakv.Client) *damageFixture {
-	// Plain scans skip no job, and a lease of 1 ns can be revoked at once.
-	run, err := newJobQueueRun(client, Options{Tenants: 2, Distribution: Uniform, Plain: true, LeaseDuration: time.Nanosecond})
+	// The plain scans of applyTask skip no job, and a lease of 1 ns can be revoked at once.
+	run, err := newJobQueueRun(client, Options{Tenants: 2, Distribution: Uniform, LeaseDuration: time.Nanosecond})
 	require.NoError(t, err)
 	f := &damageFixture{T: t, run: run}
 	for range 3 {
@@ -135,8 +137,8 @@ func TestJobQueueVerificationDetectsDamage(t *testing.T) {
 			})
 		}},
 		{"count moved to another tenant", "ready jobs: counters (count 1", func(f *damageFixture) {
-			f.changeKey("{c0:0}r", func(txn *primakv.Txn, pair primakv.KeyValue) error {
-				require.NoError(f, txn.Add([]byte(f.run.config.Prefix+"{c0:1}r"), 1))
+			f.changeKey("}{c0:0}r", func(txn *primakv.Txn, pair primakv.KeyValue) error {
+				require.NoError(f, txn.Add([]byte(f.run.config.Prefix+"}{c0:1}r"), 1))
 				return txn.Add(pair.Key, -1)
 			})
 		}},

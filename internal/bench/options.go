@@ -66,7 +66,7 @@ type Options struct {
 	// The fields of RunJobQueue.
 	Backlog        int   // The jobs that are ready at the start, over all generators.
 	Partitions     int   // The partitions of the busiest of several Zipf tenants; others get their share.
-	Plain          bool  // See jobqueue.Config.Plain.
+	Plain          bool  // See plainTxn.
 	ResidentKeys   int64 // The keys that RunLoad has written; 10% of transactions rewrite one.
 	JobDuration    time.Duration
 	LeaseDuration  time.Duration

@@ -86,12 +86,12 @@ func (w *worker) commitOrAbandonTxn(client *primakv.Client, body func(*primakv.T
 func (w *worker) runJobQueueTxn(client *primakv.Client, body func(jobqueue.Txn) error) (txnResult, error) {
 	shouldAbandon := w.random.Float64() < w.options.Abandon
 	if shouldAbandon || w.options.Gateway == nil {
-		return w.commitOrAbandonTxn(client, func(txn *primakv.Txn) error { return body(txn) }, shouldAbandon)
+		return w.commitOrAbandonTxn(client, func(txn *primakv.Txn) error { return body(w.applyPlainOption(txn)) }, shouldAbandon)
 	}
 	var result txnResult
 	result.err = w.session.Update(w.ctx, w.options.Gateway, func(txn *gatewayclient.Txn) error {
 		result.attemptCount++
-		return body(txn)
+		return body(w.applyPlainOption(txn))
 	})
 	result.isCommitted = result.err == nil
 	return w.settleResult(client, result)

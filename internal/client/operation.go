@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -11,31 +10,21 @@ import (
 // wrappedOperationTimeout is how long a commit waits for an operation on a wrapper that does not read.
 const wrappedOperationTimeout = time.Second
 
-// probeKey is the context key of the **Txn that FindTxn waits for.
-type probeKey struct{}
-
-// FindTxn returns the Txn to which batchGet forwards, through any wrappers, or nil. It reads nothing.
-func FindTxn(ctx context.Context, batchGet func(context.Context, [][]byte) ([][]byte, error)) (found *Txn) {
-	_, _ = batchGet(context.WithValue(ctx, probeKey{}, &found), nil) // The next real call reports any failure.
-	return found
-}
-
-func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
-	found, isProbe := ctx.Value(probeKey{}).(**Txn)
-	if isProbe {
-		*found = t
-		t.isWrapped.Store(true)
-	}
-	return isProbe
-}
-
 // GetClient returns the client that runs t.
 func (t *Txn) GetClient() *Client { return t.client }
 
+// ReadsAfter reports whether the snapshot of t is, or will be, at least timestamp, which the oracle has issued. It sends no request.
+func (t *Txn) ReadsAfter(timestamp uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.NeedsSnapshot() || t.txn.ID().StartTS >= timestamp
+}
+
 // LockOperation makes Commit, Prepare and the next LockOperation wait until unlock is called, so that a
-// sequence of calls commits whole.
-func (t *Txn) LockOperation() (unlock func()) {
+// sequence of calls commits whole. isWrapped means that those calls pass through the caller's code.
+func (t *Txn) LockOperation(isWrapped bool) (unlock func()) {
 	t.operationMutex.Lock()
+	t.isWrapped.Store(isWrapped)
 	return t.operationMutex.Unlock
 }
 
@@ -47,7 +36,7 @@ func (t *Txn) lockOperationForCommit() (unlock func()) {
 	}
 	acquired, released := make(chan struct{}), make(chan struct{})
 	go func() {
-		defer t.LockOperation()()
+		defer t.LockOperation(false)()
 		close(acquired)
 		<-released
 	}()

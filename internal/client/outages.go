@@ -64,15 +64,18 @@ func (c *Client) withOutageCancel(ctx context.Context, key []byte) (context.Cont
 
 // checkShards follows a call that returned err. It requires t.mutex.
 func (t *Txn) checkShards(ctx context.Context, err error) {
-	if err == nil || ctx.Err() == nil && !errors.Is(err, coordinator.ErrUnavailable) {
-		return
-	}
 	for _, keys := range t.checkedKeys {
+		t.client.CheckShards(ctx, err, keys)
+	}
+}
+
+// CheckShards pings the shards of keys if callErr means that a call with callCtx has got no answer.
+func (c *Client) CheckShards(callCtx context.Context, callErr error, keys iter.Seq[[]byte]) {
+	if callErr != nil && (callCtx.Err() != nil || errors.Is(callErr, coordinator.ErrUnavailable)) {
 		for key := range keys {
-			t.client.startOutagePing(keyspace.LocateKey(key, t.client.ShardCount()))
+			c.startOutagePing(keyspace.LocateKey(key, c.ShardCount()))
 		}
 	}
-	t.checkedKeys = nil
 }
 
 // startOutagePing pings shard until it answers or c is closed.
@@ -98,24 +101,7 @@ func (c *Client) MayHaveOutage() bool { return c.outages.pingCount.Load() > 0 }
 // IsUnavailable reports whether the shard of key has not answered since a failure. See Txn.CheckShardsOnFailure.
 // It waits until outageTimeout after that failure.
 func (c *Client) IsUnavailable(key []byte) bool {
-	return c.isShardUnavailable(keyspace.LocateKey(key, c.ShardCount()))
-}
-
-// IsAnyShardUnavailable pings every shard, and reports whether one has not answered within outageTimeout.
-func (c *Client) IsAnyShardUnavailable() bool {
-	for shard := keyspace.GroupID(1); int(shard) <= c.ShardCount(); shard++ {
-		c.startOutagePing(shard)
-	}
-	for shard := keyspace.GroupID(1); int(shard) <= c.ShardCount(); shard++ {
-		if c.isShardUnavailable(shard) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Client) isShardUnavailable(shard keyspace.GroupID) bool {
-	stored, isPending := c.outages.pings.Load(shard)
+	stored, isPending := c.outages.pings.Load(keyspace.LocateKey(key, c.ShardCount()))
 	if !isPending {
 		return false
 	}

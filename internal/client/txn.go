@@ -16,7 +16,7 @@ type Txn struct {
 	client *Client
 	// operationMutex precedes mutex. See LockOperation.
 	operationMutex sync.Mutex
-	isWrapped      atomic.Bool // FindTxn has returned t.
+	isWrapped      atomic.Bool // The argument of the latest LockOperation.
 	// runContext is the context of Run, which bounds ID and confirmReads. It is nil for other transactions.
 	runContext context.Context
 	mutex      sync.Mutex
@@ -132,9 +132,6 @@ func (t *Txn) Prepared() coordinator.PreparedTxn {
 
 // BatchGet implements primakv.Txn.BatchGet.
 func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
-	if len(keys) == 0 && t.answerProbe(ctx) {
-		return nil, nil
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	read, err := t.txn.NewRead(keys)

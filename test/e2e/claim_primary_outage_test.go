@@ -18,7 +18,7 @@ import (
 func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	const tenant, counterKey = "tenant", "{c0:tenant}x"
+	const tenant, counterKey = "tenant", "}{c0:tenant}x"
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	client, ctx := openClient(t, cluster.Endpoints()), newContext(t)
 	victims, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{r0:tenant}", counterKey)

@@ -11,7 +11,7 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
-	"github.com/primakv/primakv/test/knownbug"
+	"github.com/primakv/primakv/test/legacyqueue"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -75,7 +75,7 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 
 // countFirstVersionJobsInOutage enqueues one job into a partition above 0 on an unavailable shard, and optionally one on an
 // available shard, without a stored partition count. It returns an error if GetCounts succeeds with too few jobs.
-// hasStaleMarker adds the marker of a discovery that preceded these jobs.
+// hasStaleMarker adds the marker of layout version 1, as if its discovery had preceded these jobs.
 func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition, hasStaleMarker bool) error {
 	const partitionCount = 32
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
@@ -88,12 +88,11 @@ func countFirstVersionJobsInOutage(t *testing.T, hasAvailablePartition, hasStale
 		}
 	}
 	require.Contains(t, partitionsByAvailability, false)
-	producer := sharedQueue{newPartitionedQueue(t, queueTenant, partitionCount), t, client}
 	for _, partition := range partitionsByAvailability {
-		queueOutage{sharedQueue: producer}.enqueueJobWithID(jobqueue.Job{ID: jobqueue.ID{15: partition}})
+		require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error {
+			return legacyqueue.Enqueue(txn, queuePrefix, jobqueue.Job{ID: jobqueue.ID{15: partition}, Tenant: queueTenant}, int(partition))
+		}))
 	}
-	countKey := []byte(queuePrefix + "{p}" + queueTenant)
-	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Delete(countKey) }))
 	if hasStaleMarker {
 		markerKey := []byte(queuePrefix + "v{p}")
 		require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Add(markerKey, 1) }))
@@ -135,9 +134,10 @@ func TestCountsFailIfAReadableCounterContradictsTheDiscoveryMarker(t *testing.T)
 	require.NoError(t, countFirstVersionJobsInOutage(t, true, true))
 }
 
-// countOneJobInOutage runs a discovery, enqueues one job into partition of a tenant that satisfies isSuitable, and calls
-// alterLayout in the same transaction. It returns an error if GetCounts of a new Queue succeeds with another count in an outage.
-func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant string, isAvailable func(key string) bool) bool, alterLayout func(txn *primakv.Txn, tenant string) error) error {
+// countOneJobInOutage stores the marker of layout version 1, and then enqueues one job enqueueCount times, as the first version did, into partition
+// of a tenant that satisfies isSuitable. It returns an error if GetCounts of a new Queue succeeds with another count than 1 in an outage,
+// or if it fails although isMigrated.
+func countOneJobInOutage(t *testing.T, partition, enqueueCount int, isMigrated bool, isSuitable func(tenant string, isAvailable func(key string) bool) bool) error {
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	client := openClient(t, cluster.Endpoints())
 	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}")
@@ -154,28 +154,26 @@ func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant st
 		})
 		return counts, err
 	}
-	waitUntil(t, "a discovery has stored its marker", func() bool {
-		_, err := getCounts(newContext(t))
-		require.NoError(t, err)
-		return client.View(newContext(t), func(txn *primakv.Txn) error {
-			_, err := txn.Get(t.Context(), []byte(queuePrefix+"v{p}"))
-			return err
-		}) == nil
-	})
-	producer := newPartitionedQueue(t, tenant, int(partition)+1)
-	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error {
-		if _, err := producer.Enqueue(t.Context(), txn, jobqueue.Job{ID: jobqueue.ID{1, 15: partition}, Tenant: tenant}); err != nil {
-			return err
-		}
-		return alterLayout(txn, tenant)
-	}))
+	_, err := getCounts(newContext(t))
+	require.NoError(t, err)
+	require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error { return txn.Add([]byte(queuePrefix+"v{p}"), 1) }))
+	for range enqueueCount {
+		require.NoError(t, client.Update(newContext(t), func(txn *primakv.Txn) error {
+			return legacyqueue.Enqueue(txn, queuePrefix, jobqueue.Job{ID: jobqueue.ID{1, 15: byte(partition)}, Tenant: tenant}, partition)
+		}))
+	}
+	if isMigrated {
+		require.NoError(t, newPartitionedQueue(t, tenant, 1).Migrate(newContext(t), client))
+	}
 	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
 	killNodes(t, cluster, nodeIndexes)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	if counts, err := getCounts(ctx); err != nil {
+	if counts, err := getCounts(ctx); err != nil && !isMigrated {
 		t.Logf("GetCounts failed: %v", err)
+	} else if err != nil {
+		return err
 	} else if counts[jobqueue.Ready] != 1 {
 		return fmt.Errorf("GetCounts returned %d ready jobs, expected 1 or an error", counts[jobqueue.Ready])
 	}
@@ -183,9 +181,9 @@ func countOneJobInOutage(t *testing.T, partition byte, isSuitable func(tenant st
 }
 
 func countLatePartitionInOutage(t *testing.T, isIndexAvailable bool) error {
-	return countOneJobInOutage(t, 1, func(tenant string, isAvailable func(string) bool) bool {
+	return countOneJobInOutage(t, 1, 1, false, func(tenant string, isAvailable func(string) bool) bool {
 		return !isAvailable("{c1:"+tenant+"}") && isAvailable("{r1:"+tenant+"}") == isIndexAvailable
-	}, func(txn *primakv.Txn, tenant string) error { return txn.Delete([]byte(queuePrefix + "{p}" + tenant)) })
+	})
 }
 
 func TestCountsFailIfAReadableEntryContradictsTheDiscoveryMarker(t *testing.T) {
@@ -197,16 +195,16 @@ func TestCountsFailIfAReadableEntryContradictsTheDiscoveryMarker(t *testing.T) {
 func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	// An overloaded machine can make the calls time out.
-	t.Run("one partition", func(t *testing.T) { knownbug.ExpectRace(t, countLatePartitionInOutage(t, false)) })
-	t.Run("several partitions", func(t *testing.T) { knownbug.ExpectRace(t, countFirstVersionJobsInOutage(t, false, true)) })
+	t.Run("one partition", func(t *testing.T) { require.NoError(t, countLatePartitionInOutage(t, false)) })
+	t.Run("several partitions", func(t *testing.T) { require.NoError(t, countFirstVersionJobsInOutage(t, false, true)) })
 }
 
 func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	violation := countOneJobInOutage(t, 0, func(tenant string, isAvailable func(string) bool) bool {
-		return !isAvailable("{r0:" + tenant + "}")
-	}, func(txn *primakv.Txn, tenant string) error { return txn.Add([]byte(queuePrefix+"{c0:"+tenant+"}r"), 1) })
-	knownbug.ExpectRace(t, violation) // An overloaded machine can make the call time out.
+	for _, isMigrated := range []bool{false, true} {
+		require.NoError(t, countOneJobInOutage(t, 0, 2, isMigrated, func(tenant string, isAvailable func(string) bool) bool {
+			return !isAvailable("{r0:" + tenant + "}")
+		}), "isMigrated is %v", isMigrated)
+	}
 }

@@ -64,10 +64,7 @@ func TestWorkersRunJobsWhileThePartitionCountIsUnavailable(t *testing.T) {
 				return err
 			}))
 		}
-		require.ErrorIs(t, client.Update(ctx, func(txn *primakv.Txn) error {
-			_, _, err := worker.Claim(ctx, txn, tenant, 0, time.Unix(1, 0))
-			return err
-		}), jobqueue.ErrEmpty, "an empty partition does not block a polling worker")
+		requireUnavailableClaim(t, worker, client, tenant, time.Unix(1, 0))
 	}
 }
 

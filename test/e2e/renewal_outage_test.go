@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -25,14 +24,14 @@ func TestRenewalOfABatchPassesAJobOnAnUnavailableShard(t *testing.T) {
 					return
 				}
 			}
-			t.Fatalf("none of %d setups has produced a late claim", maxSetupCount)
+			t.Fatalf("none of %d setups has blocked a renewal", maxSetupCount)
 		})
 	}
 }
 
-// checkRenewalInOutage returns false before the fault if a stall has kept its claim from being late.
+// checkRenewalInOutage returns false before the fault if it has lost a race with the claim or the renewal.
 func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool) (hasRun bool) {
-	const leaseDuration, counterPrefix = 2 * time.Second, queuePrefix + "{c0:" + queueTenant + "}"
+	const leaseDuration, counterPrefix = 2 * time.Second, queuePrefix + "}{c0:" + queueTenant + "}"
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", counterPrefix)
 	queue, err := jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: leaseDuration})
@@ -51,46 +50,48 @@ func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool) (hasRun bool) {
 	waitUntil(t, "the locks of the enqueues are resolved", func() bool { return len(collectValues(t, outage.client.ListLocks(t.Context()))) == 0 })
 
 	// A lock on the counter delays the commit of the claim until its leases need a renewal.
-	// The call has ended by then, so it leaves the jobs to the next one.
 	holder, err := outage.client.Begin(newContext(t), primakv.WithLockTTL(time.Minute))
 	require.NoError(t, err)
 	require.NoError(t, holder.Delete([]byte(counterPrefix+"x")))
 	_, err = holder.Prepare(newContext(t))
 	require.NoError(t, err)
-	claimCtx, cancelClaim := context.WithCancel(t.Context())
-	defer cancelClaim()
+	var claimed []jobqueue.ClaimedJob
 	claimResult := make(chan error, 1)
-	go func() {
-		_, err := queue.WaitAndClaim(claimCtx, outage.client, queueTenant, 2)
+	claimJobs := func() {
+		var err error
+		claimed, err = queue.WaitAndClaim(newContext(t), outage.client, queueTenant, 2)
 		claimResult <- err
-	}()
-	waitUntil(t, "the claim has started", func() bool { return queue.ClaimAttemptCount() > 0 })
-	time.Sleep(leaseDuration)
-	cancelClaim()
-	require.NoError(t, holder.Rollback(newContext(t)))
-	if err = <-claimResult; err == nil {
-		t.Log("the claim has new leases, after a rerun or slow reads")
-		return false
 	}
-	require.ErrorIs(t, err, context.Canceled)
-	if outage.getJob(availableID).State != jobqueue.Running {
-		t.Log("the claim has not committed within its grace period")
-		return false
-	}
-	require.Equal(t, jobqueue.Running, outage.getJob(unavailableID).State)
-	waitUntil(t, "the locks of the claim are resolved", func() bool { return len(collectValues(t, outage.client.ListLocks(t.Context()))) == 0 })
 	requireClaim := func(expectedID jobqueue.ID) {
-		claimed, err := queue.WaitAndClaim(newContext(t), outage.client, queueTenant, 2)
-		require.NoError(t, err)
+		require.NoError(t, <-claimResult)
 		require.Len(t, claimed, 1)
 		require.Equal(t, expectedID, claimed[0].Job.ID)
+		require.EqualValues(t, 1, claimed[0].Job.Attempt)
+		require.NotZero(t, claimed[0].Job.UncountedClaims)
 	}
-
+	go claimJobs()
+	waitUntil(t, "the claim has started", func() bool { return queue.ClaimAttemptCount() > 0 })
+	time.Sleep(leaseDuration)
+	// This transaction waits behind the claim's lock on a lease, and then delays the renewal until the nodes are dead.
+	renewalBlocker, err := outage.client.Begin(newContext(t), primakv.WithLockTTL(time.Minute))
+	require.NoError(t, err)
+	require.NoError(t, renewalBlocker.Delete([]byte(queuePrefix+"l"+string(availableID[:]))))
+	rollbackResult := make(chan error, 1)
+	time.AfterFunc(100*time.Millisecond, func() { rollbackResult <- holder.Rollback(t.Context()) })
+	_, err = renewalBlocker.Prepare(newContext(t))
+	require.NoError(t, <-rollbackResult)
+	if err != nil || outage.getJob(unavailableID).State != jobqueue.Running || len(claimResult) > 0 {
+		t.Logf("the renewal is not blocked: %v", err)
+		return false
+	}
 	killNodes(t, cluster, nodeIndexes)
+	require.NoError(t, renewalBlocker.Rollback(newContext(t)))
 	requireClaim(availableID)
+
 	for _, index := range nodeIndexes {
 		require.NoError(t, cluster.Restart(index))
 	}
+	claimJobs()
 	requireClaim(unavailableID)
 	return true
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -40,16 +39,38 @@ func TestClaimPassesAnUnavailablePartitionOfAHigherCount(t *testing.T) {
 	killNodes(t, cluster, nodeIndexes)
 
 	ctx, worker := newContext(t), newPartitionedQueue(t, tenant, 1)
-	for isEmpty := false; !isEmpty || len(claimed) < jobCount; {
+	for len(claimed) < jobCount {
 		var job jobqueue.Job
-		err := client.Update(ctx, func(txn *primakv.Txn) (err error) {
+		require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) (err error) {
 			job, _, err = worker.Claim(ctx, txn, tenant, 0, time.Now())
 			return err
-		})
-		if isEmpty = errors.Is(err, jobqueue.ErrEmpty); !isEmpty {
-			require.NoError(t, err, "%d of %d jobs are claimed", len(claimed), jobCount)
-			claimed = append(claimed, job.ID)
-		}
+		}), "%d of %d jobs are claimed", len(claimed), jobCount)
+		claimed = append(claimed, job.ID)
 	}
 	require.ElementsMatch(t, expected, claimed)
+	requireUnavailableClaim(t, worker, client, tenant, time.Now())
+}
+
+// requireUnavailableClaim requires that a Claim neither blocks nor returns ErrEmpty.
+func requireUnavailableClaim(t *testing.T, queue *jobqueue.Queue, client *primakv.Client, tenant string, now time.Time) {
+	ctx := newContext(t)
+	txn, err := client.Begin(ctx)
+	require.NoError(t, err)
+	_, _, err = queue.Claim(ctx, txn, tenant, 0, now)
+	require.ErrorIs(t, err, primakv.ErrUnavailable)
+	require.NotErrorIs(t, err, jobqueue.ErrEmpty)
+	require.NoError(t, txn.Rollback(ctx))
+}
+
+func TestClaimFailsIfAnOutageHidesAllDueJobs(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	outage := startOutageWithBacklog(t, 20)
+	for range outage.claimable {
+		_, err := outage.WaitAndClaim(newContext(t), outage.client, queueTenant, 1)
+		require.NoError(t, err)
+	}
+	for range 5 { // The first may pass the jobs, and the others start behind them.
+		requireUnavailableClaim(t, outage.Queue, outage.client, queueTenant, time.Now())
+	}
 }

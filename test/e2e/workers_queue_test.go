@@ -54,7 +54,7 @@ func (q sharedQueue) getJob(id jobqueue.ID) (job jobqueue.Job) {
 
 func (q sharedQueue) getCounts() (counts jobqueue.Counts) {
 	q.requireCommit(func(txn *primakv.Txn) (err error) {
-		counts, err = q.GetStoredCounts(q.t.Context(), txn, queueTenant)
+		counts, err = q.GetCounts(q.t.Context(), txn, queueTenant)
 		return err
 	})
 	return counts

@@ -9,21 +9,37 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/queue/layout"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/legacyqueue"
 )
 
 func TestExampleWorkersFindThePartitionsOfTheFirstVersion(t *testing.T) {
 	runForEachExample(t, func(_ *testing.T, queue sharedQueue, startWorker func() exampleWorker) {
-		queue.enqueueJob(jobqueue.Job{ID: jobqueue.ID{15: queuePartitionCount - 1}, Payload: []byte(`["found"]`)})
 		queue.requireCommit(func(txn *primakv.Txn) error {
 			for index := range 1500 { // These counters fill the first page of the scan.
 				if err := txn.Add(fmt.Appendf(nil, "%s{c100:other%d}r", queuePrefix, index), 0); err != nil {
 					return err
 				}
 			}
-			return txn.Delete([]byte(queuePrefix + "{p}" + queueTenant))
+			return legacyqueue.Enqueue(txn, queuePrefix, jobqueue.Job{ID: jobqueue.ID{15: queuePartitionCount - 1}, Tenant: queueTenant, Payload: []byte(`["found"]`)}, queuePartitionCount-1)
 		})
 		startWorker().waitForOutput("found")
+	})
+}
+
+func TestExampleWorkersRunAReleasedJob(t *testing.T) {
+	runForEachExample(t, func(t *testing.T, queue sharedQueue, startWorker func() exampleWorker) {
+		job := queue.enqueueJob(jobqueue.Job{Payload: []byte(`["done"]`)})
+		job.UncountedClaims = 3
+		queue.requireCommit(func(txn *primakv.Txn) error {
+			return txn.Put(layout.Keys(queuePrefix).AppendJob(nil, job.ID[:]), layout.AppendJob(nil, layout.Job(job)))
+		})
+		startWorker()
+		waitUntil(t, "the job is finished", func() bool { return queue.getJob(job.ID).State == jobqueue.Finished })
+		finished := queue.getJob(job.ID)
+		job.State, job.Attempt, job.EndedAt = jobqueue.Finished, 1, finished.EndedAt
+		require.Equal(t, job, finished)
 	})
 }
 
