@@ -46,7 +46,7 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest, omittedIndexes ...uint
 	p.PrewriteRequest = wire.PrewriteRequest{
 		StartTs: source.StartTs, Primary: copyBytes(source.Primary), Participants: append(p.participants[:0], source.Participants...),
 		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, FailFast: source.FailFast,
-		ProofSecret: source.ProofSecret, ReadSetDigest: source.ReadSetDigest, RestoreLoad: source.RestoreLoad,
+		ProofSecret: source.ProofSecret, GrowthAllowance: source.GrowthAllowance, ReadSetDigest: source.ReadSetDigest, RestoreLoad: source.RestoreLoad,
 	}
 	p.allocateMutations(len(source.Mutations))
 	for index, m := range source.Mutations {

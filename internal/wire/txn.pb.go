@@ -1148,6 +1148,8 @@ type PrewriteRequest struct {
 	Conditions []*Condition `protobuf:"bytes,10,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Set by the leader, for the log only: the secret of TxnStatus.prewrite_code. 0 in the locks of earlier versions.
 	ProofSecret uint64 `protobuf:"fixed64,11,opt,name=proof_secret,json=proofSecret,proto3" json:"proof_secret,omitempty"`
+	// The sum of diskspace.GetGrowthAllowance for the keys that the transaction deletes on all shards. The leader omits it from the log.
+	GrowthAllowance uint32 `protobuf:"varint,14,opt,name=growth_allowance,json=growthAllowance,proto3" json:"growth_allowance,omitempty"`
 	// Set only by a restore: its Watermarks.restore_load. A shard whose application_write_ts has reached that refuses the prewrite.
 	RestoreLoad uint64 `protobuf:"varint,40,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	// Unless 0, the readregistry.Digest of the registered reads that the sender validates. Set only on the primary's shard.
@@ -1259,6 +1261,13 @@ func (x *PrewriteRequest) GetConditions() []*Condition {
 func (x *PrewriteRequest) GetProofSecret() uint64 {
 	if x != nil {
 		return x.ProofSecret
+	}
+	return 0
+}
+
+func (x *PrewriteRequest) GetGrowthAllowance() uint32 {
+	if x != nil {
+		return x.GrowthAllowance
 	}
 	return 0
 }
@@ -2355,7 +2364,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xd7\x03\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\x82\x04\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
@@ -2371,7 +2380,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"conditions\x18\n" +
 	" \x03(\v2\x17.primakv.wire.ConditionR\n" +
 	"conditions\x12!\n" +
-	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12!\n" +
+	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12)\n" +
+	"\x10growth_allowance\x18\x0e \x01(\rR\x0fgrowthAllowance\x12!\n" +
 	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\x12&\n" +
 	"\x0fread_set_digest\x18\x0f \x01(\x06R\rreadSetDigestJ\x04\b\r\x10\x0e\"\xa6\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +

@@ -381,6 +381,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.OnePhase = m.OnePhase
 	r.FailFast = m.FailFast
 	r.ProofSecret = m.ProofSecret
+	r.GrowthAllowance = m.GrowthAllowance
 	r.RestoreLoad = m.RestoreLoad
 	r.ReadSetDigest = m.ReadSetDigest
 	if rhs := m.Primary; rhs != nil {
@@ -1776,6 +1777,11 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.GrowthAllowance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrowthAllowance))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ProofSecret != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProofSecret))
@@ -3159,6 +3165,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.ProofSecret != 0 {
 		n += 9
+	}
+	if m.GrowthAllowance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrowthAllowance))
 	}
 	if m.ReadSetDigest != 0 {
 		n += 9
@@ -6047,6 +6056,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthAllowance", wireType)
+			}
+			m.GrowthAllowance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthAllowance |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadSetDigest", wireType)
@@ -10787,6 +10815,25 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProofSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthAllowance", wireType)
+			}
+			m.GrowthAllowance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthAllowance |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadSetDigest", wireType)
