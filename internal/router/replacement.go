@@ -26,9 +26,22 @@ func (f *foreignAddresses) recordDisconnect(address string, cause error, now tim
 		f.since = now
 	}
 	f.addresses = slices.DeleteFunc(f.addresses, func(other string) bool { return other == address })
-	if mismatch, ok := errors.AsType[*clusterversion.MismatchError](cause); ok && mismatch.IsLocalOutdated() || errors.Is(cause, rpc.ErrClusterMismatch) {
+	if isRefusedAsOutdated(cause) || errors.Is(cause, rpc.ErrClusterMismatch) {
 		f.addresses, f.cause = append(f.addresses, address), cause
 	}
+}
+
+// isRefusedAsOutdated reports whether cause is the refusal of a cluster whose version this binary lacks, which is permanent.
+func isRefusedAsOutdated(cause error) bool {
+	mismatch, ok := errors.AsType[*clusterversion.MismatchError](cause)
+	return ok && mismatch.IsLocalOutdated() && mismatch.PeerClusterID != ""
+}
+
+func (r *Router) failMapWaiters(address string, cause error) {
+	for _, waiter := range r.maps.waiters {
+		r.loop.Defer(func() { waiter.done(nil, rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s: %v", address, cause)) })
+	}
+	r.maps.waiters = nil
 }
 
 func (f *foreignAddresses) includesMajority(addresses []string) bool {

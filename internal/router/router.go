@@ -183,6 +183,9 @@ func (r *Router) HandleResponses(address string, responses []*wire.Response) {
 func (r *Router) HandleDisconnect(address string, cause error) {
 	r.foreign.recordDisconnect(address, cause, r.loop.Now())
 	failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "%v", cause)
+	if isRefusedAsOutdated(cause) {
+		r.failMapWaiters(address, cause)
+	}
 	for _, route := range r.routes {
 		if route.leader == address {
 			route.leader, route.lastCause = "", describeNodeFailure(address, failure)

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,9 @@ func DecodeKnown(message Decodable, data []byte) error {
 func CheckKnown(message proto.Message) error { return checkMessage(message.ProtoReflect()) }
 
 func checkMessage(message protoreflect.Message) (err error) {
+	if frequent, ok := message.Interface().(interface{ isKnown() bool }); ok && frequent.isKnown() {
+		return nil
+	}
 	descriptor := message.Descriptor()
 	for unknown := message.GetUnknown(); len(unknown) > 0; {
 		number, _, size := protowire.ConsumeField(unknown)
@@ -64,9 +68,6 @@ func checkMessage(message protoreflect.Message) (err error) {
 func checkValue(field protoreflect.FieldDescriptor, value protoreflect.Value) error {
 	switch {
 	case field.Message() != nil:
-		if prewrite, ok := value.Message().Interface().(*PrewriteRequest); ok && prewrite.isKnown() {
-			return nil // A checkpoint may hold millions of mutations.
-		}
 		return checkMessage(value.Message())
 	case field.Enum() != nil && field.Enum().Values().ByNumber(value.Enum()) == nil:
 		return fmt.Errorf("%w: %s.%s has the unknown value %d", ErrUnsupportedFormat, field.Parent().Name(), field.Name(), value.Enum())
@@ -74,7 +75,7 @@ func checkValue(field protoreflect.FieldDescriptor, value protoreflect.Value) er
 	return nil
 }
 
-// The rest of this file avoids reflection for the messages of each transaction. An isKnown method may return false for a
+// The rest of this file avoids reflection for the frequent messages. An isKnown method may return false for a
 // message that CheckKnown accepts, but never true for one that it refuses. TestUnknownContentIsFoundAtEveryPosition verifies that.
 
 // CheckCommand is CheckKnown. isRetired means that x has only reserved fields, and so no effect.
@@ -130,6 +131,11 @@ func (x *PrewriteRequest) isKnown() bool {
 		}
 	}
 	return true
+}
+
+func (x *LogRecord) isKnown() bool {
+	return len(x.unknownFields) == 0 && !slices.ContainsFunc(x.Entries, func(entry *RaftEntry) bool { return len(entry.unknownFields) > 0 }) &&
+		!slices.ContainsFunc(x.NodeFences, func(fence *NodeFence) bool { return len(fence.unknownFields) > 0 })
 }
 
 func (x *CommitRequest) isKnown() bool { return x != nil && len(x.unknownFields) == 0 }

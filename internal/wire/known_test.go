@@ -97,3 +97,12 @@ func BenchmarkCheckCommand(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkCheckLogRecord(b *testing.B) {
+	record := &LogRecord{FormatVersion: 1, Space: 2, Term: 3, Commit: 4, FirstIndex: 5, Entries: []*RaftEntry{{Term: 3, Data: []byte{1}}}}
+	for b.Loop() {
+		if err := CheckKnown(record); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
