@@ -105,7 +105,7 @@ func (c *Client) Resolve(ctx context.Context, id TxnID, keys ...[]byte) (Outcome
 }
 
 // GetStatus returns the outcome of the transaction id and changes nothing. A transaction that never
-// started to commit is Pending. An error says nothing about the outcome. It is ErrNotPrepared if
+// started to commit is Pending. An error says nothing about the outcome. It is ErrTxnTooOld if
 // "primakv recover" may have lost the outcome.
 func (c *Client) GetStatus(ctx context.Context, id TxnID) (Outcome, error) {
 	return exportOutcome(c.unwrap().GetStatus(ctx, id.unwrap()))

@@ -41,11 +41,11 @@ var (
 	ErrOutcomeUnknown = coordinator.ErrOutcomeUnknown
 	// ErrTxnCommitted refuses an abort, or any further use, of a committed transaction.
 	ErrTxnCommitted = coordinator.ErrTxnCommitted
-	// ErrTxnTooOld means that the transaction's snapshot or outcome has been garbage collected. It
-	// does not mean that the transaction aborted.
+	// ErrTxnTooOld means that the transaction's snapshot or outcome has been garbage collected, or
+	// that a recovery with data loss has lost its outcome. It does not mean that the transaction aborted.
 	ErrTxnTooOld = coordinator.ErrTxnTooOld
-	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit, or
-	// that a recovery has lost its outcome. It does not mean that the transaction aborted.
+	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit.
+	// It does not mean that the transaction aborted.
 	ErrNotPrepared = coordinator.ErrNotPrepared
 	// ErrTxnMismatch means that different writes were submitted under the same TxnID.
 	ErrTxnMismatch = coordinator.ErrTxnMismatch
