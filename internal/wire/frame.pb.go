@@ -51,6 +51,8 @@ const (
 	ErrorCode_QUEUED ErrorCode = 24
 	// The oracle refuses applications until a restore has finished, and a shard those that began before it.
 	ErrorCode_RESTORE_INCOMPLETE ErrorCode = 30
+	// The prewrite would add data while a replica of the shard is below its disk reserve.
+	ErrorCode_DISK_FULL ErrorCode = 95
 )
 
 // Enum value maps for ErrorCode.
@@ -77,6 +79,7 @@ var (
 		18: "READS_OMITTED",
 		24: "QUEUED",
 		30: "RESTORE_INCOMPLETE",
+		95: "DISK_FULL",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED": 0,
@@ -100,6 +103,7 @@ var (
 		"READS_OMITTED":          18,
 		"QUEUED":                 24,
 		"RESTORE_INCOMPLETE":     30,
+		"DISK_FULL":              95,
 	}
 )
 
@@ -1470,7 +1474,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12 \n" +
 	"\fis_lock_wait\x18\x05 \x01(\bR\n" +
-	"isLockWait*\x91\x03\n" +
+	"isLockWait*\xa0\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1496,7 +1500,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\rREADS_OMITTED\x10\x12\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x18\x12\x16\n" +
-	"\x12RESTORE_INCOMPLETE\x10\x1eB*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
+	"\x12RESTORE_INCOMPLETE\x10\x1e\x12\r\n" +
+	"\tDISK_FULL\x10_B*Z(github.com/primakv/primakv/internal/wireb\x06proto3"
 
 var (
 	file_wire_frame_proto_rawDescOnce sync.Once
