@@ -113,9 +113,10 @@ func (t *Txn) Add(key []byte, delta int64) error { return t.unwrap().Add(key, de
 // the outcome, or continues to seek it.
 func (t *Txn) Commit(ctx context.Context) error { return exportError(t.unwrap().Commit(ctx)) }
 
-// Rollback aborts the transaction, also after Prepare or an unknown outcome. It fails with
-// ErrTxnCommitted if the transaction has committed, and is safe to repeat. After ErrUnavailable,
-// ErrOverloaded or the end of ctx, the outcome is still unknown.
+// Rollback aborts the transaction, also after Prepare, a failed Commit or an unknown outcome. Success means
+// that none of its locks remains, and ErrCleanupPending that it is aborted but one may. It fails with
+// ErrTxnCommitted if the transaction has committed, and is safe to repeat. After any other error, such as
+// ErrUnavailable, ErrOverloaded or the end of ctx, the outcome is still unknown.
 func (t *Txn) Rollback(ctx context.Context) error { return exportError(t.unwrap().Rollback(ctx)) }
 
 // Prepare locks the written keys and validates the reads, but does not commit. Any client can then

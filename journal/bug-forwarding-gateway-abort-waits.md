@@ -13,5 +13,5 @@ Such an `Abort` learns no participants, and so finalizes none. A gateway commit 
 (`TestNoLockOutlastsAnAbortThatPrecedesThePrimaryRecord`).
 
 The gateway also accepts the ID of a Go client's transaction, which prewrites in parallel. With its primary blocked, its 7 secondary locks
-outlasted the reply by 0.4 s, until their shards asked for the outcome. The Go client's `Abort` without keys has the same limit. This is unchanged:
+outlasted the reply by 0.4 s, until their shards asked for the outcome. The Go client's `Abort` without keys has the same limit. This stayed until [a later fix](bug-abort-leaves-locks.md):
 the two kinds of ID look alike, so the `Abort` of a transaction that only read would have to ask every shard.

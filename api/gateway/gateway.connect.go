@@ -61,7 +61,8 @@ type GatewayClient interface {
 	Commit(context.Context, *CommitRequest) (*Outcome, error)
 	// GetOutcome changes nothing. A PENDING transaction may still commit.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error)
-	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
+	// Abort ensures that the transaction never commits, and that none of its locks remains. It fails with
+	// FAILED_PRECONDITION if it has committed, and with UNAVAILABLE while a shard has not confirmed the cleanup.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
 	// fires whenever its condition holds, also between two calls.
@@ -211,7 +212,8 @@ type GatewayHandler interface {
 	Commit(context.Context, *CommitRequest) (*Outcome, error)
 	// GetOutcome changes nothing. A PENDING transaction may still commit.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error)
-	// Abort ensures that the transaction never commits. It fails with FAILED_PRECONDITION if it has.
+	// Abort ensures that the transaction never commits, and that none of its locks remains. It fails with
+	// FAILED_PRECONDITION if it has committed, and with UNAVAILABLE while a shard has not confirmed the cleanup.
 	Abort(context.Context, *AbortRequest) (*Outcome, error)
 	// Wait returns once one of its watches fires, or after a timeout. A watch may fire spuriously, but
 	// fires whenever its condition holds, also between two calls.

@@ -943,7 +943,7 @@ type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	// The read_token of every Read and Scan. The transaction commits only if what they cover is
-	// unchanged, which makes it serializable.
+	// unchanged, which makes it serializable. An omitted read is checked too, or the request fails.
 	ReadTokens [][]byte `protobuf:"bytes,2,rep,name=read_tokens,json=readTokens,proto3" json:"read_tokens,omitempty"`
 	// Applied in order.
 	Mutations []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
