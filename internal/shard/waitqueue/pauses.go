@@ -1,0 +1,112 @@
+package waitqueue
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+)
+
+const (
+	// slotsPerPause is the number of consecutive intervals of rpc.QueuePauseDuration of which a random one is a pause. A fixed
+	// one could always miss a loop with a fixed delay.
+	slotsPerPause = 8
+	// conflictRetention is how long a key has pauses after its latest conflict.
+	conflictRetention = 10 * time.Second
+	// maxPausedKeyCount bounds the keys of a PauseTable, and maxConflictCount the conflicts that it stores for each.
+	maxPausedKeyCount = 4096
+	maxConflictCount  = 16
+)
+
+// PauseTable schedules the pauses of keys. A retry loop that passes no priority takes its snapshot without waiting, so on
+// a key that is always in use it would conflict forever. Such a key therefore pauses: only attempts without a
+// priority or a retry of their own may then start to write it. The zero value is empty.
+type PauseTable struct {
+	byKeyHash   map[uint64]*pauseSchedule
+	expiresAt   time.Duration // Invariant: no schedule expires later.
+	nextPurgeAt time.Duration
+}
+
+type pauseSchedule struct {
+	// conflicts are the start timestamps of failed attempts whose retries have not joined the queue. A single one
+	// causes no pause, since it shows no loop.
+	conflicts            []keyspace.Timestamp
+	seed                 uint64
+	startedAt, expiresAt time.Duration
+}
+
+// IsEmpty reports whether no key has a schedule at now.
+func (t *PauseTable) IsEmpty(now time.Duration) bool { return t.expiresAt <= now }
+
+func (t *PauseTable) findSchedule(key []byte, now time.Duration) *pauseSchedule {
+	if t.IsEmpty(now) {
+		return nil
+	}
+	if schedule := t.byKeyHash[xxh3.Hash(key)]; schedule != nil && now < schedule.expiresAt {
+		return schedule
+	}
+	return nil
+}
+
+// RecordConflict records that the attempt startTS, which needed key, has failed.
+//
+// The keys of one attempt must pause together, on any shards. Each follows the schedule that began with the conflict
+// whose timestamp has the lowest hash. That is the same conflict for all, and it seldom changes.
+func (t *PauseTable) RecordConflict(key []byte, startTS keyspace.Timestamp, now time.Duration) {
+	if t.IsEmpty(now) {
+		t.byKeyHash = map[uint64]*pauseSchedule{}
+	} else if now >= t.nextPurgeAt {
+		t.nextPurgeAt = now + rpc.QueuePauseDuration
+		isFull := len(t.byKeyHash) > maxPausedKeyCount/2
+		maps.DeleteFunc(t.byKeyHash, func(_ uint64, s *pauseSchedule) bool { return s.expiresAt <= now || isFull && len(s.conflicts) == 1 })
+	}
+	schedule, seed := t.findSchedule(key, now), rand.NewPCG(startTS, startTS).Uint64()
+	switch {
+	case schedule == nil && len(t.byKeyHash) >= maxPausedKeyCount:
+		return
+	case schedule == nil:
+		schedule = &pauseSchedule{seed: seed, startedAt: now}
+		t.byKeyHash[xxh3.Hash(key)] = schedule
+	case seed < schedule.seed || now-schedule.startedAt > conflictRetention:
+		schedule.seed, schedule.startedAt = seed, now
+	}
+	if len(schedule.conflicts) < maxConflictCount && !slices.Contains(schedule.conflicts, startTS) {
+		schedule.conflicts = append(schedule.conflicts, startTS)
+	}
+	schedule.expiresAt, t.expiresAt = now+conflictRetention, now+conflictRetention
+}
+
+// RecordRetry undoes the RecordConflict of the attempt whose retry has joined the queue of key with priority.
+func (t *PauseTable) RecordRetry(key []byte, priority keyspace.Timestamp, now time.Duration) {
+	if schedule := t.findSchedule(key, now); schedule != nil {
+		schedule.conflicts = slices.DeleteFunc(schedule.conflicts, func(startTS keyspace.Timestamp) bool { return startTS == priority })
+		if len(schedule.conflicts) == 0 {
+			delete(t.byKeyHash, xxh3.Hash(key))
+		}
+	}
+}
+
+// RecordCommit makes the current pause of key, if any, the last one unless another conflict follows. An attempt without
+// a priority has written key.
+func (t *PauseTable) RecordCommit(key []byte, now time.Duration) {
+	if t.IsPaused(key, now) {
+		schedule := t.findSchedule(key, now)
+		schedule.expiresAt = min(schedule.expiresAt, now+2*rpc.QueuePauseDuration)
+	}
+}
+
+// IsPaused reports whether key has a pause at now.
+func (t *PauseTable) IsPaused(key []byte, now time.Duration) bool {
+	schedule := t.findSchedule(key, now)
+	if schedule == nil || len(schedule.conflicts) == 1 {
+		return false
+	}
+	slot := uint64((now - schedule.startedAt) / rpc.QueuePauseDuration)
+	// The first slot leaves time for RecordRetry.
+	return slot > 0 && slot%slotsPerPause == rand.NewPCG(schedule.seed, slot/slotsPerPause).Uint64()%slotsPerPause
+}
