@@ -31,6 +31,9 @@ var (
 	ErrConditionFailed = coordinator.ErrConditionFailed
 	// ErrTooLarge means that a key, a value or a transaction exceeds its limit.
 	ErrTooLarge = coordinator.ErrTooLarge
+	// ErrDiskFull means that the transaction would add data to a shard with a nearly full disk, and did not commit.
+	// Transactions that delete a key and add little, or that only overwrite values with no longer ones, still commit.
+	ErrDiskFull = coordinator.ErrDiskFull
 	// ErrInvalidArgument means that a call was malformed, or is not allowed in the transaction's state.
 	ErrInvalidArgument = coordinator.ErrInvalidArgument
 	// ErrNotInteger means that Add met a value that is not 8 bytes long.

@@ -18,6 +18,7 @@ const (
 	exitUnavailable    = 4
 	exitConflict       = 5
 	exitOutcomeUnknown = 6
+	exitDiskFull       = 7
 	exitInterrupted    = 130
 )
 
@@ -31,6 +32,7 @@ const exitCodeDescription = `Exit codes:
   5    the transaction conflicted, was aborted or failed a condition, or an abort found it committed
   6    outcome unknown: the write may have committed; run "primakv resolve TXN_ID", and
        "primakv abort TXN_ID" if it prints pending
+  7    a disk is nearly full, so a write that adds data was refused; see "primakv status"
   130  interrupted by a signal`
 
 var errInterrupted = errors.New("interrupted")
@@ -55,6 +57,8 @@ func getExitCode(err error) int {
 	case errors.As(err, &usageError{}), errors.Is(err, primakv.ErrTooLarge),
 		errors.Is(err, server.ErrInvalidConfig), errors.Is(err, security.ErrInvalidHost):
 		return exitUsage
+	case errors.Is(err, primakv.ErrDiskFull):
+		return exitDiskFull
 	case errors.Is(err, primakv.ErrNotFound):
 		return exitNotFound
 	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, primakv.ErrConflict):

@@ -23,6 +23,7 @@ var (
 	ErrOutcomeUnknown  = errors.New("transaction outcome unknown")
 	ErrCleanupPending  = errors.New("lock cleanup pending")
 	ErrConditionFailed = errors.New("condition failed")
+	ErrDiskFull        = errors.New("disk full")
 	ErrTooLarge        = errors.New("too large")
 )
 
@@ -49,6 +50,7 @@ var sentinelByCode = map[wire.ErrorCode]error{
 	wire.ErrorCode_READS_OMITTED:      ErrReadsOmitted,
 	wire.ErrorCode_WRONG_PRIMARY:      ErrWrongPrimary,
 	wire.ErrorCode_NOT_INTEGER:        ErrNotInteger,
+	wire.ErrorCode_DISK_FULL:          ErrDiskFull,
 	wire.ErrorCode_TOO_LARGE:          ErrTooLarge,
 	wire.ErrorCode_INVALID_REQUEST:    ErrInvalidArgument,
 	wire.ErrorCode_PERMISSION_DENIED:  errPermission,

@@ -17,6 +17,7 @@ var errRestart = errors.New("run the transaction again from Begin")
 // The keys of an error's metadata.
 const (
 	retryTokenHeader   = "primakv-retry-token"
+	diskFullHeader     = "primakv-disk-full"
 	conditionKeyHeader = "primakv-condition-key-bin"
 )
 
@@ -63,6 +64,7 @@ var errorCodes = []struct {
 	{coordinator.ErrConditionFailed, connect.CodeFailedPrecondition},
 	{coordinator.ErrNotInteger, connect.CodeFailedPrecondition},
 	{coordinator.ErrTooLarge, connect.CodeResourceExhausted},
+	{coordinator.ErrDiskFull, connect.CodeResourceExhausted},
 	{coordinator.ErrInvalidArgument, connect.CodeInvalidArgument},
 	{coordinator.ErrWrongPrimary, connect.CodeInvalidArgument},
 	{coordinator.ErrUnavailable, connect.CodeUnavailable},
@@ -91,6 +93,9 @@ func convertError(err error) *connect.Error {
 	}
 	if failed, ok := errors.AsType[*coordinator.ConditionFailedError](err); ok && len(failed.Key) <= maxMetadataKeySize {
 		converted.Meta().Set(conditionKeyHeader, connect.EncodeBinaryHeader(failed.Key))
+	}
+	if code == connect.CodeResourceExhausted && errors.Is(err, coordinator.ErrDiskFull) {
+		converted.Meta().Set(diskFullHeader, "true")
 	}
 	return converted
 }
