@@ -1,101 +1,133 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover --node ADDRESS [--yes]",
-		Short: "Declare a restarted node's disk current, so that its replicas vote again",
-		Long: `Declare a restarted node's disk current, so that its replicas vote again. A majority of each
-shard's nodes must run.
+		Use:   "recover [--lost NODES]",
+		Short: "Restart all shards from the surviving disks, if some cannot elect a leader",
+		Long: `Restart all shards from the surviving disks, if some cannot elect a leader. First start every node
+that still has its disk. Name the others in --lost, and any whose disk is an old copy: they are
+retired for good, and must be stopped. The cluster serves no transaction while the command runs.
 
-After a reboot, a replica counts toward a quorum only once its peers have confirmed that its disk is
-not a stale copy. If they are down, its shard waits. Start them if you can: if the disk is a stale
-copy, recover loses acknowledged writes. A shard elects no replica while a running node has later
-writes; status then names that node.
+If the surviving disks may lack acknowledged writes, it names the shards, changes nothing and exits
+with code 2. With --accept-data-loss it continues, lists each partly applied transaction, and leaves
+a report in "primakv status" until "primakv recover --acknowledge".
 
-It first states what could be lost, with --json for each replica. Without --yes it then changes
-nothing and exits with code 2.`,
-		Example: `  primakv recover --node 10.0.0.2:7400
-  primakv recover --node 10.0.0.2:7400 --yes`,
+If the command fails or is interrupted, run it again.`,
+		Example: `  primakv recover --lost 10.0.0.2:7400 --dry-run
+  primakv recover --lost 2,3 --accept-data-loss
+  primakv recover --acknowledge`,
 		Args: requireArguments(),
 	}
-	flags := addRequestFlags(command, defaultRequestTimeout)
-	address := command.Flags().String("node", "", "host:port `address` of the restarted node")
-	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss and recover")
-	markFlagsRequired(command, "node")
+	flags := addRequestFlags(command, 10*time.Minute)
+	var config generation.Config
+	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
+	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
+	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")
+	acknowledges := command.Flags().Bool("acknowledge", false, "only remove the reports of earlier data losses from the status")
+	for _, name := range []string{"lost", "accept-data-loss", "dry-run"} {
+		command.MarkFlagsMutuallyExclusive("acknowledge", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := validateAddresses("--node", *address); err != nil {
-			return err
-		}
 		return flags.withAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			return recoverNode(ctx, client, *address, *isConfirmed, command.OutOrStdout(), flags.json)
+			if *acknowledges {
+				return acknowledgeDataLoss(ctx, client, command.OutOrStdout(), flags.json)
+			}
+			return recoverCluster(ctx, client, config, command.OutOrStdout(), flags.json)
 		})
 	}
 	return command
 }
 
-func recoverNode(ctx context.Context, client *admin.Client, address string, isConfirmed bool, output io.Writer, asJSON bool) error {
-	preview, err := client.Recover(ctx, address, true)
+func acknowledgeDataLoss(ctx context.Context, client *admin.Client, output io.Writer, asJSON bool) error {
+	losses, err := client.AcknowledgeDataLoss(ctx)
 	if err != nil {
 		return err
 	}
-	if err := writeResult(output, asJSON, newRecoveryJSON(preview, false), summarizePossibleLoss(address, preview.GetReplicas())); err != nil {
-		return err
-	}
-	if len(preview.GetReplicas()) == 0 {
-		return nil
-	}
-	if !isConfirmed {
-		return newUsageError("nothing was changed; repeat the command with --yes to accept the possible loss")
-	}
-	recovered, err := client.Recover(ctx, address, false)
-	if err != nil {
-		return err
-	}
-	text := fmt.Sprintf("recovered %d replicas on node %s", len(recovered.GetReplicas()), address)
-	return writeResult(output, asJSON, newRecoveryJSON(recovered, true), text)
+	return writeResult(output, asJSON, map[string]int{"acknowledged": len(losses)}, fmt.Sprintf("acknowledged loss reports: %d", len(losses)))
 }
 
-// summarizePossibleLoss returns a few lines, whatever the number of replicas.
-func summarizePossibleLoss(address string, replicas []*wire.ReplicaStatus) string {
-	summary := fmt.Sprintf("node %s has %d unconfirmed replicas", address, len(replicas))
-	if len(replicas) == 0 {
-		return summary
-	}
-	groups := make([]keyspace.GroupID, len(replicas))
-	for index, replica := range replicas {
-		groups[index] = replica.Group
-	}
-	slices.Sort(groups)
-	summary += "\nIf this disk is a stale copy or the other disks are lost, whatever is missing from this disk is lost:"
-	if groups[0] == keyspace.MetadataGroup {
-		summary, groups = summary+"\n- membership changes of the metadata group", groups[1:]
-	}
-	if len(groups) > 0 {
-		summary += "\n- acknowledged commits of " + clusterstatus.NameGroups(groups)
-	}
-	return summary + "\n--json lists the last log index and term of each replica."
+type partialTxnJSON struct {
+	StartTS      timestampJSON      `json:"start_ts"`
+	CommitTS     timestampJSON      `json:"commit_ts,omitempty"`
+	Participants []keyspace.GroupID `json:"participants"`
+	LostShards   []keyspace.GroupID `json:"lost_shards"`
 }
 
 type recoveryJSON struct {
-	Recovered    bool     `json:"recovered"`
-	ReplicaCount int      `json:"replicas"`
-	Warnings     []string `json:"warnings,omitempty"`
+	IsNeeded     bool               `json:"needed"`
+	IsRecovered  bool               `json:"recovered"`
+	RetiredNodes []string           `json:"retired_nodes,omitempty"`
+	LossyShards  []keyspace.GroupID `json:"lossy_shards,omitempty"`
 }
 
-func newRecoveryJSON(response *wire.RecoverResponse, recovered bool) recoveryJSON {
-	return recoveryJSON{Recovered: recovered, ReplicaCount: len(response.GetReplicas()), Warnings: response.GetWarnings()}
+func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
+	var writeErr error
+	config.VisitPartialTxn = func(txn *wire.PartialTxn) {
+		outcome := fmt.Sprint("committed at ", txn.CommitTs)
+		if txn.CommitTs == 0 {
+			outcome = "may have committed"
+		}
+		text := fmt.Sprintf("transaction %d on %s %s, but its writes are missing on %s",
+			txn.StartTs, clusterstatus.NameGroups(txn.Participants), outcome, clusterstatus.NameGroups(txn.LostShards))
+		writeErr = cmp.Or(writeErr, writeResult(output, asJSON, partialTxnJSON{timestampJSON(txn.StartTs), timestampJSON(txn.CommitTs), txn.Participants, txn.LostShards}, text))
+	}
+	result, err := client.Recover(ctx, config)
+	summary := recoveryJSON{IsNeeded: result.IsNeeded, IsRecovered: err == nil && result.Generation != 0, LossyShards: result.LossyShards}
+	for _, node := range result.RetiredNodes {
+		summary.RetiredNodes = append(summary.RetiredNodes, node.Address)
+	}
+	var loss *generation.DataLossError
+	if errors.As(err, &loss) && asJSON { // The message names only the first shards.
+		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards}))
+	}
+	switch {
+	case errors.Is(err, generation.ErrInvalidLostNodes), loss != nil && !loss.IsProven:
+		return usageError{err}
+	case errors.Is(err, generation.ErrNodeUnavailable):
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	case err != nil:
+		return err
+	}
+	return cmp.Or(writeErr, writeResult(output, asJSON, summary, describeRecovery(summary, result.Loss)))
+}
+
+// describeRecovery takes the result of a run that has succeeded. loss may be nil.
+func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
+	if !summary.IsNeeded {
+		return "all shards serve and no node is lost; nothing was changed"
+	}
+	lines := []string{"the cluster is recovered"}
+	if !summary.IsRecovered {
+		lines[0] = "the cluster can be recovered; nothing was changed"
+	}
+	switch {
+	case loss != nil:
+		lines = append(lines, clusterstatus.DescribeLoss(loss)+"; `primakv status` shows this until `primakv recover --acknowledge`")
+	case len(summary.LossyShards) > 0:
+		lines = append(lines, "the surviving disks may lack acknowledged writes of "+clusterstatus.NameGroups(summary.LossyShards))
+	default:
+		lines = append(lines, "no acknowledged write is lost, unless a surviving disk was restored from an old copy")
+	}
+	if len(summary.RetiredNodes) > 0 {
+		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; start each replacement on an empty data directory")
+	}
+	return strings.Join(lines, "\n")
 }

@@ -76,6 +76,9 @@ func checkAvailability(status *wire.ClusterStatus) error {
 		return fmt.Errorf("%d of %d shards have no leader: %w", len(status.Shards)-servingCount, len(status.Shards), primakv.ErrUnavailable)
 	}
 	for _, group := range clusterstatus.ListGroups(status) {
+		if !clusterstatus.IsServing(group) {
+			return fmt.Errorf("shard %d is closed by an unfinished recovery: %w", group.Group, primakv.ErrUnavailable)
+		}
 		if hasBlockedLeader(status, group) {
 			return fmt.Errorf("the leader of %s is blocked: %w", clusterstatus.NameGroups([]keyspace.GroupID{group.Group}), primakv.ErrUnavailable)
 		}
@@ -135,7 +138,9 @@ func writeSummary(table io.Writer, status *wire.ClusterStatus) {
 	if lockCount > 0 {
 		locks += fmt.Sprintf(", the oldest for %v", time.Duration(oldestLockAgeMs)*time.Millisecond)
 	}
-	isServing := func(shard *wire.GroupStatus) bool { return hasLeader(shard) && !hasBlockedLeader(status, shard) }
+	isServing := func(shard *wire.GroupStatus) bool {
+		return clusterstatus.IsServing(shard) && !hasBlockedLeader(status, shard)
+	}
 	fmt.Fprintf(table, "cluster:\t%s is %s\n", status.ClusterId, health)
 	fmt.Fprintf(table, "nodes:\t%d of %d live\n", countFunc(status.Nodes, (*wire.NodeStatus).GetLive), len(status.Nodes))
 	fmt.Fprintf(table, "shards:\t%d of %d serving, %d fully replicated\n",
@@ -203,6 +208,8 @@ func formatShardRow(shard *wire.GroupStatus) string {
 	}
 	if shard.Ready {
 		state = "healthy"
+	} else if shard.Report.GetIsClosed() {
+		state = "closed"
 	}
 	return fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d", shard.Group, state, leader, len(shard.Replicas), shard.NodeIds, shard.Report.GetLockCount())
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wal"
@@ -104,7 +105,7 @@ func TestInitRefusesBadCountsAndTooFewNodes(t *testing.T) {
 
 func TestInitOnceAndInspect(t *testing.T) {
 	t.Parallel()
-	ctx, client, nodes := startCluster(t)
+	ctx, client, _ := startCluster(t)
 	require.ErrorIs(t, client.Init(ctx, 3, 4), admin.ErrAlreadyInitialized)
 	shards, err := client.GetChecksums(ctx)
 	require.NoError(t, err)
@@ -114,9 +115,9 @@ func TestInitOnceAndInspect(t *testing.T) {
 		require.NotZero(t, shard.Replicas[2].AppliedIndex)
 		require.True(t, shard.IsConsistent())
 	}
-	recovery, err := client.Recover(ctx, nodes[1].address, true)
+	recovery, err := client.Recover(ctx, generation.Config{})
 	require.NoError(t, err)
-	require.Empty(t, recovery.Warnings)
+	require.False(t, recovery.IsNeeded)
 }
 
 func TestStatusWithoutMetadataLeader(t *testing.T) {

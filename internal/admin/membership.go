@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/wire"
@@ -41,18 +40,6 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 		_, err := c.setNodeState(ctx, nodeID, wire.NodeState_REMOVED)
 		return err == nil, err
 	})
-}
-
-// Recover declares the disk of the node at address current, so that its unconfirmed replicas vote again.
-// It needs no quorum. With dryRun it only states what could be lost.
-func (c *Client) Recover(ctx context.Context, address string, dryRun bool) (*wire.RecoverResponse, error) {
-	request := &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun, UnixTimeMs: uint64(time.Now().UnixMilli())}}}
-	var response *wire.Response
-	err := pollUntil(ctx, func() (isDone bool, err error) {
-		response, err = c.callNode(ctx, address, wrapRequest(request), updateTimeout)
-		return err == nil || ctx.Err() == nil && !errors.Is(err, ErrUnavailable), err
-	})
-	return response.GetAdmin().GetRecover(), err
 }
 
 func (c *Client) drainNode(ctx context.Context, node string) (nodeID uint32, err error) {

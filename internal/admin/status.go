@@ -87,6 +87,7 @@ func (c *Client) fetchStatus(ctx context.Context, needsConfirmation func(*wire.C
 	// A node that has just registered gets its replicas once it reports.
 	current.Ready = current.Ready && (!status.AwaitsReports || areAllNodesLive(current))
 	clusterstatus.SetRestoreState(current, status.IsRestoreIncomplete)
+	clusterstatus.SetLosses(current, status.Losses)
 	return current, nil
 }
 

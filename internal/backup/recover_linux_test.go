@@ -14,6 +14,7 @@ import (
 
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/server"
 	"github.com/primakv/primakv/internal/wire"
@@ -75,14 +76,8 @@ func (c *recoverableCluster) recoverFirstNode() {
 	c.startNode(1)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
-	for {
-		response, err := c.admin.Recover(ctx, c.endpoints[0], false)
-		require.NoError(c.t, err)
-		if len(response.GetReplicas()) > 0 {
-			return
-		}
-		time.Sleep(retryDelay)
-	}
+	_, err := c.admin.Recover(ctx, generation.Config{LostNodes: c.endpoints[2:], AcceptsDataLoss: true})
+	require.NoError(c.t, err)
 }
 
 // The steps of a restore that follow its last batch.

@@ -9,7 +9,6 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -120,25 +119,6 @@ func (d diagnoser) diagnoseRivals(group *wire.GroupStatus) diagnosis {
 	}
 }
 
-func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
-	if group.LeaderNodeId != 0 {
-		return diagnosis{}
-	}
-	if names := d.nameNodes(listIncompatibleMembers(d.status, group)); names != "" {
-		return diagnosis{
-			fmt.Sprintf("no leader; the replicas on %s run another version", names),
-			fmt.Sprintf("restart %s with a release that supports version %d", names, d.status.Upgrade.ClusterVersion),
-		}
-	}
-	found := d.diagnoseElection(group)
-	for _, replica := range group.Replicas {
-		if reason, hasReason := strings.CutPrefix(replica.WaitReason, "no leader: "); replica.IsForced && hasReason && !strings.Contains(found.condition, reason) {
-			found.condition += fmt.Sprintf("; %s was recovered and reports: %s", d.nameNodes([]uint32{keyspace.GetNodeID(replica.ReplicaId)}), reason)
-		}
-	}
-	return found
-}
-
 // listElectors returns the nodes that an election of group may need: the voters of its latest replica, and the desired
 // nodes. It omits the live target of a move that has no data yet, which has lost no disk.
 func (d diagnoser) listElectors(group *wire.GroupStatus) []uint32 {
@@ -150,62 +130,53 @@ func (d diagnoser) listElectors(group *wire.GroupStatus) []uint32 {
 	})
 }
 
-func (d diagnoser) diagnoseElection(group *wire.GroupStatus) diagnosis {
-	var downIDs, recoveringIDs, emptyIDs, survivorIDs, supersededIDs []uint32
-	latest := findLatestReplica(group)
+func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
+	if group.LeaderNodeId != 0 {
+		return diagnosis{}
+	}
+	var downIDs, recoveringIDs, emptyIDs, survivorIDs []uint32
 	for _, nodeID := range d.listElectors(group) {
 		if !d.isLive[nodeID] {
 			downIDs = append(downIDs, nodeID)
 			continue
 		}
 		replica := findReplica(group, nodeID)
-		if replica.GetRecovering() && !replica.IsForced {
+		if replica.GetRecovering() {
 			recoveringIDs = append(recoveringIDs, nodeID)
 		}
 		if replica.GetLastIndex() == 0 {
 			emptyIDs = append(emptyIDs, nodeID)
 		} else {
 			survivorIDs = append(survivorIDs, nodeID)
-			if recovery.GetEpoch(replica.LastTerm) < recovery.GetEpoch(latest.GetLastTerm()) {
-				supersededIDs = append(supersededIDs, nodeID)
-			}
 		}
 	}
 	switch {
-	case len(downIDs) == 0 && 2*len(supersededIDs) > len(survivorIDs)+len(emptyIDs):
-		recoveredName := d.nameNodes([]uint32{keyspace.GetNodeID(latest.ReplicaId)})
-		return diagnosis{
-			fmt.Sprintf("no leader; the replicas on %s are a majority, and predate the recovery of %s", d.nameNodes(supersededIDs), recoveredName),
-			fmt.Sprintf("if this lasts for more than a minute, they have writes of their own: keep their data directories, start %s on empty directories, and %s",
-				d.nameNodes(supersededIDs), adviseRecovery(recoveredName)),
-		}
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
-		// recover skips an empty replica, whose vote counts for a recovered survivor.
 		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
 		cause := d.describeRestarts(intactIDs)
 		if len(intactIDs) == 0 {
-			intactIDs, cause = survivorIDs, fmt.Sprintf("the replicas on %s have no data", d.nameNodes(emptyIDs))
+			cause = fmt.Sprintf("the replicas on %s have no data", d.nameNodes(emptyIDs))
 		}
 		return diagnosis{
 			fmt.Sprintf("no leader; %s, and those on %s are down", cause, d.nameNodes(downIDs)),
-			fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), adviseRecovery(d.nameNodes(intactIDs))),
+			d.adviseStart(downIDs),
 		}
 	case len(downIDs) > 0:
-		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), "start " + d.nameNodes(downIDs)}
+		return diagnosis{fmt.Sprintf("no leader; the replicas on %s are down", d.nameNodes(downIDs)), d.adviseStart(downIDs)}
 	case len(survivorIDs) > 0 && len(emptyIDs) >= len(survivorIDs):
 		return diagnosis{
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
-			"start those nodes on their disks; if these are lost, " + adviseRecovery(d.nameNodes(survivorIDs)),
+			"start those nodes on their disks; if these are lost, " + d.adviseRecovery(),
 		}
 	case len(recoveringIDs) == 1 && len(findReplica(group, recoveringIDs[0]).VoterNodeIds) == 1:
 		return diagnosis{
-			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its cluster grew", d.nameNodes(recoveringIDs)),
-			"if its data directory is current, " + adviseRecovery(d.nameNodes(recoveringIDs)),
+			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(recoveringIDs)),
+			"if its data directory is current, " + d.adviseRecovery(),
 		}
 	case len(recoveringIDs) > 1:
 		return diagnosis{
 			"no leader; " + d.describeRestarts(recoveringIDs),
-			electionAction + "; if two nodes have lost data, " + adviseRecovery("the third"),
+			electionAction + "; if two nodes have lost data, " + d.adviseRecovery(),
 		}
 	}
 	for _, replica := range group.Replicas {
@@ -220,8 +191,23 @@ func (d diagnoser) describeRestarts(nodeIDs []uint32) string {
 	return fmt.Sprintf("the replicas on %s have restarted and may be stale copies", d.nameNodes(nodeIDs))
 }
 
-func adviseRecovery(nodeNames string) string {
-	return fmt.Sprintf("run `primakv recover --node ADDRESS` for %s, which first states what could be lost", nodeNames)
+func (d diagnoser) adviseStart(downIDs []uint32) string {
+	return fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), d.adviseRecovery())
+}
+
+// adviseRecovery names all nodes that are down, because every other must answer.
+func (d diagnoser) adviseRecovery() string {
+	var downIDs []uint32
+	for _, node := range d.clusterMap.Nodes {
+		if node.State != wire.NodeState_REMOVED && !d.isLive[node.Id] {
+			downIDs = append(downIDs, node.Id)
+		}
+	}
+	command := "primakv recover"
+	if len(downIDs) > 0 {
+		command += " --lost " + strings.ReplaceAll(d.nameNodes(downIDs), " ", "")
+	}
+	return fmt.Sprintf("run `%s`, which refuses a possible loss of data", command)
 }
 
 // diagnoseReplicas skips the replicas that are damaged or on nodes that are down, which other problems cover.

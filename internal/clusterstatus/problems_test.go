@@ -35,14 +35,6 @@ func TestShardWithoutALeaderWaitsForTheSourceOfAMove(t *testing.T) {
 	require.EqualValues(t, 1, status.Nodes[1].ReplicaCount)
 }
 
-func TestShardWithoutALeaderStatesWhyARecoveryIsRefused(t *testing.T) {
-	status := assembleShard([]uint32{1, 2, 3}, map[uint32]*wire.ReplicaStatus{
-		1: {Recovering: true, IsForced: true, LastIndex: 9, VoterNodeIds: []uint32{1, 2, 3}, WaitReason: "no leader: node 4 has later entries"},
-		3: {Recovering: true},
-	})
-	require.Contains(t, status.Problems[0].Description, "a:1 was recovered and reports: node 4 has later entries")
-}
-
 func TestShardWithTwoLeadersIsNotReady(t *testing.T) {
 	newReplica := func(term uint64, leaderNodeID uint32, isServing bool, voterNodeIDs ...uint32) *wire.ReplicaStatus {
 		return &wire.ReplicaStatus{Term: term, LeaderNodeId: leaderNodeID, Serving: isServing, VoterNodeIds: voterNodeIDs}
@@ -54,14 +46,4 @@ func TestShardWithTwoLeadersIsNotReady(t *testing.T) {
 	status := assembleShard([]uint32{1, 2, 3}, replicas)
 	require.False(t, status.Shards[0].Ready)
 	require.Equal(t, "shard 1: both a:1 and d:1 report that they lead, with different voters", status.Problems[0].Description)
-}
-
-// Nodes 2 and 3 have committed entries of their own since node 1 was recovered.
-func TestShardWithASupersededMajorityNamesTheNodesToEmpty(t *testing.T) {
-	const term = 1<<24 + 1
-	newReplica := func(lastTerm uint64) *wire.ReplicaStatus {
-		return &wire.ReplicaStatus{Term: term, LeaderNodeId: 1, Recovering: lastTerm != term, LastIndex: 9, LastTerm: lastTerm, VoterNodeIds: []uint32{1, 2, 3}}
-	}
-	status := assembleShard([]uint32{1, 2, 3}, map[uint32]*wire.ReplicaStatus{1: newReplica(term), 2: newReplica(3), 3: newReplica(3)})
-	require.Contains(t, status.Problems[0].Action, "start b:1, c:1 on empty directories, and run `primakv recover --node ADDRESS` for a:1")
 }

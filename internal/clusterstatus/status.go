@@ -46,6 +46,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	addUpgradeStatus(clusterMap, status)
 	replaceWaitReasons(status)
 	status.Problems = listProblems(clusterMap, status)
+	checkRecovery(clusterMap, reports, status)
 	checkBalance(clusterMap, status)
 	return status
 }

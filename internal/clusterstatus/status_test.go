@@ -63,27 +63,35 @@ func TestOverlappingFailuresSuggestRecover(t *testing.T) {
 	problems := Assemble(clusterMap, reports).Problems
 	require.Len(t, problems, 2)
 	require.Contains(t, problems[0].Description, "the metadata group and shards 1, 2, 3, 4, 5, 6, 7, 8 and 2 more: no leader")
-	require.Contains(t, problems[0].Action, "start a:1; if that is impossible, run `primakv recover --node ADDRESS` for b:1")
+	require.Contains(t, problems[0].Action, "start a:1; if that is impossible, run `primakv recover --lost a:1`")
 	require.Contains(t, problems[1].Action, "primakv node remove a:1")
 }
 
-// recover skips an empty replica, so the action must name a node with data.
-func TestRecoverIsNotSuggestedForAnEmptyReplica(t *testing.T) {
+func TestRunningNodeWithoutDataIsNotSuggestedAsLost(t *testing.T) {
 	clusterMap, reports := newHealthyCluster()
 	reports[0] = nil
 	empty, survivor := reports[1].Replicas[3].Status, reports[2].Replicas[3].Status
 	reports[1].Replicas, reports[2].Replicas = reports[1].Replicas[3:4], reports[2].Replicas[3:4]
 	empty.Recovering, empty.LastIndex, survivor.LastIndex = true, 0, 9
 	problem := Assemble(clusterMap, reports).Problems[1]
-	require.Contains(t, problem.Action, "start a:1; if that is impossible, run `primakv recover --node ADDRESS` for c:1,")
+	require.Contains(t, problem.Action, "start a:1; if that is impossible, run `primakv recover --lost a:1`")
 	require.Equal(t, "shard 3: no leader; the replicas on b:1 have no data, and those on a:1 are down", problem.Description)
+}
 
-	survivor.Recovering = true
-	require.Contains(t, Assemble(clusterMap, reports).Problems[1].Action, "ADDRESS` for c:1,")
-
-	survivor.LastIndex = 0
-	for _, problem := range Assemble(clusterMap, reports).Problems {
-		require.NotContains(t, problem.Action, "recover")
+func TestUnfinishedRecoveryIsTheFirstProblem(t *testing.T) {
+	for expected, interrupt := range map[string]func(*wire.ClusterMap, []*wire.NodeReport){
+		"a recovery is": func(_ *wire.ClusterMap, reports []*wire.NodeReport) { reports[1].IsFrozen = true },
+		"is unfinished": func(clusterMap *wire.ClusterMap, _ []*wire.NodeReport) {
+			clusterMap.PendingRecovery = new(wire.PendingRecovery)
+		},
+		"shard 3: closed": func(_ *wire.ClusterMap, reports []*wire.NodeReport) { reports[0].Replicas[3].Shard.IsClosed = true },
+	} {
+		clusterMap, reports := newHealthyCluster()
+		interrupt(clusterMap, reports)
+		status := Assemble(clusterMap, reports)
+		require.False(t, status.Ready)
+		require.True(t, status.IsRecoveryUnfinished)
+		require.Contains(t, status.Problems[0].Description, expected)
 	}
 }
 

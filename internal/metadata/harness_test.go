@@ -48,6 +48,7 @@ func startHarness(t *testing.T, nodeCount int, settings Settings) *harness {
 		Loop: h.scheduler, Space: engine.NewMemory().Space(1), Replica: h, Settings: settings, Logger: slog.New(slog.DiscardHandler), FirstMap: h.clusterMap,
 		Signer:       new(proof.Signer),
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { h.clusterMap = clusterMap },
+		GetNodeMap:   func() *wire.ClusterMap { return h.clusterMap },
 		ProbeNode:    func(address string) { h.probed = append(h.probed, address) },
 	}
 	h.openLeader()

@@ -22,9 +22,10 @@ type leader struct {
 	// proposal holds the changes for the next entry, or is nil.
 	proposal *wire.MetadataState
 	// latestMap includes the proposed changes. Only state.ClusterMap may leave the leader.
-	latestMap  *wire.ClusterMap
-	mapWaiters []mapWaiter
-	restore    restoreUpdates
+	latestMap    *wire.ClusterMap
+	latestLosses []*wire.LossReport // Includes the proposed changes.
+	mapWaiters   []mapWaiter
+	restore      restoreUpdates
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	uncommittedPins []rpc.Call   // They wait for the entry that replicates them.
@@ -39,10 +40,11 @@ func (l *leader) start() {
 		l.setLatestMap(l.config.FirstMap)
 		l.editProposal().ClusterMap = l.latestMap
 	}
+	l.beginGeneration()
 	if l.latestMap.ReplicationFactor == 0 {
 		l.editMap(placement.SetReplicationFactor)
 	}
-	l.beginEpoch()
+	l.latestLosses = l.state.Losses.GetReports()
 	l.inheritDowntimes()
 	l.config.Signer.GetOrCreateKey()
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
@@ -138,9 +140,12 @@ func (l *leader) handleAdmin(call rpc.Call, request *wire.AdminRequest) {
 		l.changeMembership(call, func() *wire.Error { return l.setNodeState(body.SetNodeState) })
 	case *wire.AdminRequest_FinalizeUpgrade:
 		l.changeMembership(call, func() *wire.Error { return l.beginFinalization(body.FinalizeUpgrade.GetClusterVersion()) })
+	case *wire.AdminRequest_UpdateRecovery:
+		l.changeMembership(call, func() *wire.Error { return l.updateRecovery(body.UpdateRecovery) })
 	case *wire.AdminRequest_GetClusterStatus:
 		status := l.getStatus()
 		clusterstatus.SetRestoreState(status, l.state.Restore.GetIsIncomplete())
+		clusterstatus.SetLosses(status, l.state.Losses.GetReports())
 		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_ClusterStatus{ClusterStatus: status}})
 	default:
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the metadata group does not serve %T", body))

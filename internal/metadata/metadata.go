@@ -39,7 +39,7 @@ type Config struct {
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case
 	// no node has any but the one that init created.
 	FirstMap *wire.ClusterMap
-	// GetNodeMap returns the node's current copy of the map, which is newer than the log's if that has lost entries.
+	// GetNodeMap returns the node's current copy of the map, which is newer than the log's at the start of a generation.
 	GetNodeMap func() *wire.ClusterMap
 	// OnClusterMap receives each committed map.
 	OnClusterMap func(*wire.ClusterMap)
@@ -77,9 +77,12 @@ func (g *Group) Apply(data []byte, _ bool) {
 		panic(fmt.Errorf("%w: metadata state has format version %d, but this build supports %d", wire.ErrUnsupportedFormat, update.FormatVersion, formatVersion))
 	}
 	g.state.OracleLimit = max(g.state.OracleLimit, update.OracleLimit)
-	g.state.RestoreCheckedEpoch = max(g.state.RestoreCheckedEpoch, update.RestoreCheckedEpoch)
+	g.state.RestoreCheckedGeneration = max(g.state.RestoreCheckedGeneration, update.RestoreCheckedGeneration)
 	if update.Retention != nil {
 		g.state.Retention = update.Retention
+	}
+	if update.Losses != nil {
+		g.state.Losses = update.Losses
 	}
 	if update.Downtimes != nil {
 		g.state.Downtimes = update.Downtimes

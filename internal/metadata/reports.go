@@ -23,14 +23,16 @@ type nodeRecord struct {
 }
 
 func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
-	l.restoreRegistration(report)
+	if report.GetGeneration() != l.latestMap.Generation { // The map tells a node of an earlier generation that it is retired.
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Report{Report: &wire.ReportResponse{ClusterMap: l.state.ClusterMap}}})
+		return
+	}
 	node := placement.FindNode(l.latestMap, report.GetNodeId())
 	if node == nil {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, report.GetNodeId()))
 		return
 	}
 	if report.Address != "" && report.Address != node.Address {
-		// Two recoveries that do not know of each other can assign one node ID twice.
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "node %d is %s, but %s reports under its ID", node.Id, node.Address, report.Address))
 		return
 	}
@@ -39,7 +41,6 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		record.report, record.heardAt, record.earlierDowntime = report, l.config.Loop.Now(), 0
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
-			l.raiseShardEpoch(replica.GetStatus().GetGroup(), replica.GetShard().GetAnnouncedEpoch())
 		}
 		if node.Zone != report.Zone {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })

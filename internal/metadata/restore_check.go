@@ -9,8 +9,8 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// A forced election may discard the state of a restore. Every shard records the start of its load before the first key
-// is written, and the end before applications are admitted, so the first leader of an epoch rebuilds the state from them.
+// A recovery may discard the state of a restore. Every shard records the start of its load before the first key
+// is written, and the end before applications are admitted, so the first leader of a generation rebuilds the state from them.
 
 const (
 	// A shard answers after a commit, which may wait for slow syncs, so the timeout doubles whenever it expires.
@@ -19,14 +19,16 @@ const (
 	restoreCheckRetryDelay = 100 * time.Millisecond
 )
 
-// isRestoreChecked reports whether the committed restore state is valid in this epoch.
-func (l *leader) isRestoreChecked() bool { return l.state.RestoreCheckedEpoch >= l.latestMap.Epoch }
+// isRestoreChecked reports whether the committed restore state is valid in this generation.
+func (l *leader) isRestoreChecked() bool {
+	return l.state.RestoreCheckedGeneration >= l.latestMap.Generation
+}
 
 func newRestoreCheckError() *wire.Error {
 	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "after a recovery, the metadata group waits for the shards to report whether a restore is unfinished")
 }
 
-// startRestoreCheck asks the shards until one that has lost no entry has answered, or all have.
+// startRestoreCheck asks all shards, each of which may have lost entries.
 func (l *leader) startRestoreCheck() {
 	if l.isRestoreChecked() {
 		return
@@ -34,14 +36,14 @@ func (l *leader) startRestoreCheck() {
 	latest, pendingCount := new(wire.FenceResponse), len(l.latestMap.Groups)-1
 	var askShard func(keyspace.GroupID, time.Duration)
 	askShard = func(shard keyspace.GroupID, timeout time.Duration) {
-		if !l.isCurrent() || pendingCount == 0 {
+		if !l.isCurrent() {
 			return
 		}
 		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: 1}} // No transaction starts below it.
 		deadline := l.config.Loop.Now() + timeout
 		l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, timeout, func(response *wire.Response) {
 			fence := response.GetFence()
-			if fence == nil || fence.Epoch < getShardEpoch(l.latestMap, shard) || !l.isCurrent() || pendingCount == 0 {
+			if fence == nil || fence.Epoch != l.latestMap.Generation || !l.isCurrent() {
 				if l.config.Loop.Now() >= deadline {
 					timeout = min(2*timeout, maxRestoreCheckTimeout)
 				}
@@ -51,8 +53,7 @@ func (l *leader) startRestoreCheck() {
 			if latest.RestoreEnd = max(latest.RestoreEnd, fence.RestoreEnd); fence.RestoreLoad > latest.RestoreLoad {
 				latest.RestoreLoad, latest.RestoreChecksum = fence.RestoreLoad, fence.RestoreChecksum
 			}
-			if pendingCount--; pendingCount == 0 || fence.Epoch == 0 {
-				pendingCount = 0
+			if pendingCount--; pendingCount == 0 {
 				l.completeRestoreCheck(latest)
 			}
 		})
@@ -65,7 +66,7 @@ func (l *leader) startRestoreCheck() {
 // completeRestoreCheck proposes RESTORE_LOADING if latest shows an unfinished load of which the state does not know.
 // A finished one replaces an earlier load in the state, for which its end records must not count, and keeps the phase.
 func (l *leader) completeRestoreCheck(latest *wire.FenceResponse) {
-	l.editProposal().RestoreCheckedEpoch = l.latestMap.Epoch
+	l.editProposal().RestoreCheckedGeneration = l.latestMap.Generation
 	state := cmp.Or(l.state.Restore, new(wire.RestoreState))
 	// Every later phase keeps LoadStartTs, and follows the end of that load. A state of data directory format 2 has no checksum.
 	isLoadKnown := state.Checksum != 0 && state.LoadStartTs+1 >= latest.RestoreLoad
@@ -76,7 +77,7 @@ func (l *leader) completeRestoreCheck(latest *wire.FenceResponse) {
 	if isLoadKnown || latest.RestoreLoad == 0 || phase != wire.RestorePhase_RESTORE_LOADING && phase != wire.RestorePhase_RESTORE_LOADED {
 		return
 	}
-	l.config.Logger.Warn("the shards hold a restore whose state a forced election has lost", "load_start_ts", latest.RestoreLoad-1, "phase", phase)
+	l.config.Logger.Warn("the shards hold a restore whose state a recovery has lost", "load_start_ts", latest.RestoreLoad-1, "phase", phase)
 	l.editProposal().Restore = &wire.RestoreState{
 		Version: state.Version + 1, IsIncomplete: phase == wire.RestorePhase_RESTORE_LOADING, Phase: phase,
 		Checksum: latest.RestoreChecksum, FirstTs: state.FirstTs, LoadStartTs: latest.RestoreLoad - 1,

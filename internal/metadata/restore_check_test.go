@@ -11,15 +11,13 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// recoveredGroup is a replica after a forced election, and the shards that it calls.
+// recoveredGroup is a replica after a recovery, and the shards that it calls.
 type recoveredGroup struct {
 	*harness
 	rpc.Caller
 	responses   map[keyspace.GroupID]*wire.FenceResponse // The other shards are down.
 	commitDelay time.Duration
 }
-
-func (g *recoveredGroup) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1<<24 + 1} }
 
 func (g *recoveredGroup) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
 	g.scheduler.After(time.Millisecond+min(g.commitDelay, timeout), func() {
@@ -31,14 +29,22 @@ func (g *recoveredGroup) Call(request *wire.Request, timeout time.Duration, done
 	})
 }
 
+// answerFromAllShards lets shard 1 answer with first, and the others without a restore, all in generation 1.
+func (g *recoveredGroup) answerFromAllShards(first *wire.FenceResponse) {
+	first.Epoch = 1
+	g.responses = map[keyspace.GroupID]*wire.FenceResponse{1: first, 2: {Epoch: 1}, 3: {Epoch: 1}, 4: {Epoch: 1}}
+}
+
 func startRecoveredGroup(t *testing.T) *recoveredGroup {
 	g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{}}
-	g.forceElection()
+	g.startGeneration()
 	return g
 }
 
-func (g *recoveredGroup) forceElection() {
-	g.config.Replica, g.config.Caller, g.config.GetNodeMap = g, g, func() *wire.ClusterMap { return g.clusterMap }
+func (g *recoveredGroup) startGeneration() {
+	nodeMap := g.clusterMap.CloneVT()
+	nodeMap.Generation = 1
+	g.config.Caller, g.config.GetNodeMap = g, func() *wire.ClusterMap { return nodeMap }
 	g.changeLeader()
 }
 
@@ -51,15 +57,15 @@ func (g *recoveredGroup) readRestoreState() *wire.Response {
 	return g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: new(wire.RestoreState)}}).response
 }
 
-func TestForcedElectionRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
+func TestRecoveryRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
 	g := startRecoveredGroup(t)
-	g.responses[1] = &wire.FenceResponse{Epoch: 1}
+	g.responses[2] = &wire.FenceResponse{Epoch: 1}
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.readRestoreState().Error.GetCode())
 
 	g.changeLeader()
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
-	g.responses[2] = &wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7, RestoreEnd: 257}
+	g.answerFromAllShards(&wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7, RestoreEnd: 257})
 	require.Equal(t, wire.ErrorCode_RESTORE_INCOMPLETE, g.requestTimestamp())
 	require.True(t, g.getStatus().IsRestoreIncomplete)
 	state := g.readRestoreState().GetRestoreState()
@@ -67,12 +73,11 @@ func TestForcedElectionRebuildsAnUnfinishedRestoreFromTheShards(t *testing.T) {
 	require.Equal(t, [2]uint64{512, 7}, [2]uint64{state.LoadStartTs, state.Checksum})
 }
 
-func TestForcedElectionAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T) {
+func TestRecoveryAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T) {
 	lossy := &wire.FenceResponse{RestoreLoad: 513, Epoch: 1}
 	for name, responses := range map[string]map[keyspace.GroupID]*wire.FenceResponse{
-		"no restore":             {3: {}},
-		"finished restore":       {1: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513}},
-		"all shards have a loss": {1: lossy, 2: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513, Epoch: 1}, 4: lossy},
+		"no restore":       {1: {Epoch: 1}, 2: {Epoch: 1}, 3: {Epoch: 1}, 4: {Epoch: 1}},
+		"finished restore": {1: lossy, 2: lossy, 3: {RestoreLoad: 513, RestoreEnd: 513, Epoch: 1}, 4: lossy},
 	} {
 		g := startRecoveredGroup(t)
 		g.responses = responses
@@ -83,42 +88,39 @@ func TestForcedElectionAdmitsApplicationsWithoutAnUnfinishedRestore(t *testing.T
 	}
 }
 
-// An earlier forced election of the shards has discarded their record of the end of the load.
-func TestForcedElectionKeepsARestoreThatTheStateRecordsAsFinished(t *testing.T) {
+// An earlier recovery of the shards has discarded their record of the end of the load.
+func TestRecoveryKeepsARestoreThatTheStateRecordsAsFinished(t *testing.T) {
 	for _, phase := range []wire.RestorePhase{wire.RestorePhase_RESTORE_LOADED, wire.RestorePhase_RESTORE_IDLE} {
 		for restoreLoad, expected := range map[uint64]wire.ErrorCode{513: 0, 1025: wire.ErrorCode_RESTORE_INCOMPLETE} {
 			g := &recoveredGroup{harness: startHarness(t, 3, Settings{})}
 			state := &wire.RestoreState{Version: 1, Phase: phase, Checksum: 7, RunId: "run", LoadStartTs: 512}
 			require.Nil(t, g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: state}}).response.Error)
-			g.responses = map[keyspace.GroupID]*wire.FenceResponse{1: {RestoreLoad: restoreLoad, RestoreChecksum: 7}}
-			g.forceElection()
+			g.answerFromAllShards(&wire.FenceResponse{RestoreLoad: restoreLoad, RestoreChecksum: 7})
+			g.startGeneration()
 			require.Equal(t, expected, g.requestTimestamp(), "phase %v, restore_load %d", phase, restoreLoad)
 		}
 	}
 }
 
-// The replicas that a recovery of shard 1 has replaced may answer in epoch 0, with a log from before the restore.
-func TestRestoreCheckIgnoresAShardLeaderFromBeforeItsAnnouncedEpoch(t *testing.T) {
-	g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{1: {}}}
-	g.config.Caller = g
-	g.changeLeader()
-	g.group.leader.raiseShardEpoch(1, 5)
-	g.getTimestamp()
-	g.forceElection()
+// Lost nodes may answer for shard 1 in generation 0, with a log from before the restore.
+func TestRestoreCheckIgnoresAShardLeaderOfAnEarlierGeneration(t *testing.T) {
+	g := startRecoveredGroup(t)
+	g.answerFromAllShards(new(wire.FenceResponse))
+	g.responses[1].Epoch = 0
 	require.Equal(t, wire.ErrorCode_UNAVAILABLE, g.requestTimestamp())
-	g.responses[2] = &wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7}
+	g.answerFromAllShards(&wire.FenceResponse{RestoreLoad: 513, RestoreChecksum: 7})
 	require.Equal(t, wire.ErrorCode_RESTORE_INCOMPLETE, g.requestTimestamp())
 }
 
 // The shards' end records of the later load would otherwise count for the earlier backup.
-func TestForcedElectionReplacesAnEarlierLoadWithTheLatestOfTheShards(t *testing.T) {
+func TestRecoveryReplacesAnEarlierLoadWithTheLatestOfTheShards(t *testing.T) {
 	for _, phase := range []wire.RestorePhase{wire.RestorePhase_RESTORE_LOADING, wire.RestorePhase_RESTORE_LOADED} {
 		g := &recoveredGroup{harness: startHarness(t, 3, Settings{})}
 		earlier := &wire.RestoreState{Version: 1, Phase: phase, IsIncomplete: phase == wire.RestorePhase_RESTORE_LOADING, Checksum: 7, LoadStartTs: 256}
 		g.call(&wire.Request{Body: &wire.Request_SetRestoreState{SetRestoreState: earlier}})
 		g.scheduler.Advance(time.Second)
-		g.responses = map[keyspace.GroupID]*wire.FenceResponse{1: {RestoreLoad: 513, RestoreEnd: 513, RestoreChecksum: 8}}
-		g.forceElection()
+		g.answerFromAllShards(&wire.FenceResponse{RestoreLoad: 513, RestoreEnd: 513, RestoreChecksum: 8})
+		g.startGeneration()
 		require.Equal(t, earlier.IsIncomplete, g.requestTimestamp() == wire.ErrorCode_RESTORE_INCOMPLETE, phase)
 		state := g.readRestoreState().GetRestoreState()
 		require.Equal(t, phase, state.Phase)
@@ -128,8 +130,9 @@ func TestForcedElectionReplacesAnEarlierLoadWithTheLatestOfTheShards(t *testing.
 
 func TestRestoreCheckWaitsForShardsWithSlowCommits(t *testing.T) {
 	for _, commitDelay := range []time.Duration{2 * time.Second, 7 * time.Second, 2 * time.Minute} {
-		g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), responses: map[keyspace.GroupID]*wire.FenceResponse{1: {}}, commitDelay: commitDelay}
-		g.forceElection()
+		g := &recoveredGroup{harness: startHarness(t, 3, Settings{}), commitDelay: commitDelay}
+		g.answerFromAllShards(new(wire.FenceResponse))
+		g.startGeneration()
 		g.scheduler.Advance(3 * commitDelay)
 		require.Zero(t, g.requestTimestamp(), "commitDelay %v", commitDelay)
 	}

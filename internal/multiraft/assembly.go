@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/internal/engine"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -231,9 +232,9 @@ func (r *replica) handlePage(encoded []byte) {
 // findCurrentEnd returns the key below which page, which starts at the cursor, equals the target.
 func (r *replica) findCurrentEnd(page *wire.RecordPage) []byte {
 	a, state := r.damage.assembly, page.State
-	// A forced election may have discarded the committed entries of an earlier epoch.
+	// A recovery may have discarded the committed entries of an earlier generation.
 	isAncestor := r.store.termAt(state.AppliedIndex) == state.AppliedTerm ||
-		state.AppliedIndex < r.store.baseIndex && recovery.GetEpoch(state.AppliedTerm) == recovery.GetEpoch(a.target.AppliedTerm)
+		state.AppliedIndex < r.store.baseIndex && keyspace.GetGeneration(state.AppliedTerm) == keyspace.GetGeneration(a.target.AppliedTerm)
 	if !isAncestor || state.AppliedIndex > a.target.AppliedIndex {
 		return a.cursor
 	}

@@ -228,10 +228,6 @@ func (c *testCluster) setPlacement(group keyspace.GroupID, nodeIDs ...uint32) {
 	c.forEachHost(func(host *Host) { host.SetClusterMap(c.clusterMap) })
 }
 
-func (c *testCluster) forceTrust(id uint32) {
-	c.getNode(id).process.host.ForceTrust(recovery.ConvertTimeToEpoch(uint64(c.Now().Milliseconds())), func() {})
-}
-
 // getReplica returns nil if the node is down or has no replica of group.
 func (c *testCluster) getReplica(id uint32, group keyspace.GroupID) *replica {
 	if p := c.getNode(id).process; p != nil {

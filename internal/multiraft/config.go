@@ -25,6 +25,7 @@ type Config struct {
 	// GetRecordFormat returns nil for a group whose checkpoints cannot be combined. It may be nil.
 	GetRecordFormat func(keyspace.GroupID) RecordFormat
 	Marker          recovery.Marker // With a slot for each group, or nil.
+	IsFrozen        bool            // The host starts as after Host.Freeze.
 	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64

@@ -63,6 +63,12 @@ func (r *replica) proposeConfiguration(change *raftpb.ConfChangeV2) {
 	}
 }
 
+// encodeChange returns the data of the entry that proposeConfiguration would append.
+func encodeChange(change *raftpb.ConfChangeV2, mapVersion uint64) []byte {
+	change.Context = binary.BigEndian.AppendUint64(nil, mapVersion)
+	return mustSucceed(proto.Marshal(change))
+}
+
 func decodeChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, mapVersion uint64, err error) {
 	if entry.GetType() == raftpb.EntryConfChange { // From data format 1.
 		singleStep := new(raftpb.ConfChange)

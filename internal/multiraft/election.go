@@ -15,7 +15,7 @@ import (
 func (r *replica) campaign() {
 	r.resetElectionTimer()
 	r.timer.mayWithdraw, r.timer.hasWithdrawn = false, false
-	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.isInstallingSnapshot() {
+	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.worker.isFrozen && r.hasReachedGeneration() && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()
 		r.startRaftCampaign(r.raft.Campaign)
 	}
@@ -71,7 +71,6 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 			r.adoptCommit(vote)
 		}
 		r.step(decodeMessage(vote))
-		r.startCatchUpIfBehind(vote)
 	} else if isCandidate && (!campaign.IsPreVote || !r.timer.hasWithdrawn) {
 		if r.isElectionOverdue() {
 			r.timer.restart() // The confirmation of the votes may take another round trip.
@@ -79,7 +78,6 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
 		r.stepVotes(winningVotes)
-		r.tryForcedElection(vote)
 	}
 }
 

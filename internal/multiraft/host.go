@@ -153,30 +153,6 @@ func (h *Host) GetStatus(done func([]*wire.ReplicaStatus)) {
 	})
 }
 
-// ForceTrust declares that the local disk is not a stale copy. If it is, committed entries can be lost.
-// An election that relies on this starts minEpoch or a later epoch.
-func (h *Host) ForceTrust(minEpoch uint64, done func()) {
-	h.runOnWorkers(func(w *worker, finish func()) {
-		for _, r := range w.replicas {
-			r.forceTrust(minEpoch)
-		}
-		finish()
-	}, done)
-}
-
-// RaiseEpoch reports that group has had a leader in epoch. If the local replica's log ends in an earlier one, it
-// becomes recovering, and so does each peer that receives its messages.
-func (h *Host) RaiseEpoch(group keyspace.GroupID, epoch uint64) {
-	w := h.workerOf(group)
-	w.loop.Post(func() {
-		if r := w.replicasByGroup[group]; r != nil {
-			r.recovery.RaiseFence(recovery.Fence{Epoch: epoch})
-			r.saveFence()
-			w.markDirty(r)
-		}
-	})
-}
-
 // TransferLeaderships prepares a shutdown: the node stops campaigning and transfers each leadership
 // that another voter can take. It calls done after at most about one election timeout.
 func (h *Host) TransferLeaderships(done func()) {

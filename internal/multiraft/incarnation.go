@@ -1,30 +1,29 @@
 package multiraft
 
 import (
-	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // incarnation orders the replicas that one node has held for one group. A replica ID contains a log index, and
-// a forced election may shorten the log, so IDs are comparable only within an epoch.
-type incarnation struct{ epoch, replicaID uint64 }
+// a recovery may shorten the log, so IDs are comparable only within a generation.
+type incarnation struct{ generation, replicaID uint64 }
 
 func (i incarnation) isBefore(other incarnation) bool {
-	return i.epoch < other.epoch || i.epoch == other.epoch && i.replicaID < other.replicaID
+	return i.generation < other.generation || i.generation == other.generation && i.replicaID < other.replicaID
 }
 
-// getRecipient returns the incarnation that a vote request or a leader's message addresses. A term can enter an
-// epoch through a forced election that fails, which leaves the IDs as they are.
+// getRecipient returns the incarnation that a vote request or a leader's message addresses.
 func getRecipient(message *wire.RaftMessage) incarnation {
 	logTerm := message.Term
 	if isVoteRequest(message) {
 		logTerm = message.LogTerm
 	}
-	return incarnation{min(recovery.GetEpoch(logTerm), message.Epoch), message.To}
+	return incarnation{keyspace.GetGeneration(logTerm), message.To}
 }
 
 func (r *replica) getIncarnation() incarnation {
-	return incarnation{max(r.addressedEpoch, min(recovery.GetEpoch(r.store.lastTerm()), r.recovery.GetFence().Epoch)), r.id}
+	return incarnation{max(r.addressedGeneration, keyspace.GetGeneration(r.store.lastTerm())), r.id}
 }
 
 // routeToIncarnation delivers a vote request or a leader's message. r is the node's replica of the group, or nil.
@@ -41,6 +40,6 @@ func (w *worker) routeToIncarnation(r *replica, message *wire.RaftMessage) {
 		}
 		r = w.startReplica(newStore(w.config, w.host.allocateSpace(), &wire.ReplicaState{Group: message.Group, ReplicaId: message.To}))
 	}
-	r.addressedEpoch = max(r.addressedEpoch, recipient.epoch)
+	r.addressedGeneration = max(r.addressedGeneration, recipient.generation)
 	r.receive(message)
 }

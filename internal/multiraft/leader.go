@@ -158,9 +158,6 @@ func (r *replica) tickLeader() {
 		r.stepDown() // A fence of a later term has ended the trust.
 		return
 	}
-	if !r.recovery.HasSyncedEpoch(r.store.term) {
-		return // It has sent nothing yet, so it would fail the quorum check.
-	}
 	l := r.leadership
 	r.tickSendTurn()
 	r.deferQuorumCheck()
@@ -203,8 +200,6 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && !r.isNewLearner(p.id) {
 			message.RecipientLag = r.getLag(p)
 		}
-	} else if !r.recovery.HasSyncedEpoch(message.Term) {
-		return // The leadership has ended before the sync of its first entry.
 	}
 	r.send(message)
 }
@@ -221,9 +216,6 @@ func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 		switch {
 		case response.Type == wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE:
 			r.leadership.isProbeDue = true
-			if r.isServing() && p.isTrusted && r.isVoter(p.id) && !r.isJoint() {
-				r.recovery.EndForce() // No inherited change can remove this voter any more.
-			}
 			if !p.isTrusted && r.getProgress(p.id).Match == r.store.lastIndex() {
 				// A recovering peer learns that its log is complete only from an append.
 				r.raft.ReportUnreachable(p.id)

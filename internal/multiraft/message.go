@@ -77,8 +77,6 @@ func isWellFormed(message *wire.RaftMessage) bool {
 		return message.RecordRequest != nil
 	case wire.RaftMessageType_RAFT_RECORD_RESPONSE:
 		return message.RecordResponse != nil
-	case wire.RaftMessageType_RAFT_CATCH_UP_REQUEST:
-		return message.IsCatchUp
 	case wire.RaftMessageType_RAFT_REJOIN, wire.RaftMessageType_RAFT_REJOIN_RESPONSE:
 		return message.Term != 0 && message.RunId != 0
 	case wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:

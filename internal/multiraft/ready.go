@@ -65,7 +65,6 @@ func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
 	record := r.store.makeRecord(entries)
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
-		record.Epoch = max(record.Epoch, r.recovery.GetEntryEpoch(last.GetTerm()))
 		r.recovery.RecordWrite(recovery.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 	}
 	r.store.recordPosition, r.lastWrite = r.worker.writer.append(record)
@@ -78,10 +77,7 @@ func (r *replica) runWhenDurable(callback func()) {
 	last := r.store.getLast()
 	complete := func() {
 		if !r.isClosed {
-			r.recovery.RecordSync(last)
-			if r.recovery.IsTrusted() {
-				r.worker.config.Marker.SetDurableEntry(r.group, last)
-			}
+			r.markDurable(last)
 			callback()
 		}
 	}
@@ -152,7 +148,6 @@ func (r *replica) emptyRepeatedProbe(message *raftpb.Message) {
 
 // deliverResponses handles the messages that had to wait for the log to be durable.
 func (r *replica) deliverResponses(responses []*raftpb.Message) {
-	r.saveFence() // The sync may have raised the epoch, which the next checkpoint must have.
 	r.store.evict(r.store.lastIndex()-1, r.store.cacheLimit)
 	for _, response := range responses {
 		switch kind := response.GetType(); {

@@ -10,9 +10,6 @@ import (
 
 // This file connects a replica to package recovery, which has the rules for restarts and lost disks.
 
-// inquiryElectionTimeouts is how long a forced election waits for a node that does not answer.
-const inquiryElectionTimeouts = 4
-
 func (s *store) getLast() recovery.Position {
 	return recovery.Position{Term: s.lastTerm(), Index: s.lastIndex()}
 }
@@ -34,10 +31,21 @@ func (w *worker) startReplica(s *store) *replica {
 	return r
 }
 
+// markDurable keeps the marker of a stale disk ahead of its log, until the replica has caught up.
+func (r *replica) markDurable(last recovery.Position) {
+	if !r.hasLostState() {
+		r.worker.config.Marker.SetDurableEntry(r.group, last)
+	}
+}
+
+// hasLostState reports whether the disk provably lacks entries that the node has acknowledged.
+func (r *replica) hasLostState() bool {
+	return !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
+}
+
 func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
 		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
-		GetPlacement: func() ([]uint32, uint64) { return r.getDesiredNodes(), r.worker.topology.version },
 	}, r.store.getLast())
 	r.recovery.RaiseFence(r.store.fence)
 }
@@ -58,32 +66,6 @@ func (r *replica) saveFence() {
 	if !fence.IsEqual(stored) && !r.store.isEmpty() && !r.isInstallingSnapshot() {
 		r.store.fence = fence
 		r.writeRecord(nil)
-	}
-}
-
-// forceTrust skips a replica that is known to be removed: its disk is current, but its log is not.
-func (r *replica) forceTrust(minEpoch uint64) {
-	if r.store.isEmpty() || len(r.removalAppliedNodeIDs) > 0 {
-		return
-	}
-	r.recovery.Force(minEpoch)
-	if r.leaderID == 0 {
-		r.campaignSoon()
-	}
-}
-
-// tryForcedElection handles a pre-vote or a probe response that Raft has not needed.
-func (r *replica) tryForcedElection(message *wire.RaftMessage) {
-	campaign, isCandidate := r.getCampaign()
-	if !isCandidate {
-		return
-	}
-	if term := r.recovery.TryForcedElection(message, campaign); term != 0 {
-		r.logger.Warn("starting a forced election", "term", term, "last_index", r.store.lastIndex())
-		r.timer.isStarting = false // The next campaign would abandon this one before distant votes return.
-		r.resetElectionTimer()
-		// Raft adopts the term of this message, and requests the votes for the next without a pre-vote.
-		r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_TIMEOUT_NOW, From: r.id, To: r.id, Term: term - 1}))
 	}
 }
 
@@ -142,8 +124,6 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	if campaign, ok := r.getCampaign(); ok {
 		r.stepVotes(r.recovery.ConfirmVotes(response, campaign))
-		r.tryForcedElection(response)
-		r.startCatchUpIfBehind(response)
 		r.campaignIfAnswered(response)
 	}
 	if r.leadership != nil {
@@ -152,8 +132,8 @@ func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 		}
 	}
 	r.recordPeerDamage(response)
-	// A forced election may have discarded a removal in an earlier epoch.
-	if response.IsRecipientRemoved && recovery.GetEpoch(response.CommitTerm) >= r.getIncarnation().epoch {
+	// A recovery may have discarded a removal of an earlier generation.
+	if response.IsRecipientRemoved && keyspace.GetGeneration(response.CommitTerm) >= r.getIncarnation().generation {
 		r.recordRemovalApplied(keyspace.GetNodeID(response.From))
 	}
 }

@@ -126,14 +126,14 @@ func TestFourOfFiveRestartedVotersElectALeader(t *testing.T) {
 	c.write(0, 1)
 }
 
-func TestForcedTrustEndsTheWaitForADeadNode(t *testing.T) {
+func TestRecoveryEndsTheWaitForADeadNode(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.write(0, 10)
 	c.crash(2, 3)
 	c.start(3)
 	c.requireNoLeader()
 	require.Contains(t, c.getReplica(1, 0).getStatus().WaitReason, "primakv recover")
-	c.forceTrust(3)
+	c.recoverRunningNodes()
 	c.write(0, 1)
 }
 
@@ -146,10 +146,10 @@ func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
 	r := c.getReplica(1, 0)
 	c.waitUntil(time.Minute, func() bool { return strings.Contains(r.explainWait(), "2 have no data") })
 	require.Equal(t, "no leader: of 3 voters, 0 have restarted and may have an old disk, and 2 have no data; "+
-		"run `primakv recover` on the restarted nodes whose disks are current", r.getStatus().WaitReason)
+		"run `primakv recover`", r.getStatus().WaitReason)
 }
 
-func TestForcedTrustRestoresAGroupFromOneDisk(t *testing.T) {
+func TestRecoveryRestoresAGroupFromOneDisk(t *testing.T) {
 	for _, nodeIDs := range [][]uint32{{1, 2, 3}, {1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		c := startCluster(t, 1, smallTiming, uint32(len(nodeIDs)), nodeIDs)
 		c.write(0, 100)
@@ -157,26 +157,25 @@ func TestForcedTrustRestoresAGroupFromOneDisk(t *testing.T) {
 		c.wipe(nodeIDs[1:]...)
 		c.start(nodeIDs...)
 		c.requireNoLeader()
-		c.forceTrust(1)
+		c.recoverRunningNodes()
 		c.waitUntilConverged()
 	}
 }
 
-func TestForcedTrustRestoresAGroupAfterTwoDisksAreWipedUnderItsLeader(t *testing.T) {
+func TestRecoveryRestoresAGroupAfterTwoDisksAreWipedUnderItsLeader(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startCluster(t, seed, Timing{}, 3, threeNodes)
 		c.write(0, 10)
 		c.wipe(2, 3)
 		c.start(2, 3)
 		c.requireNoLeader()
-		c.forceTrust(1)
+		c.recoverRunningNodes()
 		c.waitUntilConverged()
 	}
 }
 
-// The leader proposes to remove one of the wiped voters before it loses its quorum. That voter may
-// later be the only one that elects it.
-func TestForcedTrustOutlastsThePendingRemovalOfItsElector(t *testing.T) {
+// The leader proposes to remove one of the wiped voters before it loses its quorum.
+func TestRecoveryCommitsAPendingRemoval(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startCluster(t, seed, Timing{}, 3, threeNodes)
 		c.write(0, 10)
@@ -187,25 +186,25 @@ func TestForcedTrustOutlastsThePendingRemovalOfItsElector(t *testing.T) {
 		c.waitUntil(time.Second, func() bool { return leader.awaitsOwnChange() })
 		c.wipe(3)
 		c.start(3)
-		// No empty vote passes its log check, so node 3 can elect the leader again only while it is forced.
+		// No empty vote passes its log check, so node 3 cannot elect the leader again.
 		c.filter = func(message *wire.RaftMessage) bool {
 			return message.Type != wire.RaftMessageType_RAFT_PROBE_RESPONSE || keyspace.GetNodeID(message.From) == 3 ||
 				c.getReplica(keyspace.GetNodeID(message.To), 0).leadership != nil
 		}
 		c.requireNoLeader()
 		require.True(t, hasUncommittedChange(leader))
-		c.forceTrust(1)
+		c.recoverRunningNodes()
 		c.waitUntilConverged()
 	}
 }
 
-func TestForcedStaleCopyIsReplacedByALiveLeader(t *testing.T) {
+func TestRecoveryLetsAStaleCopyCatchUp(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	restore := c.copyDisk(3)
 	c.write(0, 10)
 	restore()
 	c.start(3)
-	c.forceTrust(3)
+	c.recoverRunningNodes()
 	c.waitUntilConverged()
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -15,20 +14,19 @@ import (
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
-	return !r.store.isEmpty() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
+	return !r.store.isEmpty() && r.hasReachedGeneration() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
 }
 
-// hasSuperseded reports whether the sender of a probe from checkRemoval is no member since a forced election. That
+// hasSuperseded reports whether the sender of a probe from checkRemoval is no member since a recovery. That
 // may have discarded its addition, and its ID may exceed every index of the log.
 func (r *replica) hasSuperseded(probe *wire.RaftMessage) bool {
-	appliedEpoch := min(recovery.GetEpoch(r.applied.AppliedTerm), r.recovery.GetFence().Epoch)
-	return probe.LogTerm != 0 && recovery.GetEpoch(probe.LogTerm) < appliedEpoch && !r.isMember(probe.From) && !r.isDesired(probe.From)
+	return probe.LogTerm != 0 && keyspace.GetGeneration(probe.LogTerm) < keyspace.GetGeneration(r.applied.AppliedTerm) && !r.isMember(probe.From) && !r.isDesired(probe.From)
 }
 
 // checkRemoval asks whether a replica that hears no leader has been removed. If its node is
-// desired, the first message to its next incarnation destroys it, and the answer only prevents forceTrust.
+// desired, the first message to its next incarnation destroys it.
 func (r *replica) checkRemoval() {
-	if r.destroyIfUnneeded() || r.isDesired(r.id) && (r.recovery.IsTrusted() || r.store.isEmpty()) {
+	if r.destroyIfUnneeded() || r.isDesired(r.id) {
 		return
 	}
 	for _, nodeID := range r.getDesiredNodes() {

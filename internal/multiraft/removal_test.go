@@ -217,17 +217,6 @@ func TestDelayedProbeResponseConfirmsNoEmptyVote(t *testing.T) {
 	require.Equal(t, raft.StateCandidate, s.getReplica(1, 0).role)
 }
 
-func TestForcedTrustCountsAnEmptyVoteWhileADesiredNodeIsDown(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.write(0, 10)
-	c.crash(1, 2)
-	c.wipe(3)
-	c.start(1, 3)
-	c.requireNoLeader()
-	c.forceTrust(1)
-	c.write(0, 1)
-}
-
 // Nodes 1 and 4 commit entries under a configuration that node 2 holds but has not applied. Node 1
 // then forgets them, so an election must wait for node 4.
 func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
@@ -262,7 +251,7 @@ func TestElectionCoversAnUnappliedConfiguration(t *testing.T) {
 
 // Node 2 has its own current disk, with a replica that was removed while it was stopped. It keeps that
 // replica because node 1 is down, and the wiped node 3 votes for the same old configuration.
-func TestForcedTrustSkipsARemovedReplica(t *testing.T) {
+func TestRecoverySkipsARemovedReplica(t *testing.T) {
 	for name, lastMove := range map[string][]uint32{"node is not desired": {1, 4, 5}, "node is desired again": {1, 4, 2}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, Timing{}, 5, threeNodes)
@@ -277,9 +266,7 @@ func TestForcedTrustSkipsARemovedReplica(t *testing.T) {
 			c.setPlacement(0, lastMove...)
 			c.start(2, 3, 5)
 			c.requireNoLeader()
-			c.forceTrust(2)
-			c.requireNoLeader()
-			c.forceTrust(5)
+			require.True(t, c.recoverRunningNodes())
 			c.write(0, 1)
 			require.Len(t, c.histories[0], 11)
 		})

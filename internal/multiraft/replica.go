@@ -60,14 +60,12 @@ type replica struct {
 	recovery *recovery.State
 	damage   damage
 	incoming *incomingSnapshot // nil unless a snapshot is being received.
-	// catchUpPeer is nil, or the forced candidate to which this replica has last sent a snapshot.
-	catchUpPeer *peer
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
 	// damagedNodeIDs holds the nodes whose last probe response has asked for a repair.
-	damagedNodeIDs []uint32
-	isRemoved      bool   // It is closed, and needs a tombstone.
-	addressedEpoch uint64 // The latest epoch in which a leader or a candidate has used id.
+	damagedNodeIDs      []uint32
+	isRemoved           bool   // It is closed, and needs a tombstone.
+	addressedGeneration uint64 // The latest generation in which a leader or a candidate has used id.
 
 	// checkpointAge is the distance in the write-ahead log at which a checkpoint is due.
 	checkpointAge   int64
@@ -113,9 +111,6 @@ func (r *replica) close() {
 	r.releaseApplyReservation()
 	r.endLeadership()
 	r.abortIncomingSnapshot()
-	if r.catchUpPeer != nil {
-		r.endOutgoingSnapshot(r.catchUpPeer)
-	}
 	if r.machine != nil {
 		r.machine.Close()
 	}
@@ -126,12 +121,10 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickIncomingSnapshot()
-	r.tickCatchUp()
 	r.releaseFinishedApplyReservation()
 	r.resumeApplying()
 	r.recordTickCommit()
 	r.releasePings()
-	r.recovery.TickInquiry(inquiryElectionTimeouts * r.worker.host.electionTicks)
 	if r.leadership != nil {
 		r.tickLeader()
 	} else if !r.isInstallingSnapshot() {
@@ -204,9 +197,6 @@ func (r *replica) stepAppend(message *raftpb.Message) {
 // stepHeartbeat accepts the commit index of heartbeat only if the log is a prefix of the leader's.
 // Raft relies on earlier acknowledgements for that, which a stale copy of the disk does not honour.
 func (r *replica) stepHeartbeat(heartbeat *wire.RaftMessage) {
-	if r.recovery.IsTrusted() {
-		r.recovery.EndForce()
-	}
 	r.recordOwnLag(heartbeat.RecipientLag)
 	decoded := decodeMessage(heartbeat)
 	if r.store.lastTerm() != heartbeat.Term || heartbeat.Commit > r.store.lastIndex() {
@@ -226,14 +216,6 @@ func (r *replica) step(message *raftpb.Message) {
 }
 
 func (r *replica) send(message *wire.RaftMessage) {
-	if r.leadership != nil && !r.recovery.HasSyncedEpoch(r.store.term) {
-		r.runWhenDurable(func() { r.stampAndSend(message) })
-	} else {
-		r.stampAndSend(message)
-	}
-}
-
-func (r *replica) stampAndSend(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
 	message.HasApplyBacklog = r.hasApplyBacklog()

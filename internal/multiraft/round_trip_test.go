@@ -64,7 +64,7 @@ func TestElectionsConvergeAtALongRoundTrip(t *testing.T) {
 }
 
 // Node 1 is the preferred leader, which campaigns every startupElectionTicks after its start.
-func TestForcedElectionOfARebootedNodeConvergesAtALongRoundTrip(t *testing.T) {
+func TestRecoveryOfARebootedNodeConvergesAtALongRoundTrip(t *testing.T) {
 	for _, roundTrip := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			t.Parallel()
@@ -76,7 +76,7 @@ func TestForcedElectionOfARebootedNodeConvergesAtALongRoundTrip(t *testing.T) {
 				c.crash(1, 3)
 				c.start(1)
 				c.requireNoLeader()
-				c.forceTrust(1)
+				c.recoverRunningNodes()
 				c.waitUntil(time.Minute, func() bool { return c.findLeader(0) != 0 })
 				c.Advance(10 * time.Second)
 				response := c.call(c.findLeader(0), c.makeWrite(0, 0))

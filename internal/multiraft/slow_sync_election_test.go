@@ -36,10 +36,10 @@ var electionFaults = map[string]electionFault{
 		c.wipe(2)
 		c.start(threeNodes...)
 	}},
-	"forced election": {threeNodes, func(c *testCluster) {
+	"recovery": {threeNodes, func(c *testCluster) {
 		c.crash(1, 2)
 		c.start(2)
-		c.forceTrust(2)
+		c.recoverRunningNodes()
 	}},
 }
 
@@ -143,7 +143,7 @@ func TestCandidateDoesNotWaitForAHungDiskThatNoQuorumNeeds(t *testing.T) {
 }
 
 // Only a vote request creates the replica on the empty node, so that node answers the probes without one.
-func TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty(t *testing.T) {
+func TestRecoveryEndsAnOverdueElection(t *testing.T) {
 	for seed := range uint64(10) {
 		c := startUnansweredElection(t, seed, threeNodes)
 		candidate := c.getReplica(2, 0)
@@ -152,7 +152,7 @@ func TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty(t *testing.T) {
 		c.wipe(3)
 		c.start(3)
 		c.Advance(5 * time.Second)
-		c.forceTrust(2)
+		c.recoverRunningNodes()
 		c.waitUntil(10*time.Second, func() bool { return c.findLeader(0) == 2 })
 	}
 }

@@ -68,7 +68,7 @@ func (r *replica) acknowledgeChunk(message *wire.RaftMessage, result wire.Snapsh
 	if result == wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN {
 		ack.NextSequence, ack.TransferCount = r.incoming.nextSequence, uint32(r.worker.host.incomingSnapshots.usedCount.Load())
 	}
-	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term, Ack: ack, IsCatchUp: message.IsCatchUp})
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_ACK, To: message.From, Term: message.Term, Ack: ack})
 }
 
 // acceptChunk handles a chunk or a probe of the current transfer.
@@ -191,7 +191,7 @@ func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor
 			installed = r.store.withCheckpoint(transfer.space, state)
 		}
 		successor := w.addReplica(installed, r.recovery)
-		successor.allowedBacklogLength, successor.addressedEpoch = successor.countUnappliedEntries(), r.addressedEpoch
+		successor.allowedBacklogLength, successor.addressedGeneration = successor.countUnappliedEntries(), r.addressedGeneration
 		successor.isLagging = r.isLagging
 		done(successor)
 	})

@@ -21,7 +21,7 @@ func (l *stalledLoop) Go(work, done func()) {
 	l.resumeCallbacks = append(l.resumeCallbacks, func() { l.Loop.Go(work, done) })
 }
 
-// Node 3 writes the last chunk of a snapshot from node 1. Meanwhile an operator makes node 2 continue from a
+// Node 3 writes the last chunk of a snapshot from node 1. Meanwhile node 2 continues from an undetected
 // stale copy, which replaces the snapshot's last entry, and node 3 acknowledges a value after that entry.
 func TestSnapshotOfAnEarlierTermDiscardsNoAcknowledgedEntry(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
@@ -45,7 +45,7 @@ func TestSnapshotOfAnEarlierTermDiscardsNoAcknowledgedEntry(t *testing.T) {
 	c.getNode(1).isIsolated = true
 	restore()
 	c.start(2)
-	c.forceTrust(2)
+	c.trustReplica(2)
 	c.filter = func(message *wire.RaftMessage) bool {
 		message.Commit = 0
 		return !isVoteRequest(message) || message.From == 2

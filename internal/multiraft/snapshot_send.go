@@ -110,7 +110,7 @@ func (r *replica) sendNewChunks(p *peer, chunks []*wire.SnapshotChunk) {
 }
 
 func (r *replica) sendChunk(p *peer, chunk *wire.SnapshotChunk) {
-	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: chunk, IsCatchUp: p == r.catchUpPeer})
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK, To: p.id, Term: r.store.term, Chunk: chunk})
 }
 
 // tickOutgoingSnapshot repeats no data, since a timeout cannot tell a slow link or disk from a loss.

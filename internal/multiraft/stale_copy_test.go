@@ -190,8 +190,8 @@ func TestReplicaWithAReplacedCommittedEntryIsRebuilt(t *testing.T) {
 	restore1()
 	restore3()
 	c.start(1, 3)
-	c.forceTrust(1)
-	c.forceTrust(3)
+	c.trustReplica(1)
+	c.trustReplica(3)
 	c.write(0, 1)
 	require.NotEqual(t, diverged.store.termAt(index), c.getReplica(1, 0).store.termAt(index))
 	c.getNode(2).isIsolated = false
@@ -221,4 +221,10 @@ func TestLearnerWithTheLongestLogDoesNotBlockAnElection(t *testing.T) {
 	require.True(t, s.getReplica(2, 0).isJoint())
 	require.False(t, s.getReplica(3, 0).isJoint())
 	s.requireRecovery(10)
+}
+
+// trustReplica stands for a rollback of the node id that nothing detects.
+func (c *testCluster) trustReplica(id uint32) {
+	c.Advance(0)
+	c.getReplica(id, 0).recovery.Trust()
 }

@@ -17,7 +17,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(r.applied.Demoted),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
-		LastTerm: r.store.lastTerm(), IsForced: r.recovery.IsForced(), IsLagging: r.isLagging,
+		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging,
 	}
 	if r.leadership != nil {
 		r.describePeerLag(status)

@@ -78,7 +78,7 @@ func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaStat
 // copyHardState sets the fields of state that belong to this replica, and not to the group.
 func (s *store) copyHardState(state *wire.ReplicaState) {
 	state.Term, state.Vote = s.term, s.vote
-	state.FenceTerm, state.FenceIndex, state.Epoch, state.NodeFences = s.fence.Term, s.fence.Index, s.fence.Epoch, s.fence.NodeFences
+	state.FenceTerm, state.FenceIndex, state.NodeFences = s.fence.Term, s.fence.Index, s.fence.NodeFences
 }
 
 // withCheckpoint returns the successor of s that has its log and hard state, and checkpoint in space.
@@ -117,7 +117,7 @@ func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
 	record := &wire.LogRecord{
 		FormatVersion: formatVersion, Space: s.getLogSpace(),
 		Term: s.term, Vote: s.vote, Commit: s.commit, Entries: encodeEntries(entries),
-		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, Epoch: s.fence.Epoch, NodeFences: s.fence.NodeFences,
+		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, NodeFences: s.fence.NodeFences,
 	}
 	if len(entries) > 0 {
 		record.FirstIndex = entries[0].GetIndex()

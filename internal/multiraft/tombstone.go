@@ -11,14 +11,14 @@ import (
 // answers for that replica as if it had lost its disk, since a quorum tolerates only one loss.
 // The log check of package recovery covers a tombstone that is lost with its disk.
 //
-// Its key in engine.NodeSpace is tombstonePrefix, the group and the replica ID. Its value is the epoch as a varint.
-// An empty value means epoch 0.
+// Its key in engine.NodeSpace is tombstonePrefix, the group and the replica ID. Its value is the generation as a varint.
+// An empty value means generation 0.
 const tombstonePrefix = "\x00removed/1/"
 
 // writeTombstone durably records the removal of a replica. It may block.
 func writeTombstone(storage engine.Engine, group keyspace.GroupID, removed incarnation) {
 	batch := storage.Space(engine.NodeSpace).NewBatch()
-	batch.Set(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(tombstonePrefix), group), removed.replicaID), binary.AppendUvarint(nil, removed.epoch))
+	batch.Set(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(tombstonePrefix), group), removed.replicaID), binary.AppendUvarint(nil, removed.generation))
 	batch.Commit()
 	storage.Flush()
 }
@@ -30,8 +30,8 @@ func loadTombstones(storage engine.Engine) map[keyspace.GroupID]incarnation {
 	defer iterator.Close()
 	for ok := iterator.First(); ok; ok = iterator.Next() {
 		suffix := iterator.Key()[len(tombstonePrefix):]
-		epoch, _ := binary.Uvarint(iterator.Value())
-		group, removed := binary.BigEndian.Uint32(suffix), incarnation{epoch, binary.BigEndian.Uint64(suffix[4:])}
+		generation, _ := binary.Uvarint(iterator.Value())
+		group, removed := binary.BigEndian.Uint32(suffix), incarnation{generation, binary.BigEndian.Uint64(suffix[4:])}
 		if tombstones[group].isBefore(removed) {
 			tombstones[group] = removed
 		}

@@ -9,18 +9,19 @@ import (
 
 // topology is an immutable, indexed cluster map.
 type topology struct {
-	version   uint64
-	groups    []*wire.Placement
-	addresses map[uint32]string
+	version    uint64
+	generation uint64
+	groups     []*wire.Placement
+	addresses  map[uint32]string
 	// isReplicated is false in a cluster that has one node and can never have another.
 	isReplicated bool
 }
 
 func newTopology(clusterMap *wire.ClusterMap) *topology {
-	t := &topology{version: clusterMap.GetVersion(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
+	t := &topology{version: clusterMap.GetVersion(), generation: clusterMap.GetGeneration(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
 	t.isReplicated = clusterMap.GetReplicationFactor() != 1
 	for _, node := range clusterMap.GetNodes() {
-		if node.Address != "" { // A recovery has skipped the ID otherwise.
+		if node.Address != "" { // A recovery in data format 3 has skipped the ID otherwise.
 			t.addresses[node.Id] = node.Address
 		}
 	}

@@ -39,13 +39,15 @@ type worker struct {
 
 	endedCheckpointCount uint64
 	isShuttingDown       bool
+	isFrozen             bool // See Host.Freeze.
+	recreationCount      int  // The calls of recreateGroup whose replicas have yet to start.
 
 	disconnectedLockBytes int64 // The sum of disconnection.lockBytes over replicas, at the last tick.
 }
 
 func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *worker {
 	w := &worker{
-		host: host, config: &host.config, index: index, loop: loop, topology: topology,
+		host: host, config: &host.config, index: index, loop: loop, topology: topology, isFrozen: host.config.IsFrozen,
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
 		tombstones:      loadTombstones(host.config.Engine),
@@ -168,6 +170,9 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
 		return
 	}
+	if w.isFrozen || message.Generation != w.topology.generation {
+		return
+	}
 	r := w.replicasByGroup[message.Group]
 	switch {
 	case message.Type == wire.RaftMessageType_RAFT_PROBE:
@@ -175,10 +180,6 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 	case isRecordMessage(message):
 		if r != nil {
 			r.receiveRecordMessage(message)
-		}
-	case message.IsCatchUp:
-		if r != nil && r.id == message.To {
-			r.receiveCatchUp(message)
 		}
 	case isVoteRequest(message) || isFromLeader(message):
 		w.routeToIncarnation(r, message)
@@ -189,6 +190,7 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 
 func (w *worker) send(message *wire.RaftMessage) {
 	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok {
+		message.Generation = w.topology.generation
 		w.config.Sender.SendRaft(address, message)
 	}
 }

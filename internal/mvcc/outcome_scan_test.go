@@ -46,7 +46,9 @@ func TestScanOutcomesVisitsEachOutcomeOnce(t *testing.T) {
 			}
 		}
 		store.DropOutcomes(round*100, round*50)
-		maps.DeleteFunc(outcomes, func(startTS Timestamp, outcome Outcome) bool { return startTS < round*50 || !outcome.IsPrimary && startTS < round*100 })
+		maps.DeleteFunc(outcomes, func(startTS Timestamp, outcome Outcome) bool {
+			return startTS < round*50 || !outcome.IsPrimary && startTS < round*100
+		})
 		checkScan(0)
 		write, end := store.BeginCheckpoint(nil)
 		checkScan(round * 300)

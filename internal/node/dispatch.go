@@ -54,7 +54,7 @@ func isForGroup(request *wire.Request) bool {
 	case *wire.Request_Admin:
 		switch body.Admin.GetBody().(type) {
 		case *wire.AdminRequest_Report, *wire.AdminRequest_RegisterNode, *wire.AdminRequest_SetNodeState, *wire.AdminRequest_GetClusterStatus,
-			*wire.AdminRequest_FinalizeUpgrade:
+			*wire.AdminRequest_FinalizeUpgrade, *wire.AdminRequest_UpdateRecovery:
 			return true
 		}
 		return false

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -54,9 +55,10 @@ func loadIdentity(storage engine.Engine, address string) (*wire.NodeIdentity, er
 }
 
 // dropRetiredID is called once the node is removed. If the node has only assumed its ID and holds no
-// replica, it erases its identity and stops, so that its next start registers it. It reports whether it does.
+// data, it erases its identity and stops, so that its next start registers it. It reports whether it does.
 func (n *Node) dropRetiredID() bool {
-	if !n.identity.isIDUnconfirmed || len(n.status.Load().Report.Replicas) > 0 {
+	hasData := func(replica *wire.ReplicaReport) bool { return replica.Status.LastIndex > 0 }
+	if !n.identity.isIDUnconfirmed || slices.ContainsFunc(n.status.Load().Report.Replicas, hasData) {
 		return false
 	}
 	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; start the node again to get a new ID", n.identity.record.NodeId)
@@ -67,7 +69,7 @@ func (n *Node) dropRetiredID() bool {
 // saveIdentity replaces the record, and calls done, unless it is nil, once this record or a later
 // one is durable.
 func (n *Node) saveIdentity(phase wire.InitPhase, nodeID uint32, clusterMap *wire.ClusterMap, done func()) {
-	n.identity.record = &wire.NodeIdentity{FormatVersion: identityFormatVersion, Phase: phase, NodeId: nodeID, ClusterMap: clusterMap}
+	n.identity.record = &wire.NodeIdentity{FormatVersion: identityFormatVersion, Phase: phase, NodeId: nodeID, ClusterMap: clusterMap, Promises: n.identity.record.Promises}
 	if done != nil {
 		n.identity.waiters = append(n.identity.waiters, done)
 	}

@@ -53,9 +53,10 @@ type Node struct {
 
 	delegateWorker delegateWorker
 
-	identity identity
-	joiner   joiner
-	reporter reporter
+	identity    identity
+	joiner      joiner
+	reporter    reporter
+	participant recoveryParticipant
 
 	duplicates duplicateDetector
 	// foreignAddresses have led to nodes of another cluster.
@@ -153,7 +154,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
-		GetRecordFormat: getRecordFormat, Logger: n.config.Logger, Timing: n.config.Timing, Halt: n.config.Halt,
+		GetRecordFormat: getRecordFormat, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Halt: n.config.Halt,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,
@@ -246,10 +247,8 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 		n.config.OnFailure(err)
 		return
 	}
-	if placement.FindNode(clusterMap, record.NodeId).GetAddress() != n.config.Address {
-		// The node could not start again on this map. The metadata leader restores the registration at the next report.
-		n.config.Logger.Warn("ignoring a cluster map that has lost this node's registration; if this lasts, restart the node on an empty data directory",
-			"node_id", record.NodeId, "map_version", clusterMap.Version)
+	if clusterMap.Generation != record.ClusterMap.Generation {
+		n.retireIfExcluded(clusterMap)
 		return
 	}
 	if placement.FindNode(clusterMap, record.NodeId).GetState() == wire.NodeState_REMOVED {
@@ -266,6 +265,9 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 func (n *Node) publishClusterMap(clusterMap *wire.ClusterMap) {
 	n.clusterMap.Store(clusterMap)
 	for _, w := range n.workers {
-		w.loop.Post(func() { w.router.SetClusterMap(clusterMap) })
+		w.loop.Post(func() {
+			w.router.SetClusterMap(clusterMap)
+			w.router.SetNodeGeneration(clusterMap.Generation)
+		})
 	}
 }

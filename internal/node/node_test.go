@@ -122,24 +122,6 @@ func TestNewNodeTakesItsShareAndDeadNodeIsReplaced(t *testing.T) {
 	c.waitUntilReady()
 }
 
-func TestRecoverEndsWaitAfterOverlappingFailures(t *testing.T) {
-	c := startCluster(t, 3, 2, Config{})
-	c.stopNode(3)
-	c.restartNode(2)
-	c.scheduler.Advance(10 * time.Second)
-	callRecover := func(dryRun bool) *wire.RecoverResponse {
-		return c.callNode(2, newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: &wire.RecoverRequest{DryRun: dryRun}}})).GetAdmin().GetRecover()
-	}
-	require.Len(t, callRecover(true).Warnings, 3)
-	require.Nil(t, c.getStatus())
-	require.False(t, c.getNode(2).GetStatus().IsReady)
-
-	require.Len(t, callRecover(false).Replicas, 3)
-	c.waitForStatus(func(status *wire.ClusterStatus) bool {
-		return status.Shards[0].LeaderNodeId != 0 && status.Shards[1].LeaderNodeId != 0
-	})
-}
-
 func TestShutdownHandsOverLeaderships(t *testing.T) {
 	c := startCluster(t, 3, 6, Config{})
 	isDone := false

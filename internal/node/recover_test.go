@@ -2,13 +2,9 @@ package node
 
 import (
 	"fmt"
-	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -38,75 +34,4 @@ func (c *cluster) readValue() (value string) {
 	})
 	c.scheduler.Advance(10 * time.Second)
 	return value
-}
-
-func (c *cluster) recoverAndWait(number int) {
-	c.recoverNode(number, uint64(c.scheduler.Now().Milliseconds()))
-	c.scheduler.Advance(15 * time.Second)
-}
-
-// The dead node and the emptied node's former host are a majority of the shard, but not of the metadata group.
-func TestOracleRefusesAShardMajorityFromBeforeRecover(t *testing.T) {
-	for _, returnsRecoveredNode := range []bool{true, false} {
-		t.Run(fmt.Sprint("returns recovered node ", returnsRecoveredNode), func(t *testing.T) {
-			markers := map[uint32]recovery.Marker{}
-			c := startCluster(t, 5, 1, Config{OpenMarker: func(_ string, nodeID uint32, groupCount int) recovery.Marker {
-				if markers[nodeID] == nil {
-					markers[nodeID] = make(recovery.Marker, groupCount)
-				}
-				return markers[nodeID]
-			}})
-			members := c.getNode(1).ClusterMap().Groups[1].NodeIds
-			recovered, moved, dead := int(members[0]), int(members[1]), int(members[2])
-			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "old", 1))
-			c.scheduler.Advance(time.Second)
-
-			c.stopNode(dead)
-			formerProcess, formerMarker := c.stopNode(moved), markers[members[1]]
-			delete(markers, members[1])
-			c.startEmptyNode(moved, recovered)
-			c.scheduler.Advance(5 * time.Second)
-			c.recoverAndWait(recovered)
-			require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "new", 1))
-
-			c.stopNode(recovered)
-			c.stopNode(moved)
-			markers[members[1]] = formerMarker
-			require.NoError(t, c.startNode(moved, formerProcess))
-			c.restartNode(dead)
-			c.scheduler.Advance(2 * time.Second)
-			require.Empty(t, c.readValue())
-
-			if returnsRecoveredNode {
-				c.restartNode(recovered)
-				c.recoverAndWait(recovered)
-				require.Equal(t, "new", c.readValue())
-			} else {
-				c.recoverAndWait(moved)
-				c.recoverAndWait(dead)
-				require.Equal(t, "old", c.readValue(), "the operator has accepted the loss")
-			}
-		})
-	}
-}
-
-// Node 3 is lost and node 2 is wiped, so only a recovery of node 1 ends the outage.
-func TestRecoverReportsNoEmptyReplica(t *testing.T) {
-	c := startCluster(t, 3, 1, Config{})
-	before := c.getTimestamp()
-	c.stopNode(3)
-	c.stopNode(2)
-	c.scheduler.Advance(5 * time.Second)
-	require.NoError(t, c.startNode(2, nil))
-	c.scheduler.Advance(5 * time.Second)
-	require.Len(t, c.getNode(2).GetStatus().Report.Replicas, 2)
-
-	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}})
-	response := c.callNode(2, request)
-	require.Nil(t, response.Error)
-	require.Empty(t, response.GetAdmin().GetRecover().Replicas)
-	require.NotNil(t, c.callLeader(newTimestampRequest()).Error)
-
-	require.Len(t, c.callNode(1, request).GetAdmin().GetRecover().Replicas, 2)
-	require.Greater(t, c.getTimestamp(), before)
 }

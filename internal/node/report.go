@@ -62,6 +62,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		}
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
 		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
+		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)
@@ -124,6 +125,9 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 	if n.stopIfDuplicate(response.IsDuplicate); !response.IsDuplicate {
 		n.updateClusterMap(response.ClusterMap)
+		if response.ClusterMap != nil && response.ClusterMap.Generation != n.ClusterMap().Generation {
+			return
+		}
 		n.identity.isIDUnconfirmed = false
 		n.signer.SetKey(response.ProofKey)
 		n.visitShards(func(s *hostedShard) {

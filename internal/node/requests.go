@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/engine"
-	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -22,7 +21,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 		return
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
-	clusterMap.Epoch, clusterMap.OracleFloor, clusterMap.ShardEpochs = current.Epoch, current.OracleFloor, current.ShardEpochs
+	clusterMap.Generation, clusterMap.OracleFloor, clusterMap.PendingRecovery = current.Generation, current.OracleFloor, current.PendingRecovery
 	clusterMap.ClusterVersion, clusterMap.PendingClusterVersion = current.ClusterVersion, current.PendingClusterVersion
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
@@ -34,13 +33,6 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 }
 
 func (n *Node) handleAdmin(call rpc.Call) {
-	withReport := func(done func(*multiraft.Host, *wire.NodeReport)) {
-		if host := n.host.Load(); host != nil {
-			n.collectReport(host, func(report *wire.NodeReport) { done(host, report) })
-		} else {
-			call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
-		}
-	}
 	switch body := call.Request.GetAdmin().GetBody().(type) {
 	case *wire.AdminRequest_Probe:
 		n.handleProbe(call, body.Probe)
@@ -53,13 +45,15 @@ func (n *Node) handleAdmin(call rpc.Call) {
 	case *wire.AdminRequest_GetNodeReport:
 		if nodeID := body.GetNodeReport.GetNodeId(); nodeID != 0 {
 			n.relayReportRequest(call, nodeID)
-			return
+		} else if host := n.host.Load(); host == nil {
+			call.Fail(describeUninitialized(wire.ErrorCode_UNAVAILABLE))
+		} else {
+			n.collectReport(host, func(report *wire.NodeReport) {
+				call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_NodeReport{NodeReport: report}})
+			})
 		}
-		withReport(func(_ *multiraft.Host, report *wire.NodeReport) {
-			call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_NodeReport{NodeReport: report}})
-		})
-	case *wire.AdminRequest_Recover:
-		withReport(func(host *multiraft.Host, report *wire.NodeReport) { n.handleRecover(call, host, report) })
+	case *wire.AdminRequest_Recovery:
+		n.handleRecovery(call, body.Recovery)
 	case *wire.AdminRequest_GetChecksum:
 		n.handleGetChecksum(call, body.GetChecksum)
 	default:

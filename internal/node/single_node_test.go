@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func (c *cluster) requireFirstNodeAwaitsRecover() {
 }
 
 func (c *cluster) recoverFirstNode() {
-	require.Nil(c.t, c.callNode(1, newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: new(wire.RecoverRequest)}})).Error)
+	require.NoError(c.t, c.tryRecover())
 }
 
 func TestSingleNodeOfFormat1NeedsRecoverOnce(t *testing.T) {
@@ -63,20 +64,22 @@ func TestSingleNodeOfFormat1NeedsRecoverOnce(t *testing.T) {
 	c.requireJoinRefused()
 }
 
-// The cluster is upgraded while it grows. The first copy knows no other node, and the second follows the operator's confirmation.
+// The cluster is upgraded while it grows. The first copy follows the operator's confirmation, and the second precedes it.
 func TestStaleSingleVoterOfAGrownClusterNeverServes(t *testing.T) {
 	c := startFormat1Node(t, 3)
 	copyStorage := func(c *cluster) *process {
 		return &process{engine: c.getNode(1).engine.Clone(), log: c.getNode(1).log.Clone(nil)}
 	}
 	staleCopies := []*process{copyStorage(startFormat1Node(t, 1))}
-	c.recoverFirstNode()
-	c.scheduler.Advance(time.Second)
-	staleCopies = append(staleCopies, copyStorage(c))
 	require.NoError(t, c.startNode(2, nil))
 	require.NoError(t, c.startNode(3, nil))
+	c.isPartitioned = func(first, second string) bool { return first != second }
+	c.recoverFirstNode()
+	c.scheduler.Advance(time.Second)
+	staleCopies = slices.Insert(staleCopies, 0, copyStorage(c))
+	c.isPartitioned = nil
 	c.scheduler.Advance(time.Minute)
-	for _, staleCopy := range staleCopies {
+	for index, staleCopy := range staleCopies {
 		require.Len(t, c.waitUntilReady().Metadata.NodeIds, 3)
 		before := c.getTimestamp()
 		c.stopNode(1)
@@ -88,6 +91,10 @@ func TestStaleSingleVoterOfAGrownClusterNeverServes(t *testing.T) {
 			require.Zero(t, replica.Status.LeaderNodeId)
 		}
 		c.getNode(1).isCutOff = false
+		if index == 1 {
+			c.requireRetirement(1)
+			c.startEmptyNode(1, 2)
+		}
 		c.waitUntilReady()
 		require.Greater(t, c.getTimestamp(), before)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard"
@@ -40,7 +39,7 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 	w := n.getWorker(loop.Loop)
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
-		Caller: leaderCaller{shardCaller{w.router, loop}, n, w.router, group, replica},
+		Caller: shardCaller{w.router, loop},
 		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
 	})}
 	w.shards = append(w.shards, s)
@@ -61,23 +60,6 @@ func (c shardCaller) GetTimestamp(above keyspace.Timestamp, timeout time.Duratio
 	c.Caller.GetTimestamp(above, timeout, func(ts keyspace.Timestamp, failure *wire.Error) { c.loop.Run(func() { done(ts, failure) }) })
 }
 
-// leaderCaller names the shard's epoch in each request for a timestamp. A leader from before a recovery therefore
-// gets no read lease and accepts no prewrite.
-type leaderCaller struct {
-	shardCaller
-	node    *Node
-	router  *router.Router
-	group   keyspace.GroupID
-	replica multiraft.Replica
-}
-
-func (c leaderCaller) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
-	leader := &router.ShardLeader{Shard: c.group, Epoch: recovery.GetEpoch(c.replica.GetTerm().Term), Supersede: func(epoch uint64) {
-		c.node.host.Load().RaiseEpoch(c.group, epoch)
-	}}
-	c.router.GetLeaderTimestamp(leader, above, timeout, func(ts keyspace.Timestamp, failure *wire.Error) { c.loop.Run(func() { done(ts, failure) }) })
-}
-
 func (s *hostedShard) StartLeading() {
 	s.Shard.StartLeading()
 	s.node.loop.Post(s.node.reportSoon)
@@ -96,6 +78,6 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
 		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
-		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, AnnouncedEpoch: report.AnnouncedEpoch, IsClosed: report.IsClosed,
+		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, IsClosed: report.IsClosed,
 	}
 }

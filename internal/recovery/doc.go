@@ -23,13 +23,7 @@
 //  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //
-// Beyond the fault model, [State.Force] lets an operator override invariants 2 and 4. Two more then limit the loss:
-//
-//  7. Evidence (force.go). A forced candidate first asks its voters and the desired nodes. None that answers has later
-//     entries or a newer map, and those that do not answer cannot be a majority of a later configuration.
-//  8. Epoch (epoch.go). A forced election takes the first term of a new epoch, which no earlier leader can have had.
-//     A replica whose log ends in an earlier epoch is recovering, and wins no election that is not forced. The winner
-//     stores the epoch with its first entry, and a leader sends nothing until it has synced an entry of its epoch.
+// Beyond the fault model, a group waits for package generation, whose plans the model checks too.
 //
 // The caller also refuses a pre-vote for a term that it has reached, takes a heartbeat's commit index only if its
 // log ends in that term, stores the [Fence] and keeps tombstones.

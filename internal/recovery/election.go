@@ -31,8 +31,6 @@ type election struct {
 	electors      messageList // The votes that have won.
 	// isFenced means that the vote requests raise the fence to the start of term, so that a recovery quorum counts.
 	isFenced bool
-	// isForced means that term is the first of its epoch, so that a forced majority counts.
-	isForced bool
 }
 
 type round struct {
@@ -95,11 +93,6 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 		return nil
 	case !c.IsPreVote:
 		s.election.electors = votes
-		if s.election.isForced {
-			// An earlier fence would end the trust in the voters, which a forced majority needs.
-			s.election.isFenced, s.wonForcedTerm = true, c.Term
-			s.RaiseFence(Fence{Position: Position{Term: c.Term}})
-		}
 	case !s.hasTrustedMajority(votes):
 		s.election.isFenced = true
 		s.raiseElectionFence(r.votes, c.Term)
@@ -109,12 +102,6 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 
 // isWon requires the candidate's own vote, since only that shows that its term is durable.
 func (s *State) isWon(votes messageList, c Campaign) bool {
-	switch {
-	case s.election.isForced:
-		return s.hasForcedMajority(votes)
-	case s.isSuperseded():
-		return false
-	}
 	return s.hasTrustedMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
 }
 
@@ -123,7 +110,7 @@ func (s *State) CanWinWith(responses []*wire.RaftMessage) bool {
 	own := &wire.RaftMessage{From: s.replica.ID}
 	s.Stamp(own)
 	votes := append(messageList{own}, responses...)
-	return s.hasQuorum(votes, tally.isWon) || s.hasForcedMajority(votes)
+	return s.hasQuorum(votes, tally.isWon)
 }
 
 // hasTrustedMajority reports whether votes win without any replica that may have lost state, as voter or as candidate.
@@ -139,7 +126,7 @@ func (s *State) isConfirmed(vote *wire.RaftMessage, responses messageList, c Cam
 	if mayBeForgotten && !responses.hasRun(vote.RunId) {
 		return false
 	}
-	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.election.isForced || s.passesLogCheck(vote, responses)
+	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.passesLogCheck(vote, responses)
 }
 
 // passesLogCheck reports whether enough of the desired nodes in emptyVote know of no committed entry that the

@@ -7,19 +7,17 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
-// SingleVoterAdvice applies to a directory of data format 1, in which a cluster could grow from one node.
+// SingleVoterAdvice applies after a recovery from one disk, and to a directory of data format 1, in which a cluster could grow from one node.
 const SingleVoterAdvice = "the data directory has a single voter, and may be a copy from before its cluster grew; if it is the node's current " +
-	"directory, run `primakv recover --node ADDRESS --yes`, and otherwise start the node on an empty directory with --join"
+	"directory, run `primakv recover`, and otherwise start the node on an empty directory with --join"
 
 // ExplainPreVote tells an operator why the pre-votes do not suffice, and what to do.
 func (s *State) ExplainPreVote() string {
 	votes := s.election.preVote.votes
 	missingNodeIDs := slices.Compact(keyspace.ListNodeIDs(slices.DeleteFunc(s.listVoters(), votes.hasSender)))
 	t := s.countVotes(votes, s.replica.ListVoterSets()[0])
-	action := "run `primakv recover` on the restarted nodes whose disks are current"
+	action := "run `primakv recover`"
 	switch {
-	case s.objection != "":
-		return "`primakv recover` cannot elect this replica, because " + s.objection
 	case t.voterCount == 1 && !s.IsTrusted():
 		return SingleVoterAdvice
 	case len(votes) < t.getMajority():

@@ -9,9 +9,9 @@ import (
 // MarkerFormatVersion is the version of the layout of a Marker.
 const MarkerFormatVersion = 2
 
-// Marker holds the last durable entry of each trusted replica of a node, in memory that outlives the process but is not
-// copied with its disk. It can prove that a disk is stale, which matters where no peer can, but never that one is current.
-// A Marker starts as zeros, and a nil Marker records nothing.
+// Marker holds the last durable entry of each group, in memory that outlives the process but is not copied with its
+// disk. It can prove that a data directory is stale, but never that it is current. A Marker starts as zeros, and a nil
+// Marker records nothing.
 type Marker []MarkerSlot
 
 // MarkerSlot holds two entries, so that a process that is killed while it writes one leaves the other.
@@ -23,6 +23,9 @@ type MarkerSlot struct {
 
 // GetDurableEntry returns the last argument of SetDurableEntry for group, or the zero Position.
 func (m Marker) GetDurableEntry(group keyspace.GroupID) Position {
+	if m == nil {
+		return Position{}
+	}
 	slot := &m[group]
 	return slot.entries[slot.writeCount.Load()%2]
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"slices"
 	"strings"
 )
 
@@ -14,28 +13,11 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 	}
 	for applied := range m.getFinalConfiguration() + 1 {
 		if s.mayCampaign(r, applied) {
-			m.startForcedCampaign(s, id, applied)
 			for term := r.term + 1; term <= min(highestTerm+1, maxModelTerm); term++ {
-				if m.hasForce && term == modelForcedTerm {
-					continue
-				}
 				m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied})
 			}
 		}
 	}
-}
-
-// startForcedCampaign restates TryForcedElection. Its inquiry finds nothing, since any node may fail to answer.
-func (m *modelSearch) startForcedCampaign(s *modelState, id int, applied uint8) {
-	r := &s.replicas[id]
-	if !m.hasForce || slices.ContainsFunc(s.campaigns[:], func(campaign modelCampaign) bool { return campaign.isForced }) {
-		return
-	}
-	campaign := modelCampaign{term: modelForcedTerm, last: r.last, applied: applied, isForced: true}
-	if m.mutant == forcedElectionTakesTheNextTerm {
-		campaign.term = r.term + 1
-	}
-	m.startCampaign(s, id, campaign)
 }
 
 // mayCampaign reports whether r is a voter of the configuration applied, and may have applied it last.
@@ -70,9 +52,6 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	r = &next.replicas[id]
 	r.term, r.vote, r.role = campaign.term, number, modelCandidate
 	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), isCandidate: true}
-	if campaign.isForced {
-		r.grants[number].kind = trustedGrant
-	}
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
 }
 
@@ -81,7 +60,7 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 	switch {
 	case voter.isEmpty && m.mutant == emptyReplicaIsOnlyALearner:
 		return noGrant
-	case voter.isEmpty && (voter.isLost || campaign.isForced || m.passesLogCheck(s, campaign.last)):
+	case voter.isEmpty && (voter.isLost || m.passesLogCheck(s, campaign.last)):
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):
 		return noGrant
@@ -107,9 +86,6 @@ func (m *modelSearch) passesLogCheck(s *modelState, last logPosition) bool {
 
 func (m *modelSearch) hasWon(s *modelState, campaign modelCampaign, getGrant func(id int) grantKind) bool {
 	isWon := func(t tally) bool {
-		if campaign.isForced {
-			return t.trustedCount+t.emptyCount >= t.getMajority()
-		}
 		return t.hasTrustedMajority() || t.isWon() || m.mutant == emptyVoteAloneWins && t.emptyCount == t.voterCount
 	}
 	return s.hasQuorum(campaign.applied, getGrant, isWon)
@@ -180,20 +156,19 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 		}
 	}
 	getGrant := func(voterID int) grantKind { return s.replicas[voterID].grants[number].confirmed }
-	if candidate.isSuperseded() && !campaign.isForced || !m.hasWon(s, campaign, getGrant) {
+	if !m.hasWon(s, campaign, getGrant) {
 		return ""
 	}
 	t := &s.terms[campaign.term]
 	if t.lastIndex != 0 {
 		return "the term has had a leader"
 	}
-	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied, isForced: campaign.isForced}
+	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied}
 	copy(t.entries[:], s.terms[candidate.last.term].entries[:t.lastIndex+1])
 	t.commit = t.findChange(campaign.applied)
 	candidate.role = modelLeader
 	candidate.endRecovery()
 	s.appendEntry(id, s.getEntry(candidate.last).configuration)
-	candidate.hasEpoch = candidate.hasEpoch || m.tracksEpoch && campaign.isForced
 	for voterID := range s.replicas {
 		if voter := &s.replicas[voterID]; voter.isRecovering && voter.grants[number].confirmed != noGrant && !voter.grants[number].hasRestarted {
 			voter.targetIndexes[campaign.term] = t.lastIndex // An elector rejoins without a round.

@@ -25,7 +25,7 @@ func (m *modelSearch) restartReplica(s *modelState, id int) {
 			next.used.restarts++
 			m.visit(&next, modelStep{"replica %d restarts with last index %d", id, disk.last.index})
 		}
-		if r.role != modelLeader || disk.last.term != r.term || disk.last.index <= s.terms[r.term].commit || m.isSyncedBeforeSending(s, disk.last) {
+		if r.role != modelLeader || disk.last.term != r.term || disk.last.index <= s.terms[r.term].commit {
 			return
 		}
 	}
@@ -45,7 +45,7 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 	startOn := func(disk modelDisk, step modelStep) {
 		next := m.restart(*s, id, disk)
 		next.used.losses++
-		next.replicas[id].isLost, next.replicas[id].hasEpoch = true, r.hasEpoch && disk.last.term >= modelForcedTerm
+		next.replicas[id].isLost = true
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})

@@ -14,7 +14,7 @@ func (m *modelSearch) findDeadlock(s *modelState) (violation string) {
 		}
 		for applied := range m.getFinalConfiguration() + 1 {
 			campaign := modelCampaign{last: r.last, applied: applied}
-			if s.mayCampaign(r, applied) && !r.isSuperseded() &&
+			if s.mayCampaign(r, applied) &&
 				m.hasWon(s, campaign, func(voterID int) grantKind { return m.decideGrant(s, s.replicas[voterID], campaign) }) &&
 				s.hasMajority(applied, func(voterID int) bool { return m.mayKeepID(&s.replicas[voterID], applied) }) {
 				return ""

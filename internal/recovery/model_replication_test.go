@@ -81,12 +81,6 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
 			next := *s
 			follower, position := &next.replicas[id], t.getPosition(index)
-			if m.tracksEpoch && t.isForced {
-				m.storeEpoch(follower)
-			}
-			if !follower.mayFollow(term) {
-				break
-			}
 			follower.enterTerm(term)
 			follower.role, follower.isEmpty = modelFollower, false
 			if index > r.last.index || s.getPrefix(r.last, index) != position {

@@ -30,10 +30,7 @@ type modelSearch struct {
 	configurations []string // The voters before and after each change, one digit per replica. "12&123" is a joint configuration.
 	limits         modelBudget
 	mutant         modelMutant
-	// hasForce lets an operator force one election.
-	hasForce bool
-	// tracksEpoch lets the epoch of the forced election supersede replicas.
-	tracksEpoch bool
+	checksPlans    bool // It adds findUnsafePlan.
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -99,7 +96,6 @@ func (m *modelSearch) expand(s *modelState) {
 		}
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
-		m.deliverEpoch(s, id)
 		m.restartReplica(s, id)
 		m.loseDisk(s, id)
 		m.endLossOfRemovedReplica(s, id)
@@ -125,15 +121,18 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 	m.fingerprints[fingerprint] = struct{}{}
 	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
 	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
+	if m.checksPlans {
+		m.reportViolation(step, m.findUnsafePlan(s))
+	}
 }
 
-// findLostEntry requires each committed entry in the log of the leader of each later term of its epoch.
+// findLostEntry requires each committed entry in the log of the leader of each later term.
 // With one leader per term, no two replicas then commit different commands at one index.
 func (s *modelState) findLostEntry() string {
 	for term := range s.terms {
 		t := &s.terms[term]
 		index := t.commit
-		for later := term + 1; later < len(s.terms) && !s.terms[later].isForced; later++ {
+		for later := term + 1; later < len(s.terms); later++ {
 			if s.terms[later].lastIndex != 0 && !s.terms[later].contains(t.getPosition(index)) {
 				return fmt.Sprintf("the leader of term %d lacks index %d, which was committed in term %d", later, index, term)
 			}

@@ -14,8 +14,6 @@ const (
 	maxModelCampaigns = 3
 	maxModelTerm      = 1 + maxModelCampaigns
 	maxModelIndex     = 9
-	// modelForcedTerm is the first term of the second epoch, in a search with a forced election.
-	modelForcedTerm = maxModelTerm - 1
 )
 
 // modelState has no pointers and no padding, so it is copied and hashed as plain memory. Nothing in it
@@ -41,7 +39,6 @@ type modelTerm struct {
 	lastIndex     uint8 // 0 if the term has had no leader.
 	commit        uint8
 	configuration uint8 // The applied one, as an index of modelSearch.configurations.
-	isForced      bool  // Its leader may lack the entries of earlier terms.
 }
 
 // modelEntry is empty if it is the first of its term, and otherwise a change or a command.
@@ -63,7 +60,6 @@ type modelCampaign struct {
 	term      uint8
 	last      logPosition
 	applied   uint8 // The candidate's configuration.
-	isForced  bool  // Its candidate and the empty voters count as trusted.
 	isProbing bool  // It has had enough votes, and counts no others.
 }
 
@@ -89,7 +85,6 @@ type modelReplica struct {
 	role                       modelRole
 	isRecovering               bool
 	isLost                     bool // Its disk counts against the fault model.
-	hasEpoch                   bool // It has stored the epoch of the forced election.
 
 	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
 	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
@@ -118,7 +113,7 @@ func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>
 func (r *modelReplica) isMember(configuration uint8) bool { return r.membership>>configuration != 0 }
 
 func (r *modelReplica) mayFollow(term uint8) bool {
-	return r.term <= term && (!r.hasEpoch || term >= modelForcedTerm) && (!r.isRecovering || r.targetIndexes[term] != 0)
+	return r.term <= term && (!r.isRecovering || r.targetIndexes[term] != 0)
 }
 
 func (r *modelReplica) enterTerm(term uint8) {
@@ -228,7 +223,7 @@ func (s *modelState) normalize() {
 	}
 	for number, campaign := range s.campaigns {
 		if !isRunning[number] {
-			s.campaigns[number] = modelCampaign{term: campaign.term, last: campaign.last, isForced: campaign.isForced}
+			s.campaigns[number] = modelCampaign{term: campaign.term, last: campaign.last}
 		}
 	}
 	for index := range s.replicas {

@@ -43,12 +43,6 @@ const (
 	fourVotersNeedNoProbe  modelMutant = "four voters need no probe"
 	probeChecksOnlyTheVote modelMutant = "a probe checks only the vote"
 	probeChecksTheTrust    modelMutant = "a probe checks the vote and the trust"
-
-	forcedElectionTakesTheNextTerm modelMutant = "a forced election takes the next term"
-
-	// These two are safe, but let an epoch supersede every log.
-	epochPrecedesItsFirstEntry modelMutant = "a leader sends before it has synced an entry of its epoch"
-	onlyAForcedLeaderSyncs     modelMutant = "only a forced leader waits for the sync of its first entry"
 )
 
 // modelCase is a scenario that is safe with all rules, and unsafe with each of mutants.
@@ -156,40 +150,6 @@ func checkModelCases(t *testing.T, cases []modelCase) {
 				require.Equal(t, mutant == noMutant, violation == "")
 				expectsDeadlock := mutant == emptyReplicaIsOnlyALearner || mutant == emptyVoterReturnsAsALearner
 				require.Equal(t, expectsDeadlock, strings.HasSuffix(violation, deadlockViolation))
-			})
-		}
-	}
-}
-
-// Any replica may stay silent during the forced election and act afterward, as a dead node that returns.
-func TestModelWithAForcedElection(t *testing.T) {
-	for configurations, limits := range map[string]modelBudget{"123": {3, 0, 0, 1}, "12345": {2, 0, 0, 1}} {
-		for _, mutant := range []modelMutant{noMutant, forcedElectionTakesTheNextTerm} {
-			t.Run(fmt.Sprintf("%s %v %s", configurations, limits, mutant), func(t *testing.T) {
-				t.Parallel()
-				search := modelSearch{configurations: []string{configurations}, limits: limits, mutant: mutant, hasForce: true}
-				stateCount, violation := search.run()
-				t.Logf("%d states\n%s", stateCount, violation)
-				require.Equal(t, mutant == noMutant, violation == "")
-			})
-		}
-	}
-}
-
-// No disk is lost, so the group must need no second operator's action, whenever the winner crashes.
-func TestModelWithACrashAfterAForcedElection(t *testing.T) {
-	for _, test := range []modelCase{
-		{"123", modelBudget{2, 1, 2, 0}, []modelMutant{epochPrecedesItsFirstEntry, onlyAForcedLeaderSyncs}},
-		{"12345", modelBudget{1, 0, 1, 0}, []modelMutant{epochPrecedesItsFirstEntry}},
-	} {
-		for _, mutant := range append([]modelMutant{noMutant}, test.mutants...) {
-			t.Run(fmt.Sprintf("%s %v %s", test.configurations, test.limits, mutant), func(t *testing.T) {
-				t.Parallel()
-				search := modelSearch{configurations: []string{test.configurations}, limits: test.limits, mutant: mutant, hasForce: true, tracksEpoch: true}
-				stateCount, violation := search.run()
-				t.Logf("%d states\n%s", stateCount, violation)
-				require.Equal(t, mutant == noMutant, violation == "")
-				require.Equal(t, mutant != noMutant, strings.HasSuffix(violation, deadlockViolation))
 			})
 		}
 	}

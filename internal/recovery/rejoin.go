@@ -15,13 +15,12 @@ type rejoin struct {
 
 // MayFollow reports whether Raft may receive the messages of the leader of term.
 func (s *State) MayFollow(term uint64) bool {
-	return GetEpoch(term) >= s.epoch && (s.IsTrusted() || term == s.rejoin.acceptedTerm)
+	return s.IsTrusted() || term == s.rejoin.acceptedTerm
 }
 
 // HandleLeaderMessage asks the sender of message for a rejoin if one is due. If message shows that Raft cannot
 // repair the log, it first starts a new recovery, and returns the reason.
 func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
-	s.inquiry, s.objection = inquiry{}, ""
 	err := s.checkLog(message)
 	if err != nil {
 		s.Distrust()

@@ -16,6 +16,5 @@ type Replica struct {
 	GetCommitted  func() Position
 	LacksEntry    func(Position) bool // False for a position that the log has truncated.
 	ListVoterSets func() [][]uint64   // Two in a joint configuration, and otherwise one.
-	GetPlacement  func() (desiredNodeIDs []uint32, mapVersion uint64)
 	Send          func(*wire.RaftMessage)
 }

@@ -14,18 +14,10 @@ type State struct {
 	trust   wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
 	runID uint64
-	epoch uint64 // See Fence.
-	// wonForcedTerm is the term of the last forced election that this process has won, or 0.
-	wonForcedTerm uint64
 	// nodeFences is Fence.NodeFences for fence.
 	nodeFences []*wire.NodeFence
 
-	minForcedEpoch uint64 // Not 0 from Force to EndForce.
-	inquiry        inquiry
-	objection      string // Why the last inquiry prevented a forced election, or "".
-
 	written Position // The last entry of the log.
-	durable Position // The last entry as of the latest sync.
 	fence   Position
 	// reached is the highest position that the log has had in this process. The fence for a later process of the node is higher.
 	reached Position
@@ -45,7 +37,6 @@ func Start(random *rand.Rand) *State {
 func (s *State) Attach(replica Replica, last Position) {
 	s.replica = replica
 	s.RecordWrite(last)
-	s.RecordSync(last)
 }
 
 func (s *State) listVoters() []uint64 { return slices.Concat(s.replica.ListVoterSets()...) }
@@ -58,13 +49,12 @@ func (s *State) IsTrusted() bool { return s.trust == wire.ReplicaTrust_TRUST_CON
 
 // Trust ends the recovery of a replica that has won an election, or that can have no peer.
 func (s *State) Trust() {
-	s.inquiry, s.objection = inquiry{}, ""
 	s.trust = wire.ReplicaTrust_TRUST_CONFIRMED
 }
 
 // Distrust starts a new recovery, as a restart does. The caller must end a leadership.
 func (s *State) Distrust() {
-	s.runID, s.rejoin, s.election, s.minForcedEpoch = s.drawID(), rejoin{}, election{}, 0
+	s.runID, s.rejoin, s.election = s.drawID(), rejoin{}, election{}
 	s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 }
 
@@ -75,19 +65,10 @@ func (s *State) RecordWrite(last Position) {
 	}
 }
 
-// RecordSync must precede each vote or acknowledgement that relies on the durability of the log through last.
-func (s *State) RecordSync(last Position) {
-	s.durable = last
-	if epoch := s.GetEntryEpoch(last.Term); epoch > s.epoch {
-		s.RaiseFence(Fence{Epoch: epoch})
-	}
-}
-
-// Stamp adds the replica's trust, run ID, fence and force to an outgoing message.
+// Stamp adds the replica's trust, run ID and fence to an outgoing message.
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex, message.NodeFences = s.fence.Term, s.fence.Index, s.nodeFences
-	message.Epoch, message.MinForcedEpoch = s.epoch, s.minForcedEpoch
 	if s.written.Index == 0 {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}

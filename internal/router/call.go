@@ -60,12 +60,19 @@ func (r *Router) addCall(request *wire.Request, timeout time.Duration, done func
 func (r *Router) removeCall(call *call) func(*wire.Response) {
 	done := call.done
 	if call.route != nil {
-		call.route.callCount--
+		call.route.countCall(call.request, -1)
 		call.leaveWindow()
 		call.endReadWait()
 	}
 	r.calls.remove(call)
 	return done
+}
+
+func (rt *route) countCall(request *wire.Request, change int) {
+	rt.callCount += change
+	if request.GetSettlement() != nil || request.GetFence() != nil {
+		rt.closedCallCount += change
+	}
 }
 
 // dispatch sends call to the leader of its group, or leaves it waiting until one is found.
@@ -74,7 +81,6 @@ func (r *Router) dispatch(call *call) {
 	call.enterWindow()
 	if route.leader == "" {
 		call.address = ""
-		route.acceptsClosed = route.acceptsClosed || call.request.GetSettlement() != nil || call.request.GetFence() != nil
 		r.startSearch(route)
 		return
 	}

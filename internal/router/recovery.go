@@ -7,7 +7,7 @@ import (
 )
 
 // The replicas that a recovery has replaced may form a majority with outdated data. This file refuses such an oracle,
-// and lets the current one refuse such a shard.
+// and lets the current one refuse such a node.
 
 // minRecoveryJump separates the timestamps from before a recovery of the metadata group from later ones. It is far
 // more than concurrent requests can differ by, or two recoveries that do not know of each other.
@@ -30,22 +30,5 @@ func (r *Router) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wi
 	return first, nil
 }
 
-// ShardLeader describes a leader that asks for a timestamp.
-type ShardLeader struct {
-	Shard keyspace.GroupID
-	Epoch uint64 // Of its term.
-	// Supersede receives a later epoch that the shard has announced.
-	Supersede func(epoch uint64)
-}
-
-// supersedeLeaders passes each of epochs to the leaders of its shard, and returns the failure for the whole batch.
-func (b *timestampBatch) supersedeLeaders(epochs []*wire.ShardEpoch) *wire.Error {
-	for _, later := range epochs {
-		for _, waiter := range b.waiters {
-			if leader := waiter.leader; leader != nil && leader.Shard == later.Shard {
-				leader.Supersede(later.Epoch)
-			}
-		}
-	}
-	return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the oracle refused a request that included a leader of shard %d from before epoch %d", epochs[0].Shard, epochs[0].Epoch)
-}
+// SetNodeGeneration makes the router a node's, which gets no timestamp from the oracle of another generation.
+func (r *Router) SetNodeGeneration(generation uint64) { r.timestamps.nodeGeneration = &generation }

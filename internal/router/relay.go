@@ -86,7 +86,7 @@ func (r *Router) relayInterimResponse(call *call, response *wire.Response) bool 
 func (rt *route) isRelayed() bool { return rt.relay != "" && rt.relay == rt.leader }
 
 func newPing(route *route) *wire.Request {
-	return &wire.Request{Group: route.group, Body: &wire.Request_Ping{Ping: &wire.PingRequest{AcceptsClosed: route.acceptsClosed}}}
+	return &wire.Request{Group: route.group, Body: &wire.Request_Ping{Ping: &wire.PingRequest{AcceptsClosed: route.closedCallCount > 0}}}
 }
 
 // needsRelay reports whether the search of route should try a relay to the node at leaderAddress. A client does

@@ -33,14 +33,14 @@ type route struct {
 	peakLatency        time.Duration // The maximum latency of answers, decaying with each tick.
 	lastCause          string        // The latest failure since a leader answered.
 
-	isSearching    bool   // Invariant: implies isAwaited.
-	acceptsClosed  bool   // A call that a closed shard serves waits for the search.
-	redirect       string // The presumed leader, which is pinged next.
-	pingedRedirect string // The latest redirect that was pinged.
-	pingCount      int    // The rounds of the current search.
-	nextAddress    int    // An index in addresses, modulo its length.
-	lastRoundAt    time.Duration
-	nextPingAt     time.Duration
+	isSearching     bool   // Invariant: implies isAwaited.
+	closedCallCount int    // The pending calls that a closed shard serves.
+	redirect        string // The presumed leader, which is pinged next.
+	pingedRedirect  string // The latest redirect that was pinged.
+	pingCount       int    // The rounds of the current search.
+	nextAddress     int    // An index in addresses, modulo its length.
+	lastRoundAt     time.Duration
+	nextPingAt      time.Duration
 
 	relay            string // While it equals leader, that node only passes requests on.
 	nextDirectPingAt time.Duration

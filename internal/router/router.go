@@ -101,7 +101,7 @@ func (r *Router) Call(request *wire.Request, timeout time.Duration, done func(*w
 	r.callRate.update(1, r.loop.Now())
 	if call := r.addCall(request, timeout, done); call != nil {
 		call.route = route
-		route.callCount++
+		route.countCall(request, 1)
 		r.dispatch(call)
 	}
 }

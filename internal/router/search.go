@@ -129,7 +129,6 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 // adoptLeader ends the search and sends address the group's calls that it does not have yet.
 func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Duration) {
 	previous := route.leader
-	route.acceptsClosed = false
 	route.leader, route.latestDequeuedSend = address, max(route.latestDequeuedSend, pingSentAt)
 	route.recordAnswer(address, pingSentAt, r.loop.Now())
 	if previous == address {

@@ -29,7 +29,8 @@ type timestampBatcher struct {
 	confirmationPauseEnd time.Duration
 	isOracleNear         bool // The oracle has once answered within minRoundTrip.
 	// recoveredTS is 0, or a timestamp from after the latest known recovery of the metadata group.
-	recoveredTS *atomic.Uint64
+	recoveredTS    *atomic.Uint64
+	nodeGeneration *uint64 // nil for a client.
 }
 
 type timestampBatch struct {
@@ -40,7 +41,6 @@ type timestampWaiter struct {
 	above              keyspace.Timestamp
 	startedAt, timeout time.Duration
 	done               func(keyspace.Timestamp, *wire.Error)
-	leader             *ShardLeader  // nil unless the caller is one.
 	linkDelay          time.Duration // Extends timeout, like that of a call.
 }
 
@@ -49,17 +49,12 @@ func (r *Router) IgnoreRestore() { r.timestamps.ignoresRestore = true }
 
 // GetTimestamp implements rpc.Caller.
 func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
-	r.GetLeaderTimestamp(nil, above, timeout, done)
-}
-
-// GetLeaderTimestamp is GetTimestamp for leader, which may be nil. It fails if a recovery has superseded leader.
-func (r *Router) GetLeaderTimestamp(leader *ShardLeader, above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
 	if len(r.timestamps.queued) == maxCalls {
 		failure := rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d callers are already waiting for a timestamp", maxCalls)
 		r.loop.Defer(func() { done(0, failure) })
 		return
 	}
-	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done, leader, 0})
+	r.timestamps.queued = append(r.timestamps.queued, timestampWaiter{above, r.loop.Now(), timeout, done, 0})
 	r.deferTimestampFlush()
 }
 
@@ -87,24 +82,17 @@ func (r *Router) flushTimestamps() {
 }
 
 func (r *Router) requestTimestamps(batch *timestampBatch) {
-	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters)), IgnoresRestore: r.timestamps.ignoresRestore}
+	body := &wire.GetTimestampsRequest{Count: uint32(len(batch.waiters)), IgnoresRestore: r.timestamps.ignoresRestore, NodeGeneration: r.timestamps.nodeGeneration}
 	var timeout time.Duration
 	for index, waiter := range batch.waiters {
 		// The link delays this request in addition to the one for which waiter was queued.
 		batch.waiters[index].startedAt, batch.waiters[index].linkDelay = waiter.startedAt+waiter.linkDelay, 0
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
-		if leader := waiter.leader; leader != nil {
-			body.LeaderEpochs = append(body.LeaderEpochs, &wire.ShardEpoch{Shard: leader.Shard, Epoch: leader.Epoch})
-		}
 	}
 	r.callOracle(body, timeout, func(response *wire.Response) {
 		index := slices.Index(r.timestamps.inFlight, batch)
 		r.timestamps.inFlight = slices.Delete(r.timestamps.inFlight, index, index+1)
 		r.deferTimestampFlush()
-		if epochs := response.GetTimestamps().GetLaterEpochs(); len(epochs) > 0 {
-			batch.complete(0, batch.supersedeLeaders(epochs), body.Above)
-			return
-		}
 		first, failure := r.ReadTimestamp(response)
 		batch.complete(first, failure, body.Above)
 	})

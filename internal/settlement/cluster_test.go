@@ -57,7 +57,7 @@ func (c *cluster) startReplica(index int, log [][]byte) {
 	r := &replica{cluster: c, term: c.generation<<24 + 1, log: log}
 	r.Shard = shard.Open(shard.Config{
 		Group: keyspace.GroupID(index + 1), ShardCount: len(c.replicas), Loop: c.loop, Space: engine.NewMemory().Space(1), Replica: r, Caller: c,
-		Budget: mvcc.NewBudget(1 << 30), Signer: &c.signer, Logger: slog.New(slog.DiscardHandler), AwaitsSettlement: true,
+		Budget: mvcc.NewBudget(1 << 30), Signer: &c.signer, Logger: slog.New(slog.DiscardHandler),
 	})
 	for _, entry := range log {
 		r.Apply(entry, false)

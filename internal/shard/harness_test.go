@@ -79,7 +79,7 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) openShard(space engine.Space) *Shard {
 	s := Open(Config{
 		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
-		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler), AwaitsSettlement: true,
+		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
 	})
 	return s
 }

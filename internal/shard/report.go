@@ -44,9 +44,7 @@ type Report struct {
 	RecordFloor   keyspace.Timestamp
 	LockCount     int
 	OldestLockAge time.Duration
-	// AnnouncedEpoch lets a metadata group that has lost the announcement record it again.
-	AnnouncedEpoch uint64
-	IsClosed       bool // Set only by a leader. See leader.isClosed.
+	IsClosed      bool // Set only by a leader. See leader.isClosed.
 	Counters
 	// WriteLatency runs from the arrival of a prewrite or a commit at the leader until it is applied.
 	// It is cumulative like the counters, and nil while it is empty.
@@ -61,7 +59,6 @@ func (s *Shard) Report() Report {
 	s.backgroundMutex.Lock()
 	defer s.backgroundMutex.Unlock()
 	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters, WriteLatency: s.writeLatency.encode()}
-	report.AnnouncedEpoch = s.watermarks.AnnouncedEpoch
 	if s.HasSkipped() {
 		report.RecordFloor = s.skipped.recordFloor
 	}

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
@@ -10,7 +10,7 @@ import (
 // handleFence replies once the fence is applied. Every prewrite that a restore fence does not refuse is then applied too.
 func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 	watermarks := &wire.Watermarks{RestoreFence: fence.Ts, RestoreLoad: fence.RestoreLoad, RestoreChecksum: fence.RestoreChecksum}
-	if fence.LoadEpoch == recovery.GetEpoch(l.config.Replica.GetTerm().Term) {
+	if fence.LoadEpoch == keyspace.GetGeneration(l.config.Replica.GetTerm().Term) {
 		watermarks.RestoreEnd = fence.RestoreEnd
 	}
 	l.propose(&wire.ShardCommand{Watermarks: watermarks}, r)
@@ -19,7 +19,7 @@ func (l *leader) handleFence(r request, fence *wire.FenceRequest) {
 func (s *Shard) newFenceResponse() *wire.Response {
 	return &wire.Response{Body: &wire.Response_Fence{Fence: &wire.FenceResponse{
 		RestoreEnd: s.watermarks.RestoreEnd, RestoreLoad: s.watermarks.RestoreLoad, RestoreChecksum: s.watermarks.RestoreChecksum,
-		Epoch: recovery.GetEpoch(s.config.Replica.GetTerm().Term), ApplicationWriteTs: s.watermarks.ApplicationWriteTs,
+		Epoch: keyspace.GetGeneration(s.config.Replica.GetTerm().Term), ApplicationWriteTs: s.watermarks.ApplicationWriteTs,
 	}}}
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -17,16 +16,8 @@ type leaderSeal struct {
 }
 
 func (l *leader) loadSeal() {
-	l.seal = leaderSeal{l.appliedSeal, recovery.GetEpoch(l.config.Replica.GetTerm().Term)}
-	l.openAfterForcedElection()
+	l.seal = leaderSeal{l.appliedSeal, keyspace.GetGeneration(l.config.Replica.GetTerm().Term)}
 	l.migrateLegacyFence()
-}
-
-// openAfterForcedElection stands in for a settlement, which `recover --node` does not run.
-func (l *leader) openAfterForcedElection() {
-	if l.isClosed() && !l.config.AwaitsSettlement {
-		l.propose(&wire.ShardCommand{Watermarks: &wire.Watermarks{AnnouncedEpoch: l.seal.termGeneration}}, newInternalRequest(new(wire.Request)))
-	}
 }
 
 // isClosed reports whether the shard has yet to be reopened in the generation of its term.

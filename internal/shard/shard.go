@@ -44,9 +44,7 @@ type Config struct {
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.
 	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
-	// AwaitsSettlement keeps the shard closed after a forced election until package settlement reopens it.
-	AwaitsSettlement bool
-	Versions         clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
+	Versions   clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
 }
 
 // Shard implements multiraft.StateMachine.

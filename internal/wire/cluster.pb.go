@@ -189,10 +189,10 @@ type GetTimestampsRequest struct {
 	SenderConfirms bool `protobuf:"varint,3,opt,name=sender_confirms,json=senderConfirms,proto3" json:"sender_confirms,omitempty"`
 	// The sender is a node, a restore or a backup. Others get RESTORE_INCOMPLETE during a restore.
 	IgnoresRestore bool `protobuf:"varint,4,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	// The shard leaders that the timestamps are for, each with the epoch of its term.
-	LeaderEpochs  []*ShardEpoch `protobuf:"bytes,30,rep,name=leader_epochs,json=leaderEpochs,proto3" json:"leader_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by a node, which the oracle refuses unless this is its own generation.
+	NodeGeneration *uint64 `protobuf:"varint,31,opt,name=node_generation,json=nodeGeneration,proto3,oneof" json:"node_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTimestampsRequest) Reset() {
@@ -253,62 +253,9 @@ func (x *GetTimestampsRequest) GetIgnoresRestore() bool {
 	return false
 }
 
-func (x *GetTimestampsRequest) GetLeaderEpochs() []*ShardEpoch {
-	if x != nil {
-		return x.LeaderEpochs
-	}
-	return nil
-}
-
-// ShardEpoch is an epoch of one shard. See package recovery.
-type ShardEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardEpoch) Reset() {
-	*x = ShardEpoch{}
-	mi := &file_wire_cluster_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardEpoch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardEpoch) ProtoMessage() {}
-
-func (x *ShardEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardEpoch.ProtoReflect.Descriptor instead.
-func (*ShardEpoch) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ShardEpoch) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ShardEpoch) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
+func (x *GetTimestampsRequest) GetNodeGeneration() uint64 {
+	if x != nil && x.NodeGeneration != nil {
+		return *x.NodeGeneration
 	}
 	return 0
 }
@@ -319,16 +266,14 @@ type GetTimestampsResponse struct {
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	// Set with sender_confirms. The timestamps are valid only if a majority of leader.voters, which
 	// may include the leader, has reported leader.term since the timestamps were requested.
-	Leader *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The announced epochs that exceed those in leader_epochs. If there is one, the response has no timestamps.
-	LaterEpochs   []*ShardEpoch `protobuf:"bytes,30,rep,name=later_epochs,json=laterEpochs,proto3" json:"later_epochs,omitempty"`
+	Leader        *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTimestampsResponse) Reset() {
 	*x = GetTimestampsResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +285,7 @@ func (x *GetTimestampsResponse) String() string {
 func (*GetTimestampsResponse) ProtoMessage() {}
 
 func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[2]
+	mi := &file_wire_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +298,7 @@ func (x *GetTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetTimestampsResponse) GetFirst() uint64 {
@@ -370,13 +315,6 @@ func (x *GetTimestampsResponse) GetLeader() *ReplicaTerm {
 	return nil
 }
 
-func (x *GetTimestampsResponse) GetLaterEpochs() []*ShardEpoch {
-	if x != nil {
-		return x.LaterEpochs
-	}
-	return nil
-}
-
 // GetTermRequest asks a replica for its term. One that is not trusted answers UNAVAILABLE.
 type GetTermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +324,7 @@ type GetTermRequest struct {
 
 func (x *GetTermRequest) Reset() {
 	*x = GetTermRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +336,7 @@ func (x *GetTermRequest) String() string {
 func (*GetTermRequest) ProtoMessage() {}
 
 func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +349,7 @@ func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
 func (*GetTermRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 type ReplicaTerm struct {
@@ -429,7 +367,7 @@ type ReplicaTerm struct {
 
 func (x *ReplicaTerm) Reset() {
 	*x = ReplicaTerm{}
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +379,7 @@ func (x *ReplicaTerm) String() string {
 func (*ReplicaTerm) ProtoMessage() {}
 
 func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +392,7 @@ func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
 func (*ReplicaTerm) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaTerm) GetReplicaId() uint64 {
@@ -507,7 +445,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +457,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +470,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PinRequest) GetClientId() uint64 {
@@ -576,7 +514,7 @@ type ReplicatedPin struct {
 
 func (x *ReplicatedPin) Reset() {
 	*x = ReplicatedPin{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +526,7 @@ func (x *ReplicatedPin) String() string {
 func (*ReplicatedPin) ProtoMessage() {}
 
 func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +539,7 @@ func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicatedPin.ProtoReflect.Descriptor instead.
 func (*ReplicatedPin) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicatedPin) GetClientId() uint64 {
@@ -651,7 +589,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +601,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +614,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -745,7 +683,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +695,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +708,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceRequest) GetTs() uint64 {
@@ -814,7 +752,7 @@ type FenceResponse struct {
 	RestoreEnd      uint64                 `protobuf:"varint,1,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
 	RestoreLoad     uint64                 `protobuf:"varint,2,opt,name=restore_load,json=restoreLoad,proto3" json:"restore_load,omitempty"`
 	RestoreChecksum uint64                 `protobuf:"fixed64,3,opt,name=restore_checksum,json=restoreChecksum,proto3" json:"restore_checksum,omitempty"`
-	// The epoch of the leader's term. Each forced election of the shard changes it, and may discard entries.
+	// The generation of the leader's term. Each recovery changes it, and may discard entries.
 	Epoch              uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ApplicationWriteTs uint64 `protobuf:"varint,5,opt,name=application_write_ts,json=applicationWriteTs,proto3" json:"application_write_ts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -823,7 +761,7 @@ type FenceResponse struct {
 
 func (x *FenceResponse) Reset() {
 	*x = FenceResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +773,7 @@ func (x *FenceResponse) String() string {
 func (*FenceResponse) ProtoMessage() {}
 
 func (x *FenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +786,7 @@ func (x *FenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceResponse.ProtoReflect.Descriptor instead.
 func (*FenceResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceResponse) GetRestoreEnd() uint64 {
@@ -916,7 +854,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +866,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +879,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -1024,7 +962,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +974,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +987,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
@@ -1062,7 +1000,7 @@ func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
 type ClusterMap struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Rises with each change of nodes, of shard_epochs or of a group's node_ids, but not with leader_node_id.
+	// Rises with each change except one of a leader_node_id.
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by group, so the shard count is one less than the length.
@@ -1070,12 +1008,11 @@ type ClusterMap struct {
 	// 1 if the cluster has one node and refuses others, and otherwise 3. It never changes once it is set.
 	// A map of data format 1 has 0 until its next metadata leader sets it.
 	ReplicationFactor uint32 `protobuf:"varint,5,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
-	// The epoch of the metadata group's term in which the map was made. See package recovery.
-	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Above every timestamp of earlier epochs, and below every timestamp of this one.
+	// Above every timestamp of earlier generations. Once the metadata group has committed the map, no timestamp of this one is lower.
 	OracleFloor uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
-	// The highest epoch that each shard has announced, if any, in ascending order of shard.
-	ShardEpochs []*ShardEpoch `protobuf:"bytes,12,rep,name=shard_epochs,json=shardEpochs,proto3" json:"shard_epochs,omitempty"`
+	// Rises with each recovery. See package generation.
+	Generation      uint64           `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	PendingRecovery *PendingRecovery `protobuf:"bytes,14,opt,name=pending_recovery,json=pendingRecovery,proto3" json:"pending_recovery,omitempty"`
 	// The formats that the cluster may use; see package clusterversion. It only rises, and 0 means clusterversion.Base.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unless 0: the next cluster_version, which takes effect once every node's data directory refuses earlier binaries.
@@ -1086,7 +1023,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1035,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1048,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -1149,13 +1086,6 @@ func (x *ClusterMap) GetReplicationFactor() uint32 {
 	return 0
 }
 
-func (x *ClusterMap) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 func (x *ClusterMap) GetOracleFloor() uint64 {
 	if x != nil {
 		return x.OracleFloor
@@ -1163,9 +1093,16 @@ func (x *ClusterMap) GetOracleFloor() uint64 {
 	return 0
 }
 
-func (x *ClusterMap) GetShardEpochs() []*ShardEpoch {
+func (x *ClusterMap) GetGeneration() uint64 {
 	if x != nil {
-		return x.ShardEpochs
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetPendingRecovery() *PendingRecovery {
+	if x != nil {
+		return x.PendingRecovery
 	}
 	return nil
 }
@@ -1197,7 +1134,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1146,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1159,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1265,7 +1202,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1214,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1227,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -1315,13 +1252,14 @@ type AdminRequest struct {
 	//	*AdminRequest_PrepareCluster
 	//	*AdminRequest_ActivateCluster
 	//	*AdminRequest_GetNodeReport
-	//	*AdminRequest_Recover
+	//	*AdminRequest_Recovery
 	//	*AdminRequest_GetChecksum
 	//	*AdminRequest_CancelPreparation
 	//	*AdminRequest_Report
 	//	*AdminRequest_RegisterNode
 	//	*AdminRequest_SetNodeState
 	//	*AdminRequest_GetClusterStatus
+	//	*AdminRequest_UpdateRecovery
 	//	*AdminRequest_FinalizeUpgrade
 	Body          isAdminRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1330,7 +1268,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1280,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1293,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1401,10 +1339,10 @@ func (x *AdminRequest) GetGetNodeReport() *GetNodeReportRequest {
 	return nil
 }
 
-func (x *AdminRequest) GetRecover() *RecoverRequest {
+func (x *AdminRequest) GetRecovery() *RecoveryRequest {
 	if x != nil {
-		if x, ok := x.Body.(*AdminRequest_Recover); ok {
-			return x.Recover
+		if x, ok := x.Body.(*AdminRequest_Recovery); ok {
+			return x.Recovery
 		}
 	}
 	return nil
@@ -1464,6 +1402,15 @@ func (x *AdminRequest) GetGetClusterStatus() *GetClusterStatusRequest {
 	return nil
 }
 
+func (x *AdminRequest) GetUpdateRecovery() *RecoveryUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*AdminRequest_UpdateRecovery); ok {
+			return x.UpdateRecovery
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetFinalizeUpgrade() *FinalizeUpgradeRequest {
 	if x != nil {
 		if x, ok := x.Body.(*AdminRequest_FinalizeUpgrade); ok {
@@ -1494,8 +1441,8 @@ type AdminRequest_GetNodeReport struct {
 	GetNodeReport *GetNodeReportRequest `protobuf:"bytes,4,opt,name=get_node_report,json=getNodeReport,proto3,oneof"`
 }
 
-type AdminRequest_Recover struct {
-	Recover *RecoverRequest `protobuf:"bytes,5,opt,name=recover,proto3,oneof"`
+type AdminRequest_Recovery struct {
+	Recovery *RecoveryRequest `protobuf:"bytes,50,opt,name=recovery,proto3,oneof"`
 }
 
 type AdminRequest_GetChecksum struct {
@@ -1523,6 +1470,10 @@ type AdminRequest_GetClusterStatus struct {
 	GetClusterStatus *GetClusterStatusRequest `protobuf:"bytes,10,opt,name=get_cluster_status,json=getClusterStatus,proto3,oneof"`
 }
 
+type AdminRequest_UpdateRecovery struct {
+	UpdateRecovery *RecoveryUpdate `protobuf:"bytes,51,opt,name=update_recovery,json=updateRecovery,proto3,oneof"`
+}
+
 type AdminRequest_FinalizeUpgrade struct {
 	FinalizeUpgrade *FinalizeUpgradeRequest `protobuf:"bytes,90,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
@@ -1535,7 +1486,7 @@ func (*AdminRequest_ActivateCluster) isAdminRequest_Body() {}
 
 func (*AdminRequest_GetNodeReport) isAdminRequest_Body() {}
 
-func (*AdminRequest_Recover) isAdminRequest_Body() {}
+func (*AdminRequest_Recovery) isAdminRequest_Body() {}
 
 func (*AdminRequest_GetChecksum) isAdminRequest_Body() {}
 
@@ -1549,6 +1500,8 @@ func (*AdminRequest_SetNodeState) isAdminRequest_Body() {}
 
 func (*AdminRequest_GetClusterStatus) isAdminRequest_Body() {}
 
+func (*AdminRequest_UpdateRecovery) isAdminRequest_Body() {}
+
 func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Body() {}
 
 type AdminResponse struct {
@@ -1557,7 +1510,7 @@ type AdminResponse struct {
 	//
 	//	*AdminResponse_Probe
 	//	*AdminResponse_NodeReport
-	//	*AdminResponse_Recover
+	//	*AdminResponse_Inspection
 	//	*AdminResponse_Checksum
 	//	*AdminResponse_Report
 	//	*AdminResponse_ClusterMap
@@ -1569,7 +1522,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1534,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1547,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1622,10 +1575,10 @@ func (x *AdminResponse) GetNodeReport() *NodeReport {
 	return nil
 }
 
-func (x *AdminResponse) GetRecover() *RecoverResponse {
+func (x *AdminResponse) GetInspection() *NodeInspection {
 	if x != nil {
-		if x, ok := x.Body.(*AdminResponse_Recover); ok {
-			return x.Recover
+		if x, ok := x.Body.(*AdminResponse_Inspection); ok {
+			return x.Inspection
 		}
 	}
 	return nil
@@ -1679,8 +1632,8 @@ type AdminResponse_NodeReport struct {
 	NodeReport *NodeReport `protobuf:"bytes,2,opt,name=node_report,json=nodeReport,proto3,oneof"`
 }
 
-type AdminResponse_Recover struct {
-	Recover *RecoverResponse `protobuf:"bytes,3,opt,name=recover,proto3,oneof"`
+type AdminResponse_Inspection struct {
+	Inspection *NodeInspection `protobuf:"bytes,50,opt,name=inspection,proto3,oneof"`
 }
 
 type AdminResponse_Checksum struct {
@@ -1704,7 +1657,7 @@ func (*AdminResponse_Probe) isAdminResponse_Body() {}
 
 func (*AdminResponse_NodeReport) isAdminResponse_Body() {}
 
-func (*AdminResponse_Recover) isAdminResponse_Body() {}
+func (*AdminResponse_Inspection) isAdminResponse_Body() {}
 
 func (*AdminResponse_Checksum) isAdminResponse_Body() {}
 
@@ -1727,7 +1680,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1692,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1705,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1793,7 +1746,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1758,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1771,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1903,7 +1856,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1868,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1881,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1948,7 +1901,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +1913,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +1926,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1994,7 +1947,7 @@ type CancelPreparationRequest struct {
 
 func (x *CancelPreparationRequest) Reset() {
 	*x = CancelPreparationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +1959,7 @@ func (x *CancelPreparationRequest) String() string {
 func (*CancelPreparationRequest) ProtoMessage() {}
 
 func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +1972,7 @@ func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
 func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelPreparationRequest) GetClusterId() string {
@@ -2036,14 +1989,16 @@ type NodeIdentity struct {
 	Phase         InitPhase              `protobuf:"varint,2,opt,name=phase,proto3,enum=primakv.wire.InitPhase" json:"phase,omitempty"`
 	NodeId        uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The newest map that the node has received. In PHASE_EMPTY, it is absent or a prepared map that omits the node.
-	ClusterMap    *ClusterMap `protobuf:"bytes,4,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	ClusterMap *ClusterMap `protobuf:"bytes,4,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	// In ascending order of generation. The node is frozen while it has one.
+	Promises      []*GenerationPromise `protobuf:"bytes,50,rep,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2010,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2023,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -2099,6 +2054,13 @@ func (x *NodeIdentity) GetClusterMap() *ClusterMap {
 	return nil
 }
 
+func (x *NodeIdentity) GetPromises() []*GenerationPromise {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
 type GetNodeReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless it is 0, the receiver obtains the report of this node, which the sender cannot reach.
@@ -2109,7 +2071,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2083,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2096,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetNodeReportRequest) GetNodeId() uint32 {
@@ -2156,16 +2118,19 @@ type NodeReport struct {
 	// The node's advertised address. The metadata leader refuses it if its map has another for node_id.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// As in ProbeResponse.
-	ProcessId     uint64       `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Health        *NodeHealth  `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
-	Version       *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	ProcessId  uint64       `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Health     *NodeHealth  `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	Version    *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	Generation uint64       `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`
+	// See FreezeRequest.
+	IsFrozen      bool `protobuf:"varint,51,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2142,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2155,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -2249,6 +2214,20 @@ func (x *NodeReport) GetVersion() *NodeVersion {
 	return nil
 }
 
+func (x *NodeReport) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -2260,7 +2239,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2251,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2264,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -2324,7 +2303,6 @@ type ShardReport struct {
 	WriteLatency   *LatencyHistogram `protobuf:"bytes,16,opt,name=write_latency,json=writeLatency,proto3" json:"write_latency,omitempty"`
 	OldestLocks    []*OldLock        `protobuf:"bytes,17,rep,name=oldest_locks,json=oldestLocks,proto3" json:"oldest_locks,omitempty"`
 	ContendedKeys  []*ContendedKey   `protobuf:"bytes,18,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"`
-	AnnouncedEpoch uint64            `protobuf:"varint,40,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
 	IsClosed       bool              `protobuf:"varint,70,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	ClusterVersion uint32            `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2333,7 +2311,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2323,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2336,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -2487,13 +2465,6 @@ func (x *ShardReport) GetContendedKeys() []*ContendedKey {
 	return nil
 }
 
-func (x *ShardReport) GetAnnouncedEpoch() uint64 {
-	if x != nil {
-		return x.AnnouncedEpoch
-	}
-	return 0
-}
-
 func (x *ShardReport) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
@@ -2519,7 +2490,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2502,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2515,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2572,7 +2543,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2555,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2568,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2628,7 +2599,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2611,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2624,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2702,7 +2673,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2685,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2698,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2759,7 +2730,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2742,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2755,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2827,7 +2798,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2810,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2823,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2887,7 +2858,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2870,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2883,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2929,32 +2900,35 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 	return NodeState_ACTIVE
 }
 
-// RecoverRequest declares that the disk of the node that receives it is current.
-type RecoverRequest struct {
+// RecoveryRequest is one step of package generation on one node.
+type RecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes nothing.
-	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// The sender's clock. It orders two recoveries of which the later cannot reach any replica of the earlier.
-	UnixTimeMs    uint64 `protobuf:"varint,2,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*RecoveryRequest_Inspect
+	//	*RecoveryRequest_Freeze
+	//	*RecoveryRequest_Withdraw
+	//	*RecoveryRequest_Start
+	Step          isRecoveryRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverRequest) Reset() {
-	*x = RecoverRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+func (x *RecoveryRequest) Reset() {
+	*x = RecoveryRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverRequest) String() string {
+func (x *RecoveryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoverRequest) ProtoMessage() {}
+func (*RecoveryRequest) ProtoMessage() {}
 
-func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,75 +2939,219 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
-func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+// Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *RecoverRequest) GetDryRun() bool {
+func (x *RecoveryRequest) GetStep() isRecoveryRequest_Step {
 	if x != nil {
-		return x.DryRun
-	}
-	return false
-}
-
-func (x *RecoverRequest) GetUnixTimeMs() uint64 {
-	if x != nil {
-		return x.UnixTimeMs
-	}
-	return 0
-}
-
-type RecoverResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replicas that no leader had confirmed, or that knew no leader, when the request arrived.
-	Replicas []*ReplicaStatus `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// What could be lost, one sentence per replica.
-	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverResponse) Reset() {
-	*x = RecoverResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverResponse) ProtoMessage() {}
-
-func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
-func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *RecoverResponse) GetReplicas() []*ReplicaStatus {
-	if x != nil {
-		return x.Replicas
+		return x.Step
 	}
 	return nil
 }
 
-func (x *RecoverResponse) GetWarnings() []string {
+func (x *RecoveryRequest) GetInspect() bool {
 	if x != nil {
-		return x.Warnings
+		if x, ok := x.Step.(*RecoveryRequest_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return false
+}
+
+func (x *RecoveryRequest) GetFreeze() *FreezeRequest {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Freeze); ok {
+			return x.Freeze
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryRequest) GetWithdraw() *GenerationPromise {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryRequest) GetStart() *StartGenerationRequest {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+type isRecoveryRequest_Step interface {
+	isRecoveryRequest_Step()
+}
+
+type RecoveryRequest_Inspect struct {
+	// Asks for a NodeInspection, and changes nothing.
+	Inspect bool `protobuf:"varint,1,opt,name=inspect,proto3,oneof"`
+}
+
+type RecoveryRequest_Freeze struct {
+	Freeze *FreezeRequest `protobuf:"bytes,2,opt,name=freeze,proto3,oneof"`
+}
+
+type RecoveryRequest_Withdraw struct {
+	// The run will start its generation on no node.
+	Withdraw *GenerationPromise `protobuf:"bytes,3,opt,name=withdraw,proto3,oneof"`
+}
+
+type RecoveryRequest_Start struct {
+	Start *StartGenerationRequest `protobuf:"bytes,4,opt,name=start,proto3,oneof"`
+}
+
+func (*RecoveryRequest_Inspect) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Freeze) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Withdraw) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Start) isRecoveryRequest_Step() {}
+
+// NodeInspection is empty if the node is not initialized.
+type NodeInspection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Report        *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	ClusterMap    *ClusterMap            `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	Promises      []*GenerationPromise   `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
+	Logs          []*ReplicaLog          `protobuf:"bytes,4,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeInspection) Reset() {
+	*x = NodeInspection{}
+	mi := &file_wire_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeInspection) ProtoMessage() {}
+
+func (x *NodeInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
+func (*NodeInspection) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *NodeInspection) GetReport() *NodeReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetPromises() []*GenerationPromise {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetLogs() []*ReplicaLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+// StartGenerationRequest is refused as a FreezeRequest is.
+type StartGenerationRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Promise    *GenerationPromise     `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`
+	ProcessId  uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ClusterMap *ClusterMap            `protobuf:"bytes,3,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	// Those whose source is on the node.
+	Restarts      []*GroupRestart `protobuf:"bytes,4,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartGenerationRequest) Reset() {
+	*x = StartGenerationRequest{}
+	mi := &file_wire_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartGenerationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartGenerationRequest) ProtoMessage() {}
+
+func (x *StartGenerationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartGenerationRequest.ProtoReflect.Descriptor instead.
+func (*StartGenerationRequest) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *StartGenerationRequest) GetPromise() *GenerationPromise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+func (x *StartGenerationRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *StartGenerationRequest) GetClusterMap() *ClusterMap {
+	if x != nil {
+		return x.ClusterMap
+	}
+	return nil
+}
+
+func (x *StartGenerationRequest) GetRestarts() []*GroupRestart {
+	if x != nil {
+		return x.Restarts
 	}
 	return nil
 }
@@ -3197,10 +3315,14 @@ type ClusterStatus struct {
 	// The metadata leader or a node is too new for that node's first report, so it may be live after all.
 	AwaitsReports bool `protobuf:"varint,12,opt,name=awaits_reports,json=awaitsReports,proto3" json:"awaits_reports,omitempty"`
 	// See RestoreState.
-	IsRestoreIncomplete bool           `protobuf:"varint,13,opt,name=is_restore_incomplete,json=isRestoreIncomplete,proto3" json:"is_restore_incomplete,omitempty"`
-	Upgrade             *UpgradeStatus `protobuf:"bytes,90,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	IsRestoreIncomplete  bool           `protobuf:"varint,13,opt,name=is_restore_incomplete,json=isRestoreIncomplete,proto3" json:"is_restore_incomplete,omitempty"`
+	Upgrade              *UpgradeStatus `protobuf:"bytes,90,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Generation           uint64         `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`
+	IsRecoveryUnfinished bool           `protobuf:"varint,51,opt,name=is_recovery_unfinished,json=isRecoveryUnfinished,proto3" json:"is_recovery_unfinished,omitempty"`
+	// Those that no operator has acknowledged. Empty if the metadata group has no leader.
+	Losses        []*LossReport `protobuf:"bytes,52,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -3306,6 +3428,27 @@ func (x *ClusterStatus) GetIsRestoreIncomplete() bool {
 func (x *ClusterStatus) GetUpgrade() *UpgradeStatus {
 	if x != nil {
 		return x.Upgrade
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIsRecoveryUnfinished() bool {
+	if x != nil {
+		return x.IsRecoveryUnfinished
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetLosses() []*LossReport {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -3602,10 +3745,11 @@ type MetadataState struct {
 	Retention   *RetentionState `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
 	Restore     *RestoreState   `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	Downtimes   *NodeDowntimes  `protobuf:"bytes,20,opt,name=downtimes,proto3" json:"downtimes,omitempty"`
-	// The latest epoch of the metadata group in which restore has been compared with the shards.
-	RestoreCheckedEpoch uint64 `protobuf:"varint,40,opt,name=restore_checked_epoch,json=restoreCheckedEpoch,proto3" json:"restore_checked_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest generation in which restore has been compared with the shards.
+	RestoreCheckedGeneration uint64       `protobuf:"varint,40,opt,name=restore_checked_generation,json=restoreCheckedGeneration,proto3" json:"restore_checked_generation,omitempty"`
+	Losses                   *LossReports `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MetadataState) Reset() {
@@ -3680,11 +3824,18 @@ func (x *MetadataState) GetDowntimes() *NodeDowntimes {
 	return nil
 }
 
-func (x *MetadataState) GetRestoreCheckedEpoch() uint64 {
+func (x *MetadataState) GetRestoreCheckedGeneration() uint64 {
 	if x != nil {
-		return x.RestoreCheckedEpoch
+		return x.RestoreCheckedGeneration
 	}
 	return 0
+}
+
+func (x *MetadataState) GetLosses() *LossReports {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 // NodeDowntimes is what the next leader needs to replace a dead node on time.
@@ -3923,21 +4074,17 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\x1a\x12wire/upgrade.proto\"\xd3\x01\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x15wire/generation.proto\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\x1a\x12wire/upgrade.proto\"\xdc\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
 	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\x12'\n" +
-	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\x12=\n" +
-	"\rleader_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\fleaderEpochs\"8\n" +
-	"\n" +
-	"ShardEpoch\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9d\x01\n" +
+	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\x12,\n" +
+	"\x0fnode_generation\x18\x1f \x01(\x04H\x00R\x0enodeGeneration\x88\x01\x01B\x12\n" +
+	"\x10_node_generationJ\x04\b\x1e\x10\x1f\"f\n" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
-	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leader\x12;\n" +
-	"\flater_epochs\x18\x1e \x03(\v2\x18.primakv.wire.ShardEpochR\vlaterEpochs\"\x10\n" +
+	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leaderJ\x04\b\x1e\x10\x1f\"\x10\n" +
 	"\x0eGetTermRequest\"\x98\x01\n" +
 	"\vReplicaTerm\x12\x1d\n" +
 	"\n" +
@@ -3996,7 +4143,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\x120\n" +
 	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
-	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xa6\x03\n" +
+	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xc9\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -4004,13 +4151,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x12.primakv.wire.NodeR\x05nodes\x12/\n" +
 	"\x06groups\x18\x04 \x03(\v2\x17.primakv.wire.PlacementR\x06groups\x12-\n" +
-	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\x12\x14\n" +
-	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\x12!\n" +
-	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\x12;\n" +
-	"\fshard_epochs\x18\f \x03(\v2\x18.primakv.wire.ShardEpochR\vshardEpochs\x12'\n" +
+	"\x12replication_factor\x18\x05 \x01(\rR\x11replicationFactor\x12!\n" +
+	"\foracle_floor\x18\v \x01(\x04R\voracleFloor\x12\x1e\n" +
+	"\n" +
+	"generation\x18\r \x01(\x04R\n" +
+	"generation\x12H\n" +
+	"\x10pending_recovery\x18\x0e \x01(\v2\x1d.primakv.wire.PendingRecoveryR\x0fpendingRecovery\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x126\n" +
-	"\x17pending_cluster_version\x18[ \x01(\rR\x15pendingClusterVersion\"s\n" +
+	"\x17pending_cluster_version\x18[ \x01(\rR\x15pendingClusterVersionJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\r\"s\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4018,27 +4167,30 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"L\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x88\a\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xd4\a\n" +
 	"\fAdminRequest\x122\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1a.primakv.wire.ProbeRequestH\x00R\x05probe\x12N\n" +
 	"\x0fprepare_cluster\x18\x02 \x01(\v2#.primakv.wire.PrepareClusterRequestH\x00R\x0eprepareCluster\x12Q\n" +
 	"\x10activate_cluster\x18\x03 \x01(\v2$.primakv.wire.ActivateClusterRequestH\x00R\x0factivateCluster\x12L\n" +
-	"\x0fget_node_report\x18\x04 \x01(\v2\".primakv.wire.GetNodeReportRequestH\x00R\rgetNodeReport\x128\n" +
-	"\arecover\x18\x05 \x01(\v2\x1c.primakv.wire.RecoverRequestH\x00R\arecover\x12E\n" +
+	"\x0fget_node_report\x18\x04 \x01(\v2\".primakv.wire.GetNodeReportRequestH\x00R\rgetNodeReport\x12;\n" +
+	"\brecovery\x182 \x01(\v2\x1d.primakv.wire.RecoveryRequestH\x00R\brecovery\x12E\n" +
 	"\fget_checksum\x18\x06 \x01(\v2 .primakv.wire.GetChecksumRequestH\x00R\vgetChecksum\x12W\n" +
 	"\x12cancel_preparation\x18\x14 \x01(\v2&.primakv.wire.CancelPreparationRequestH\x00R\x11cancelPreparation\x122\n" +
 	"\x06report\x18\a \x01(\v2\x18.primakv.wire.NodeReportH\x00R\x06report\x12H\n" +
 	"\rregister_node\x18\b \x01(\v2!.primakv.wire.RegisterNodeRequestH\x00R\fregisterNode\x12I\n" +
 	"\x0eset_node_state\x18\t \x01(\v2!.primakv.wire.SetNodeStateRequestH\x00R\fsetNodeState\x12U\n" +
 	"\x12get_cluster_status\x18\n" +
-	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatus\x12Q\n" +
+	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatus\x12G\n" +
+	"\x0fupdate_recovery\x183 \x01(\v2\x1c.primakv.wire.RecoveryUpdateH\x00R\x0eupdateRecovery\x12Q\n" +
 	"\x10finalize_upgrade\x18Z \x01(\v2$.primakv.wire.FinalizeUpgradeRequestH\x00R\x0ffinalizeUpgradeB\x06\n" +
-	"\x04body\"\xb9\x03\n" +
+	"\x04body\"\xbe\x03\n" +
 	"\rAdminResponse\x123\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1b.primakv.wire.ProbeResponseH\x00R\x05probe\x12;\n" +
 	"\vnode_report\x18\x02 \x01(\v2\x18.primakv.wire.NodeReportH\x00R\n" +
-	"nodeReport\x129\n" +
-	"\arecover\x18\x03 \x01(\v2\x1d.primakv.wire.RecoverResponseH\x00R\arecover\x128\n" +
+	"nodeReport\x12>\n" +
+	"\n" +
+	"inspection\x182 \x01(\v2\x1c.primakv.wire.NodeInspectionH\x00R\n" +
+	"inspection\x128\n" +
 	"\bchecksum\x18\x04 \x01(\v2\x1a.primakv.wire.ChecksumPageH\x00R\bchecksum\x126\n" +
 	"\x06report\x18\x05 \x01(\v2\x1c.primakv.wire.ReportResponseH\x00R\x06report\x12;\n" +
 	"\vcluster_map\x18\x06 \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
@@ -4071,15 +4223,16 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"9\n" +
 	"\x18CancelPreparationRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb8\x01\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xf5\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
-	"clusterMap\"/\n" +
+	"clusterMap\x12;\n" +
+	"\bpromises\x182 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\"/\n" +
 	"\x14GetNodeReportRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xb3\x02\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xf0\x02\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -4091,10 +4244,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x14 \x01(\x06R\tprocessId\x120\n" +
 	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x123\n" +
-	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"u\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\x12\x1e\n" +
+	"\n" +
+	"generation\x182 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\tis_frozen\x183 \x01(\bR\bisFrozen\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\x98\x06\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xf5\x05\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -4116,10 +4273,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18\x0f \x01(\x04R\aclockMs\x12C\n" +
 	"\rwrite_latency\x18\x10 \x01(\v2\x1e.primakv.wire.LatencyHistogramR\fwriteLatency\x128\n" +
 	"\foldest_locks\x18\x11 \x03(\v2\x15.primakv.wire.OldLockR\voldestLocks\x12A\n" +
-	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\x12'\n" +
-	"\x0fannounced_epoch\x18( \x01(\x04R\x0eannouncedEpoch\x12\x1b\n" +
+	"\x0econtended_keys\x18\x12 \x03(\v2\x1a.primakv.wire.ContendedKeyR\rcontendedKeys\x12\x1b\n" +
 	"\tis_closed\x18F \x01(\bR\bisClosed\x12'\n" +
-	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"A\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersionJ\x04\b(\x10)\"A\n" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
 	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"=\n" +
@@ -4149,21 +4305,33 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"]\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"K\n" +
-	"\x0eRecoverRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12 \n" +
-	"\funix_time_ms\x18\x02 \x01(\x04R\n" +
-	"unixTimeMs\"f\n" +
-	"\x0fRecoverResponse\x127\n" +
-	"\breplicas\x18\x01 \x03(\v2\x1b.primakv.wire.ReplicaStatusR\breplicas\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"@\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"\xe9\x01\n" +
+	"\x0fRecoveryRequest\x12\x1a\n" +
+	"\ainspect\x18\x01 \x01(\bH\x00R\ainspect\x125\n" +
+	"\x06freeze\x18\x02 \x01(\v2\x1b.primakv.wire.FreezeRequestH\x00R\x06freeze\x12=\n" +
+	"\bwithdraw\x18\x03 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\bwithdraw\x12<\n" +
+	"\x05start\x18\x04 \x01(\v2$.primakv.wire.StartGenerationRequestH\x00R\x05startB\x06\n" +
+	"\x04step\"\xe8\x01\n" +
+	"\x0eNodeInspection\x120\n" +
+	"\x06report\x18\x01 \x01(\v2\x18.primakv.wire.NodeReportR\x06report\x129\n" +
+	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\x12;\n" +
+	"\bpromises\x18\x03 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\x12,\n" +
+	"\x04logs\x18\x04 \x03(\v2\x18.primakv.wire.ReplicaLogR\x04logs\"\xe5\x01\n" +
+	"\x16StartGenerationRequest\x129\n" +
+	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x129\n" +
+	"\vcluster_map\x18\x03 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
+	"clusterMap\x126\n" +
+	"\brestarts\x18\x04 \x03(\v2\x1a.primakv.wire.GroupRestartR\brestarts\"@\n" +
 	"\x12GetChecksumRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\"4\n" +
 	"\fChecksumPage\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xfe\x03\n" +
+	"\x17GetClusterStatusRequest\"\x86\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -4179,7 +4347,12 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bproblems\x18\b \x03(\v2\x15.primakv.wire.ProblemR\bproblems\x12%\n" +
 	"\x0eawaits_reports\x18\f \x01(\bR\rawaitsReports\x122\n" +
 	"\x15is_restore_incomplete\x18\r \x01(\bR\x13isRestoreIncomplete\x125\n" +
-	"\aupgrade\x18Z \x01(\v2\x1b.primakv.wire.UpgradeStatusR\aupgrade\"\xe3\x02\n" +
+	"\aupgrade\x18Z \x01(\v2\x1b.primakv.wire.UpgradeStatusR\aupgrade\x12\x1e\n" +
+	"\n" +
+	"generation\x182 \x01(\x04R\n" +
+	"generation\x124\n" +
+	"\x16is_recovery_unfinished\x183 \x01(\bR\x14isRecoveryUnfinished\x120\n" +
+	"\x06losses\x184 \x03(\v2\x18.primakv.wire.LossReportR\x06losses\"\xe3\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -4203,7 +4376,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xfb\x02\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xb8\x03\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
@@ -4211,8 +4384,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\foracle_limit\x18\x03 \x01(\x04R\voracleLimit\x12:\n" +
 	"\tretention\x18\x04 \x01(\v2\x1c.primakv.wire.RetentionStateR\tretention\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
-	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x122\n" +
-	"\x15restore_checked_epoch\x18( \x01(\x04R\x13restoreCheckedEpochJ\x04\b\x1e\x10\x1f\"A\n" +
+	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x12<\n" +
+	"\x1arestore_checked_generation\x18( \x01(\x04R\x18restoreCheckedGeneration\x121\n" +
+	"\x06losses\x182 \x01(\v2\x19.primakv.wire.LossReportsR\x06lossesJ\x04\b\x1e\x10\x1f\"A\n" +
 	"\rNodeDowntimes\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
 	"\fNodeDowntime\x12\x17\n" +
@@ -4265,41 +4439,41 @@ var file_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
 	(InitPhase)(0),                   // 2: primakv.wire.InitPhase
 	(*GetTimestampsRequest)(nil),     // 3: primakv.wire.GetTimestampsRequest
-	(*ShardEpoch)(nil),               // 4: primakv.wire.ShardEpoch
-	(*GetTimestampsResponse)(nil),    // 5: primakv.wire.GetTimestampsResponse
-	(*GetTermRequest)(nil),           // 6: primakv.wire.GetTermRequest
-	(*ReplicaTerm)(nil),              // 7: primakv.wire.ReplicaTerm
-	(*PinRequest)(nil),               // 8: primakv.wire.PinRequest
-	(*ReplicatedPin)(nil),            // 9: primakv.wire.ReplicatedPin
-	(*RestoreState)(nil),             // 10: primakv.wire.RestoreState
-	(*FenceRequest)(nil),             // 11: primakv.wire.FenceRequest
-	(*FenceResponse)(nil),            // 12: primakv.wire.FenceResponse
-	(*Watermarks)(nil),               // 13: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),     // 14: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),               // 15: primakv.wire.ClusterMap
-	(*Node)(nil),                     // 16: primakv.wire.Node
-	(*Placement)(nil),                // 17: primakv.wire.Placement
-	(*AdminRequest)(nil),             // 18: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),            // 19: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),             // 20: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),            // 21: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),    // 22: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),   // 23: primakv.wire.ActivateClusterRequest
-	(*CancelPreparationRequest)(nil), // 24: primakv.wire.CancelPreparationRequest
-	(*NodeIdentity)(nil),             // 25: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),     // 26: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),               // 27: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),            // 28: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),              // 29: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),         // 30: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),                // 31: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                  // 32: primakv.wire.OldLock
-	(*ContendedKey)(nil),             // 33: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),           // 34: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 35: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 36: primakv.wire.SetNodeStateRequest
-	(*RecoverRequest)(nil),           // 37: primakv.wire.RecoverRequest
-	(*RecoverResponse)(nil),          // 38: primakv.wire.RecoverResponse
+	(*GetTimestampsResponse)(nil),    // 4: primakv.wire.GetTimestampsResponse
+	(*GetTermRequest)(nil),           // 5: primakv.wire.GetTermRequest
+	(*ReplicaTerm)(nil),              // 6: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),               // 7: primakv.wire.PinRequest
+	(*ReplicatedPin)(nil),            // 8: primakv.wire.ReplicatedPin
+	(*RestoreState)(nil),             // 9: primakv.wire.RestoreState
+	(*FenceRequest)(nil),             // 10: primakv.wire.FenceRequest
+	(*FenceResponse)(nil),            // 11: primakv.wire.FenceResponse
+	(*Watermarks)(nil),               // 12: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 13: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 14: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 15: primakv.wire.Node
+	(*Placement)(nil),                // 16: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 17: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 18: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 19: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 20: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 21: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 22: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 23: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 24: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 25: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 26: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 27: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 28: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 29: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 30: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 31: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 32: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 33: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 34: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 35: primakv.wire.SetNodeStateRequest
+	(*RecoveryRequest)(nil),          // 36: primakv.wire.RecoveryRequest
+	(*NodeInspection)(nil),           // 37: primakv.wire.NodeInspection
+	(*StartGenerationRequest)(nil),   // 38: primakv.wire.StartGenerationRequest
 	(*GetChecksumRequest)(nil),       // 39: primakv.wire.GetChecksumRequest
 	(*ChecksumPage)(nil),             // 40: primakv.wire.ChecksumPage
 	(*GetClusterStatusRequest)(nil),  // 41: primakv.wire.GetClusterStatusRequest
@@ -4312,86 +4486,105 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*NodeDowntime)(nil),             // 48: primakv.wire.NodeDowntime
 	(*RetentionState)(nil),           // 49: primakv.wire.RetentionState
 	(*TimestampSample)(nil),          // 50: primakv.wire.TimestampSample
-	(*FinalizeUpgradeRequest)(nil),   // 51: primakv.wire.FinalizeUpgradeRequest
-	(*NodeVersion)(nil),              // 52: primakv.wire.NodeVersion
-	(*NodeHealth)(nil),               // 53: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 54: primakv.wire.ReplicaStatus
-	(*UpgradeStatus)(nil),            // 55: primakv.wire.UpgradeStatus
+	(*PendingRecovery)(nil),          // 51: primakv.wire.PendingRecovery
+	(*RecoveryUpdate)(nil),           // 52: primakv.wire.RecoveryUpdate
+	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
+	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
+	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
+	(*NodeHealth)(nil),               // 56: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 57: primakv.wire.ReplicaStatus
+	(*FreezeRequest)(nil),            // 58: primakv.wire.FreezeRequest
+	(*ReplicaLog)(nil),               // 59: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 60: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 61: primakv.wire.UpgradeStatus
+	(*LossReport)(nil),               // 62: primakv.wire.LossReport
+	(*LossReports)(nil),              // 63: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	4,  // 0: primakv.wire.GetTimestampsRequest.leader_epochs:type_name -> primakv.wire.ShardEpoch
-	7,  // 1: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
-	4,  // 2: primakv.wire.GetTimestampsResponse.later_epochs:type_name -> primakv.wire.ShardEpoch
-	0,  // 3: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
-	16, // 4: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	17, // 5: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	4,  // 6: primakv.wire.ClusterMap.shard_epochs:type_name -> primakv.wire.ShardEpoch
-	1,  // 7: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	20, // 8: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	22, // 9: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	23, // 10: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	26, // 11: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	37, // 12: primakv.wire.AdminRequest.recover:type_name -> primakv.wire.RecoverRequest
-	39, // 13: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	24, // 14: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	27, // 15: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	35, // 16: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	36, // 17: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	41, // 18: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	51, // 19: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
-	21, // 20: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	27, // 21: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	38, // 22: primakv.wire.AdminResponse.recover:type_name -> primakv.wire.RecoverResponse
-	40, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	34, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	15, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	52, // 28: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
-	15, // 29: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 30: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	15, // 31: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	28, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	53, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	52, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	54, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	29, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	30, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	32, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	33, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	31, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	31, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	31, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	13, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	15, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	52, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
+	0,  // 1: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
+	15, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	16, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	51, // 4: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
+	1,  // 5: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	19, // 6: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	21, // 7: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	22, // 8: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	25, // 9: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	36, // 10: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
+	39, // 11: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	23, // 12: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	26, // 13: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	34, // 14: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	35, // 15: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	41, // 16: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	52, // 17: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
+	53, // 18: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	20, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	26, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	37, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
+	40, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	33, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	14, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	54, // 27: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	14, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	14, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
+	27, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	56, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	54, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	57, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	28, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	29, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	31, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	32, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	30, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	30, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	30, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	12, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	14, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
 	1,  // 46: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	54, // 47: primakv.wire.RecoverResponse.replicas:type_name -> primakv.wire.ReplicaStatus
-	43, // 48: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 49: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 50: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	13, // 51: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 52: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	55, // 53: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	1,  // 54: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	53, // 55: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	52, // 56: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	54, // 57: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	29, // 58: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	15, // 59: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 60: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	10, // 61: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 62: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	48, // 63: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	13, // 64: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	50, // 65: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	50, // 66: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	9,  // 67: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	58, // 47: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	55, // 48: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	38, // 49: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	26, // 50: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	14, // 51: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 52: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	59, // 53: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	55, // 54: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	14, // 55: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	60, // 56: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	43, // 57: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 58: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 59: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	12, // 60: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 61: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	61, // 62: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	62, // 63: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 64: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	56, // 65: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	54, // 66: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	57, // 67: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	28, // 68: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	14, // 69: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 70: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	9,  // 71: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	47, // 72: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	63, // 73: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	48, // 74: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	12, // 75: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	50, // 76: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	50, // 77: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	8,  // 78: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4399,31 +4592,40 @@ func file_wire_cluster_proto_init() {
 	if File_wire_cluster_proto != nil {
 		return
 	}
+	file_wire_generation_proto_init()
 	file_wire_health_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_upgrade_proto_init()
-	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[0].OneofWrappers = []any{}
+	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
 		(*AdminRequest_GetNodeReport)(nil),
-		(*AdminRequest_Recover)(nil),
+		(*AdminRequest_Recovery)(nil),
 		(*AdminRequest_GetChecksum)(nil),
 		(*AdminRequest_CancelPreparation)(nil),
 		(*AdminRequest_Report)(nil),
 		(*AdminRequest_RegisterNode)(nil),
 		(*AdminRequest_SetNodeState)(nil),
 		(*AdminRequest_GetClusterStatus)(nil),
+		(*AdminRequest_UpdateRecovery)(nil),
 		(*AdminRequest_FinalizeUpgrade)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[16].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
-		(*AdminResponse_Recover)(nil),
+		(*AdminResponse_Inspection)(nil),
 		(*AdminResponse_Checksum)(nil),
 		(*AdminResponse_Report)(nil),
 		(*AdminResponse_ClusterMap)(nil),
 		(*AdminResponse_ClusterStatus)(nil),
+	}
+	file_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
+		(*RecoveryRequest_Inspect)(nil),
+		(*RecoveryRequest_Freeze)(nil),
+		(*RecoveryRequest_Withdraw)(nil),
+		(*RecoveryRequest_Start)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,8 +97,6 @@ const (
 	// commit is 0 if the node has no data of the group, and term is 0 unless the replica may follow its leader.
 	// index and log_term name its last entry if it is a voter.
 	RaftMessageType_RAFT_PROBE_RESPONSE RaftMessageType = 15
-	// A forced candidate asks a replica that is no voter for the committed entries after commit, or for a snapshot.
-	RaftMessageType_RAFT_CATCH_UP_REQUEST RaftMessageType = 16
 	// A damaged leader asks a node for a part of its checkpoint. Neither message has a term.
 	RaftMessageType_RAFT_RECORD_REQUEST  RaftMessageType = 30
 	RaftMessageType_RAFT_RECORD_RESPONSE RaftMessageType = 31
@@ -123,7 +121,6 @@ var (
 		13: "RAFT_SNAPSHOT_ACK",
 		14: "RAFT_PROBE",
 		15: "RAFT_PROBE_RESPONSE",
-		16: "RAFT_CATCH_UP_REQUEST",
 		30: "RAFT_RECORD_REQUEST",
 		31: "RAFT_RECORD_RESPONSE",
 	}
@@ -144,7 +141,6 @@ var (
 		"RAFT_SNAPSHOT_ACK":       13,
 		"RAFT_PROBE":              14,
 		"RAFT_PROBE_RESPONSE":     15,
-		"RAFT_CATCH_UP_REQUEST":   16,
 		"RAFT_RECORD_REQUEST":     30,
 		"RAFT_RECORD_RESPONSE":    31,
 	}
@@ -375,10 +371,8 @@ type RaftMessage struct {
 	IsRecipientRemoved bool `protobuf:"varint,23,opt,name=is_recipient_removed,json=isRecipientRemoved,proto3" json:"is_recipient_removed,omitempty"`
 	// A random number that changes when the sender restarts.
 	RunId uint64 `protobuf:"fixed64,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// The latest epoch in which the sender knows that a forced election was won. See package recovery.
-	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// If not 0: an operator has forced the sender, and the election must start this epoch or a later one.
-	MinForcedEpoch uint64 `protobuf:"varint,51,opt,name=min_forced_epoch,json=minForcedEpoch,proto3" json:"min_forced_epoch,omitempty"`
+	// That of the sender's cluster map. A node of another generation drops the message, unless it has a probe.
+	Generation uint64 `protobuf:"varint,54,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A message with a probe is for the node of its recipient, and has neither a type nor a term.
 	Probe *HealthProbe `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	// If not 0: the sender's tables are damaged, and it asks for a snapshot at or above this index.
@@ -386,13 +380,11 @@ type RaftMessage struct {
 	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// The sender's node is short of memory, and its leader should refuse large writes.
-	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
-	// The message belongs to a RAFT_CATCH_UP_REQUEST, so its sender is no leader.
-	IsCatchUp      bool            `protobuf:"varint,52,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
-	RecordRequest  *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
-	RecordResponse *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsShortOfMemory bool            `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
+	RecordRequest   *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
+	RecordResponse  *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -600,16 +592,9 @@ func (x *RaftMessage) GetRunId() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetEpoch() uint64 {
+func (x *RaftMessage) GetGeneration() uint64 {
 	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetMinForcedEpoch() uint64 {
-	if x != nil {
-		return x.MinForcedEpoch
+		return x.Generation
 	}
 	return 0
 }
@@ -638,13 +623,6 @@ func (x *RaftMessage) GetRecipientLag() FollowerLag {
 func (x *RaftMessage) GetIsShortOfMemory() bool {
 	if x != nil {
 		return x.IsShortOfMemory
-	}
-	return false
-}
-
-func (x *RaftMessage) GetIsCatchUp() bool {
-	if x != nil {
-		return x.IsCatchUp
 	}
 	return false
 }
@@ -1269,10 +1247,9 @@ type ReplicaState struct {
 	Vote uint64 `protobuf:"varint,10,opt,name=vote,proto3" json:"vote,omitempty"`
 	// If not 0: the space in the replica's log records, which a repair has replaced with this one.
 	LogSpace uint32 `protobuf:"varint,11,opt,name=log_space,json=logSpace,proto3" json:"log_space,omitempty"`
-	// The fence and the epoch, as in RaftMessage. The write-ahead log may have later ones.
+	// The fence, as in RaftMessage. The write-ahead log may have a later one.
 	FenceTerm  uint64       `protobuf:"varint,13,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	FenceIndex uint64       `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	Epoch      uint64       `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	NodeFences []*NodeFence `protobuf:"bytes,16,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	// In ascending order. If it is empty, any record may have changed at applied_index. A snapshot omits it.
 	Changes       []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -1415,13 +1392,6 @@ func (x *ReplicaState) GetFenceIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 func (x *ReplicaState) GetNodeFences() []*NodeFence {
 	if x != nil {
 		return x.NodeFences
@@ -1451,7 +1421,6 @@ type LogRecord struct {
 	// As in ReplicaState.
 	FenceTerm     uint64       `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	FenceIndex    uint64       `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	Epoch         uint64       `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	NodeFences    []*NodeFence `protobuf:"bytes,11,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1550,13 +1519,6 @@ func (x *LogRecord) GetFenceIndex() uint64 {
 	return 0
 }
 
-func (x *LogRecord) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 func (x *LogRecord) GetNodeFences() []*NodeFence {
 	if x != nil {
 		return x.NodeFences
@@ -1595,8 +1557,6 @@ type ReplicaStatus struct {
 	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The term of the entry at last_index.
 	LastTerm uint64 `protobuf:"varint,50,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	// `primakv recover` has run, and the group has had no leader since.
-	IsForced bool `protobuf:"varint,51,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	// The leader has reported LAG_EXCESSIVE to this follower.
 	IsLagging bool `protobuf:"varint,15,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// Set by a leader: the nodes of the members that have LAG_EXCESSIVE, or have yet to acknowledge its log.
@@ -1758,13 +1718,6 @@ func (x *ReplicaStatus) GetLastTerm() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetIsForced() bool {
-	if x != nil {
-		return x.IsForced
-	}
-	return false
-}
-
 func (x *ReplicaStatus) GetIsLagging() bool {
 	if x != nil {
 		return x.IsLagging
@@ -1797,8 +1750,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xa6\n" +
-	"\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xf8\t\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1831,16 +1783,16 @@ const file_wire_raft_proto_rawDesc = "" +
 	"mapVersion\x12(\n" +
 	"\x10desired_node_ids\x18\x16 \x03(\rR\x0edesiredNodeIds\x120\n" +
 	"\x14is_recipient_removed\x18\x17 \x01(\bR\x12isRecipientRemoved\x12\x15\n" +
-	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\x12(\n" +
-	"\x10min_forced_epoch\x183 \x01(\x04R\x0eminForcedEpoch\x12/\n" +
+	"\x06run_id\x18\x18 \x01(\x06R\x05runId\x12\x1e\n" +
+	"\n" +
+	"generation\x186 \x01(\x04R\n" +
+	"generation\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12+\n" +
-	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12\x1e\n" +
-	"\vis_catch_up\x184 \x01(\bR\tisCatchUp\x12B\n" +
+	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12B\n" +
 	"\x0erecord_request\x18F \x01(\v2\x1b.primakv.wire.RecordRequestR\rrecordRequest\x12E\n" +
-	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponseJ\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
+	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponseJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1886,7 +1838,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"ChangeStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd3\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x04\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1907,11 +1859,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\r \x01(\x04R\tfenceTerm\x12\x1f\n" +
 	"\vfence_index\x18\x0e \x01(\x04R\n" +
-	"fenceIndex\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x128\n" +
+	"fenceIndex\x128\n" +
 	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x122\n" +
-	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achanges\"\xec\x02\n" +
+	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achangesJ\x04\b\x0f\x10\x10\"\xdc\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1924,11 +1875,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\b \x01(\x04R\tfenceTerm\x12\x1f\n" +
 	"\vfence_index\x18\t \x01(\x04R\n" +
-	"fenceIndex\x12\x14\n" +
-	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\x128\n" +
+	"fenceIndex\x128\n" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
-	"nodeFences\"\x88\x06\n" +
+	"nodeFencesJ\x04\b\n" +
+	"\x10\v\"\xf1\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1952,17 +1902,16 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\aserving\x18\r \x01(\bR\aserving\x12#\n" +
 	"\rrefused_calls\x18\x0e \x01(\x04R\frefusedCalls\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1b\n" +
-	"\tlast_term\x182 \x01(\x04R\blastTerm\x12\x1b\n" +
-	"\tis_forced\x183 \x01(\bR\bisForced\x12\x1d\n" +
+	"\tlast_term\x182 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12(\n" +
 	"\x10lagging_node_ids\x18\x10 \x03(\rR\x0elaggingNodeIds\x12(\n" +
 	"\x10stalled_node_ids\x18\x11 \x03(\rR\x0estalledNodeIds\x123\n" +
-	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIds*?\n" +
+	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIdsJ\x04\b3\x104*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
-	"\rLAG_EXCESSIVE\x10\x02*\xc1\x03\n" +
+	"\rLAG_EXCESSIVE\x10\x02*\xa6\x03\n" +
 	"\x0fRaftMessageType\x12\x14\n" +
 	"\x10RAFT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRAFT_APPEND\x10\x01\x12\x18\n" +
@@ -1981,8 +1930,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x11RAFT_SNAPSHOT_ACK\x10\r\x12\x0e\n" +
 	"\n" +
 	"RAFT_PROBE\x10\x0e\x12\x17\n" +
-	"\x13RAFT_PROBE_RESPONSE\x10\x0f\x12\x19\n" +
-	"\x15RAFT_CATCH_UP_REQUEST\x10\x10\x12\x17\n" +
+	"\x13RAFT_PROBE_RESPONSE\x10\x0f\x12\x17\n" +
 	"\x13RAFT_RECORD_REQUEST\x10\x1e\x12\x18\n" +
 	"\x14RAFT_RECORD_RESPONSE\x10\x1f*P\n" +
 	"\fReplicaTrust\x12\x13\n" +

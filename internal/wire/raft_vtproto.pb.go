@@ -47,13 +47,11 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.MapVersion = m.MapVersion
 	r.IsRecipientRemoved = m.IsRecipientRemoved
 	r.RunId = m.RunId
-	r.Epoch = m.Epoch
-	r.MinForcedEpoch = m.MinForcedEpoch
+	r.Generation = m.Generation
 	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
 	r.IsShortOfMemory = m.IsShortOfMemory
-	r.IsCatchUp = m.IsCatchUp
 	r.RecordRequest = m.RecordRequest.CloneVT()
 	r.RecordResponse = m.RecordResponse.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -297,7 +295,6 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.LogSpace = m.LogSpace
 	r.FenceTerm = m.FenceTerm
 	r.FenceIndex = m.FenceIndex
-	r.Epoch = m.Epoch
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -356,7 +353,6 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.FirstIndex = m.FirstIndex
 	r.FenceTerm = m.FenceTerm
 	r.FenceIndex = m.FenceIndex
-	r.Epoch = m.Epoch
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -401,7 +397,6 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.RefusedCalls = m.RefusedCalls
 	r.Damage = m.Damage
 	r.LastTerm = m.LastTerm
-	r.IsForced = m.IsForced
 	r.IsLagging = m.IsLagging
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -498,31 +493,12 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.IsCatchUp {
-		i--
-		if m.IsCatchUp {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xa0
-	}
-	if m.MinForcedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinForcedEpoch))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0xb0
 	}
 	if m.IsShortOfMemory {
 		i--
@@ -1320,11 +1296,6 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.FenceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceIndex))
 		i--
@@ -1485,11 +1456,6 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.FenceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceIndex))
 		i--
@@ -1574,18 +1540,6 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsForced {
-		i--
-		if m.IsForced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.LastTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTerm))
@@ -1923,14 +1877,8 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsShortOfMemory {
 		n += 3
 	}
-	if m.Epoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
-	}
-	if m.MinForcedEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinForcedEpoch))
-	}
-	if m.IsCatchUp {
-		n += 3
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.RecordRequest != nil {
 		l = m.RecordRequest.SizeVT()
@@ -2195,9 +2143,6 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.FenceIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceIndex))
 	}
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
-	}
 	if len(m.NodeFences) > 0 {
 		for _, e := range m.NodeFences {
 			l = e.SizeVT()
@@ -2256,9 +2201,6 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.FenceIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceIndex))
-	}
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if len(m.NodeFences) > 0 {
 		for _, e := range m.NodeFences {
@@ -2364,9 +2306,6 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.LastTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
-	}
-	if m.IsForced {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3091,11 +3030,11 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShortOfMemory = bool(v != 0)
-		case 50:
+		case 54:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
 			}
-			m.Epoch = 0
+			m.Generation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3105,50 +3044,11 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinForcedEpoch", wireType)
-			}
-			m.MinForcedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinForcedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 52:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCatchUp = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordRequest", wireType)
@@ -4868,25 +4768,6 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeFences", wireType)
@@ -5264,25 +5145,6 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6142,26 +6004,6 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsForced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsForced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6900,11 +6742,11 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsShortOfMemory = bool(v != 0)
-		case 50:
+		case 54:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
 			}
-			m.Epoch = 0
+			m.Generation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6914,50 +6756,11 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinForcedEpoch", wireType)
-			}
-			m.MinForcedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinForcedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 52:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCatchUp = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordRequest", wireType)
@@ -8656,25 +8459,6 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeFences", wireType)
@@ -9052,25 +8836,6 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9938,26 +9703,6 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 51:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsForced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsForced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

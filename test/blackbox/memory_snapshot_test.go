@@ -40,7 +40,7 @@ func TestFormerHostAndDeadNodeServeNoStateFromBeforeRecover(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	startStaleMajority := c.recoverBesideAFormerHost()
 	startStaleMajority()
-	knownbug.ExpectRace(t, c.checkNewValue())
+	requireNoError(t, c.checkNewValue())
 }
 
 func TestClientFromAfterRecoverRefusesTheFormerHostAndTheDeadNode(t *testing.T) {
@@ -66,13 +66,13 @@ func TestClientFromAfterRecoverRefusesTheFormerHostAndTheDeadNode(t *testing.T) 
 		t.Errorf("Get returned %q while the only node with the value %q was down", value, "new")
 	}
 
-	// Both nodes have committed entries of their own, so they count as lost disks.
+	// Both directories are retired.
 	for _, stale := range c.members[1:] {
 		stale.replaceDisk(t.TempDir())
 	}
 	c.startNodes(c.members)
 	waitUntil(t, "the client reads the new value", func() error {
-		c.run("recover", "--node", c.members[0].address, "--yes")
+		c.run("recover", "--accept-data-loss")
 		value, err := readValue(5 * time.Second)
 		if err == nil && string(value) != "new" {
 			t.Errorf("Get returned %q, expected %q", value, "new")
@@ -92,7 +92,7 @@ func (c *cluster) recoverBesideAFormerHost() (startStaleMajority func()) {
 	moved.simulateReboot()
 	moved.start(c.getEndpoints())
 	waitUntil(c.t, "the shard is recovered", func() error {
-		c.run("recover", "--node", recovered.address, "--yes")
+		c.run("recover", "--lost", dead.address, "--accept-data-loss")
 		if result := c.run("put", "key", "new"); result.exitCode != 0 {
 			return errors.New(result.stderr)
 		}

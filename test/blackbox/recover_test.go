@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func TestOldDiskIsNotTrusted(t *testing.T) {
 	}
 }
 
-// TestRecover reboots one node while another is dead, and then declares its disk current.
+// TestRecover reboots one node while another is dead, and then retires the dead one.
 func TestRecover(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
@@ -51,17 +52,7 @@ func TestRecover(t *testing.T) {
 	restarted.stop(syscall.SIGKILL)
 	restarted.simulateReboot()
 	restarted.start(c.getEndpoints())
-	var result commandResult
-	waitUntil(t, "the restarted node answers", func() error {
-		if result = c.run("recover", "--node", restarted.address); result.exitCode == 4 {
-			return errors.New(result.stderr)
-		}
-		return nil
-	})
-	if result.exitCode != 2 {
-		t.Errorf("recover without --yes returned %+v, expected exit code 2", result)
-	}
-	c.mustRun("recover", "--node", restarted.address, "--yes")
+	c.requireRecoverExitCode(0, "--lost", dead.address)
 	if result := c.run("get", "key", "--timeout", "100s"); result.stdout != "value" {
 		t.Errorf("get returned %+v, expected %q", result, "value")
 	}
@@ -90,10 +81,10 @@ func (f *faultInjector) recoverLaggingNode() (startDeadNode func()) {
 	time.Sleep(time.Second) // No leader may count on the dead node for the removal of the wiped one.
 	wiped.start(f.getEndpoints())
 	lagging.start(f.getEndpoints())
-	f.recoverNodesExcept(dead)
+	f.requireRecoverExitCode(0, "--lost", dead.address, "--accept-data-loss")
 	return func() {
 		f.sleepForOutage()
-		dead.start(f.getEndpoints())
+		f.returnRetiredNode(dead)
 		f.waitUntilHealthy()
 	}
 }
@@ -114,28 +105,9 @@ func (f *faultInjector) recoverRebootedNode() {
 	rebooted.stop(syscall.SIGKILL)
 	rebooted.simulateReboot()
 	rebooted.start(f.getEndpoints())
-	f.recoverNodesExcept(dead)
+	f.requireRecoverExitCode(0, "--lost", dead.address)
 	f.sleepForOutage()
-	dead.start(f.getEndpoints())
-}
-
-// recoverNodesExcept recovers each node but dead until every shard commits. The command changes nothing on a
-// leader that has not yet noticed the loss of its quorum, so it may have to be repeated.
-func (f *faultInjector) recoverNodesExcept(dead *node) {
-	client := f.openClient()
-	waitUntil(f.t, "every shard commits", func() error {
-		for _, n := range f.members {
-			if n != dead {
-				f.mustRun("recover", "--node", n.address, "--yes", "--timeout", "100s")
-			}
-		}
-		ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
-		defer cancel()
-		if err := deleteUnusedKeys(ctx, client); err != nil {
-			return fmt.Errorf("%w\n%s", err, f.run("status").stdout)
-		}
-		return nil
-	})
+	f.returnRetiredNode(dead)
 }
 
 // deleteUnusedKeys commits on every shard, and changes no value of the history.
@@ -146,4 +118,66 @@ func deleteUnusedKeys(ctx context.Context, client *primakv.Client) error {
 		}
 		return err
 	})
+}
+
+// requireRecoverExitCode repeats `primakv recover` only while it waits for a node to start.
+func (c *cluster) requireRecoverExitCode(expected int, arguments ...string) (result commandResult) {
+	c.t.Helper()
+	waitUntil(c.t, "the surviving nodes answer", func() error {
+		if result = c.run(append([]string{"recover", "--timeout", "100s"}, arguments...)...); result.exitCode == 4 {
+			return errors.New(result.stderr)
+		}
+		return nil
+	})
+	if result.exitCode != expected {
+		c.t.Fatalf("recover %v returned %+v, expected exit code %d", arguments, result, expected)
+	}
+	return result
+}
+
+// returnRetiredNode starts n on its disk, requires that it exits, and then starts it on an empty one.
+func (c *cluster) returnRetiredNode(n *node) {
+	n.start(c.getEndpoints())
+	select {
+	case <-n.exited:
+		n.exited = nil
+	case <-time.After(100 * time.Second):
+		c.t.Fatalf("the retired node %s still runs", n.address)
+	}
+	if log, err := os.ReadFile(n.getLogPath()); err != nil || !strings.Contains(string(log), "this data directory is retired") {
+		c.t.Errorf("%s does not name the retirement (read error: %v)", n.getLogPath(), err)
+	}
+	requireNoError(c.t, os.RemoveAll(n.dataDirectory))
+	n.start(c.getEndpoints())
+}
+
+// Two of five nodes lose their disks while a third lags, so some shards lose all transactions and others none.
+func TestRecoverReportsPartialTransactions(t *testing.T) {
+	t.Parallel()
+	const txnCount = 100
+	c := startCluster(t, 5, 10)
+	client := c.openClient()
+	c.members[2].stop(syscall.SIGTERM)
+	for index := range txnCount {
+		requireNoError(t, client.Update(t.Context(), func(txn *primakv.Txn) error {
+			return errors.Join(txn.Put(fmt.Appendf(nil, "pair/%d/debit", index), []byte("1")), txn.Put(fmt.Appendf(nil, "pair/%d/credit", index), []byte("1")))
+		}))
+	}
+	for _, wiped := range c.members[:2] {
+		wiped.replaceDisk(t.TempDir())
+	}
+	c.startNodes(c.members[:3])
+	c.requireRecoverExitCode(2)
+	output := c.requireRecoverExitCode(0, "--accept-data-loss").stdout
+
+	keys, partialCount := c.run("scan", "--prefix", "pair/", "--keys-only", "--timeout", "100s").stdout, 0
+	for index := range txnCount {
+		partialCount += strings.Count(keys, fmt.Sprintf("pair/%d/", index)) % 2
+	}
+	if listedCount := strings.Count(output, "its writes are missing"); partialCount == 0 || listedCount != partialCount {
+		t.Errorf("recover listed %d of %d partly applied transactions, expected all and at least 1:\n%s", listedCount, partialCount, output)
+	}
+	if status := c.run("status").stdout; !strings.Contains(status, fmt.Sprintf("partly applied transactions: %d)", partialCount)) {
+		t.Errorf("the status lacks the %d partly applied transactions:\n%s", partialCount, status)
+	}
 }

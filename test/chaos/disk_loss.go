@@ -144,7 +144,7 @@ func (d *diskLoss) restartWithPeerDown() error {
 	return errors.Join(err, d.restartNode(d.peer))
 }
 
-// recoverWithPeerDown declares the intact disk of a rebooted node current, which loses nothing.
+// recoverWithPeerDown retires the peer beside a rebooted node, which loses nothing.
 func (d *diskLoss) recoverWithPeerDown() error {
 	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), os.RemoveAll(d.getRuntimeDirectory()), d.restartNode(d.target)); err != nil {
 		return err
@@ -153,13 +153,22 @@ func (d *diskLoss) recoverWithPeerDown() error {
 		return err
 	}
 	start, address := readClock(), d.Endpoints[d.target]
-	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--node", address, "--yes", "--endpoints", address)
+	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--lost", d.Endpoints[d.peer], "--endpoints", address)
 	d.logger.Print(output)
 	if err == nil {
 		err = d.writeToAllShards()
 	}
 	d.raiseDuration("recover_command_service_ms", start)
-	return errors.Join(err, d.restartNode(d.peer))
+	if err := errors.Join(err, os.RemoveAll(d.cluster.NodeDirectory(d.peer)), d.restartNode(d.peer)); err != nil {
+		return err
+	}
+	nodeCount := len(d.status.Nodes)
+	return d.waitUntil("the peer has its replicas under a new node ID", func(ctx context.Context) (err error) {
+		if d.status, err = d.admin.GetConfirmedStatus(ctx); err == nil && (!d.status.Ready || len(d.status.Nodes) < nodeCount) {
+			return fmt.Errorf("the cluster has %d nodes and the problems %v", len(d.status.Nodes), d.status.Problems)
+		}
+		return err
+	})
 }
 
 func (d *diskLoss) prepareDamage(damage diskDamage) error {

@@ -50,24 +50,21 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 	cluster, cli := startCluster(t, localcluster.Config{ServerArguments: []string{"--runtime-dir", runtimeDirectory}})
 	cli.withInput(spreadScript).requireSuccess("txn")
 	expected := cli.requireSuccess("scan")
-	address := cluster.Endpoints()[1]
-	require.Contains(t, cli.requireSuccess("recover", "--node", address), "0 unconfirmed replicas")
+	address := cluster.Endpoints()[0]
+	require.Contains(t, cli.requireSuccess("recover", "--dry-run"), "nothing was changed")
+	cli.requireFailure(exitUsage, "runs and has data", "recover", "--lost", address)
 
 	require.NoError(t, cluster.Kill(0))
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, os.RemoveAll(runtimeDirectory)) // As a reboot does.
 	require.NoError(t, cluster.Restart(1))
-	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "primakv recover").exitCode)
+	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "`primakv recover --lost "+address+"`").exitCode)
 
-	preview := cli.requireFailure(exitUsage, "--yes", "recover", "--node", address)
-	require.Contains(t, preview.stdout, "9 unconfirmed replicas")
-	require.Contains(t, preview.stdout, "acknowledged commits of shards 1, 2, 3, 4, 5, 6, 7, 8\n")
-	preview = cli.requireFailure(exitUsage, "--yes", "recover", "--node", address, "--json")
-	require.Equal(t, 9, strings.Count(preview.stdout, "the log ends at index"))
+	cli.requireFailure(exitUsage, `no node with address or ID "9"`, "recover", "--lost", "1,9")
+	require.Contains(t, cli.requireSuccess("recover", "--lost", "1", "--dry-run"), "can be recovered")
 	cli.requireFailure(exitUnavailable, "", "put", "refused", "value", "--timeout", "1s")
 
-	require.Contains(t, cli.requireSuccess("recover", "--node", address, "--yes"), "recovered 9 replicas")
-	waitForStatus(t, cli, "is degraded")
+	require.Contains(t, cli.requireSuccess("recover", "--lost", address), "no acknowledged write is lost")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }
 
@@ -82,12 +79,15 @@ func TestRecoverFromOneDisk(t *testing.T) {
 		require.NoError(t, os.RemoveAll(cluster.NodeDirectory(index)))
 		require.NoError(t, cluster.Restart(index))
 	}
-	survivor := cluster.Endpoints()[0]
 	status := waitForStatus(t, cli, "the metadata group and shards 1, 2, 3, 4, 5, 6, 7, 8 and 8 more: no leader; the replicas on "+
 		strings.Join(cluster.Endpoints()[1:], ", ")+" have no data")
-	require.Contains(t, status.stdout, "`primakv recover --node ADDRESS` for "+survivor)
+	require.Contains(t, status.stdout, "`primakv recover`")
 
-	require.Contains(t, cli.requireSuccess("recover", "--node", survivor, "--yes"), "recovered 17 replicas")
+	refusal := cli.requireFailure(exitUsage, "--accept-data-loss", "recover", "--json")
+	require.Len(t, decodeLastLine[map[string]any](t, refusal.stdout)["lossy_shards"], 16)
+	require.Contains(t, cli.requireSuccess("recover", "--accept-data-loss"), "may have lost commits of shards 1, 2")
+	require.Contains(t, cli.requireSuccess("status"), "primakv recover --acknowledge")
+	require.Contains(t, cli.requireSuccess("recover", "--acknowledge"), "reports: 1")
 	waitForStatus(t, cli, "is healthy")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }

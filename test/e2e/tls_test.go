@@ -41,7 +41,7 @@ func TestMutualTLS(t *testing.T) {
 	require.Contains(t, cli.requireSuccess("status", "--cert-dir", getPath("admin")), "is healthy")
 
 	for _, arguments := range [][]string{
-		{"status"}, {"init", "--nodes=3", "--shards=1"}, {"node", "drain", "1"}, {"node", "remove", "1"}, {"recover", "--yes", "--node", cluster.endpoints[0]},
+		{"status"}, {"init", "--nodes=3", "--shards=1"}, {"node", "drain", "1"}, {"node", "remove", "1"}, {"recover"}, {"recover", "--acknowledge"},
 	} {
 		cli.withVariable("PRIMAKV_CERT_DIR", getPath("client")).requireFailure(exitFailure, "admin or node certificate", arguments...)
 	}

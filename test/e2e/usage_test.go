@@ -61,7 +61,7 @@ func TestInvalidInputIsAUsageError(t *testing.T) {
 		{"local --data-dir=", "", "non-empty"},
 		{"bench claim --cpu-profile " + directory + "/absent/profile --output " + directory + "/result", "", "--cpu-profile"},
 		{"init --nodes 3", "", `"shards" not set`},
-		{"recover", "", `"node" not set`},
+		{"recover --lost 1 --acknowledge", "", "none of the others can be"},
 		{"server", "", `"data-dir" not set`},
 		{"server --memory-limit lots --data-dir " + directory, "", "positive size"},
 		{"server --listen 7400 --data-dir " + directory, "", "host:port"},

@@ -26,7 +26,7 @@ func (h *groupHistory) recordMessage(sender string, message *wire.RaftMessage) b
 	if nodeID, incarnation := keyspace.GetNodeID(message.To), keyspace.GetIncarnation(message.To); incarnation > h.incarnations[nodeID] {
 		h.incarnations[nodeID] = incarnation
 	}
-	if message.Type != wire.RaftMessageType_RAFT_APPEND || message.IsCatchUp { // The sender of the latter is no leader.
+	if message.Type != wire.RaftMessageType_RAFT_APPEND {
 		return false
 	}
 	index := len(h.leaders)

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -64,4 +68,29 @@ func (s *simulation) callNode(address string, request *wire.AdminRequest) (resul
 func (s *simulation) setNodeState(change *wire.SetNodeStateRequest, done func()) {
 	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_SetNodeState{SetNodeState: change}})
 	s.operator.Post(func() { s.operator.router.Call(request, operatorTimeout, func(*wire.Response) { done() }) })
+}
+
+// recoverCluster runs `primakv recover --lost` with the options in config. It omits a lost machine that no other knows.
+func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) (result generation.Result, err error) {
+	s.coverage["recover"]++
+	s.runUntilDone(func(done func()) {
+		config.Loop, config.Router, config.Time = s.operator, s.operator.router, time.Unix(0, 0).Add(s.scheduler.Now())
+		for _, m := range s.machines {
+			if !slices.Contains(lost, m) {
+				config.Router.SetClusterMap(m.node.ClusterMap())
+			}
+		}
+		for _, m := range lost {
+			if placement.FindAddress(config.Router.ClusterMap(), m.address) != nil {
+				config.LostNodes = append(config.LostNodes, m.address)
+			}
+		}
+		s.logf("recover --lost %v", config.LostNodes)
+		run := generation.Recover(config, func(final generation.Result, finalErr error) {
+			result, err = final, finalErr
+			done()
+		})
+		s.operator.After(recoveryTimeout-time.Second, func() { run.Cancel(context.DeadlineExceeded) })
+	})
+	return result, err
 }

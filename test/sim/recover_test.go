@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -22,7 +23,7 @@ var (
 	logsRecoverSeeds = flag.Bool("recover-log", false, "print the faults and the nodes' logs of TestDeadNodeReturnsAfterRecover")
 )
 
-// A lagging node is recovered after one node has died and one has lost its disk. The dead node then returns under
+// A lagging node is recovered after one node has died and one has lost its disk. The dead node is then replaced under
 // load and faults. The history begins after the recovery, so it may lack nothing.
 func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 	for seed := range *recoverSeedCount {
@@ -37,22 +38,18 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 			require.NoError(t, s.createCluster())
 			require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 
-			returnDeadNode, lastEarlierTS := s.exceedFaultTolerance()
-			err := s.recoverAllNodes()
-			if err != nil && len(s.machines) > 3 {
-				// A replica move can leave a group with no running majority, or with its only data on the dead node.
-				returnDeadNode()
-				returnDeadNode, err = func() {}, s.recoverAllNodes()
-			}
+			dead, _, lastEarlierTS := s.exceedFaultTolerance()
+			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, dead)
 			require.NoError(t, err, s.describeReplicas())
 			require.Greater(t, s.requestTimestamp(), lastEarlierTS)
-			epochs := s.listEpochs()
 
 			for range s.settings.clientCount {
 				s.clients = append(s.clients, s.startWorkloadClient())
 			}
 			s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
-			returnDeadNode()
+			dead.crash()
+			dead.wipeDisk()
+			dead.start()
 			for range 4 {
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), time.Second))
 				inject := drawOne(s.scheduler.Rand(), []func(*machine) func(){s.crashNode, s.isolateNode, s.restartGracefully})
@@ -61,14 +58,14 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				undo()
 			}
 			s.isWorkloadStopped = true
-			require.NoError(t, errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeadersSince(epochs)))
+			require.NoError(t, errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeadersSince(result.Generation)))
 		})
 	}
 }
 
 // exceedFaultTolerance takes the three replicas of a shard out of service under load: the first lags, the second is
 // dead until returnDeadNode, and the third is wiped.
-func (s *simulation) exceedFaultTolerance() (returnDeadNode func(), lastTS uint64) {
+func (s *simulation) exceedFaultTolerance() (dead *machine, returnDeadNode func(), lastTS uint64) {
 	random, members, writer := s.scheduler.Rand(), s.listMembers(1), s.startClient()
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	lagging, dead, wiped := members[0], members[1], members[2]
@@ -94,7 +91,7 @@ func (s *simulation) exceedFaultTolerance() (returnDeadNode func(), lastTS uint6
 	wiped.start()
 	lagging.start()
 	s.scheduler.Advance(drawDuration(random, 3*time.Second))
-	return returnDeadNode, lastTS
+	return dead, returnDeadNode, lastTS
 }
 
 func (s *simulation) pauseNode(m *machine) (resume func()) {
@@ -124,42 +121,11 @@ func (s *simulation) requestTimestamp() (ts uint64) {
 	return ts
 }
 
-// recoverAllNodes recovers every running node, and waits until each group serves.
-func (s *simulation) recoverAllNodes() error {
-	return s.waitUntil(recoverDelay, func() error {
-		for _, m := range s.machines {
-			// A node that is down or has not joined yet refuses.
-			request := &wire.RecoverRequest{UnixTimeMs: uint64(s.scheduler.Now().Milliseconds())}
-			_, _ = s.callNode(m.address, &wire.AdminRequest{Body: &wire.AdminRequest_Recover{Recover: request}})
-		}
-		return s.waitUntil(recoverDelay, s.checkLeadersServe)
-	})
-}
-
-func (s *simulation) checkLeadersServe() error {
-	s.scheduler.Advance(2 * time.Second) // No report of the dead node remains.
-	response, err := s.callNode("", &wire.AdminRequest{Body: &wire.AdminRequest_GetClusterStatus{GetClusterStatus: new(wire.GetClusterStatusRequest)}})
-	for _, shard := range response.GetClusterStatus().GetShards() {
-		if shard.LeaderNodeId == 0 {
-			return fmt.Errorf("shard %d has no leader", shard.Group)
-		}
-	}
-	return err
-}
-
-// listEpochs returns the epoch of each group's latest leader.
-func (s *simulation) listEpochs() (epochs []uint64) {
-	for _, h := range s.network.observer.groups {
-		epochs = append(epochs, recovery.GetEpoch(h.leaders[len(h.leaders)-1].term))
-	}
-	return epochs
-}
-
-// checkLeadersSince is checkLeaders without the leaders before each group's element of epochs.
-func (s *simulation) checkLeadersSince(epochs []uint64) error {
-	for group, epoch := range epochs {
+// checkLeadersSince is checkLeaders without the leaders of generations before first.
+func (s *simulation) checkLeadersSince(first uint64) error {
+	for group := range s.network.observer.groups {
 		h := &s.network.observer.groups[group]
-		h.leaders = slices.DeleteFunc(h.leaders, func(leader leaderTerm) bool { return recovery.GetEpoch(leader.term) < epoch })
+		h.leaders = slices.DeleteFunc(h.leaders, func(leader leaderTerm) bool { return keyspace.GetGeneration(leader.term) < first })
 	}
 	return s.checkLeaders()
 }

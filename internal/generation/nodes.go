@@ -1,0 +1,162 @@
+package generation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+const (
+	// attemptTimeout bounds one request to a node. A lost node gets only one.
+	attemptTimeout = 2500 * time.Millisecond
+	retryDelay     = 100 * time.Millisecond
+	// inspectionTimeout allows for the three round trips of a new TLS connection, at a second each.
+	inspectionTimeout = 5 * time.Second
+	// updateTimeout bounds a step that waits for a node's disk.
+	updateTimeout = 30 * time.Second
+)
+
+// inspection is a node's latest description of itself, or why it has given none.
+type inspection struct {
+	*wire.NodeInspection
+	failure *wire.Error
+}
+
+// inspect asks each node of the newest map that it finds, and then chooses the survivors.
+func (r *Run) inspect(done func(error)) {
+	unasked := slices.DeleteFunc(slices.Clone(r.newestMap.Nodes), func(node *wire.Node) bool {
+		_, isAsked := r.inspections[node.Id]
+		return isAsked || node.State == wire.NodeState_REMOVED
+	})
+	if len(unasked) == 0 {
+		done(r.chooseSurvivors())
+		return
+	}
+	lost, _ := r.findLostNodes() // A newer map may have the unknown names.
+	pendingCount := len(unasked)
+	for _, node := range unasked {
+		deadline := r.config.Loop.Now() + inspectionTimeout
+		if slices.Contains(lost, node) {
+			deadline = 0
+		}
+		r.callNode(node, &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Inspect{Inspect: true}}, deadline, func(failure *wire.Error) {
+			if failure != nil {
+				r.inspections[node.Id] = inspection{failure: failure}
+			}
+			if pendingCount--; pendingCount == 0 {
+				r.inspect(done)
+			}
+		})
+	}
+}
+
+// findLostNodes resolves Config.LostNodes. An address names the latest node that has had it.
+func (r *Run) findLostNodes() (lost []*wire.Node, err error) {
+	nodesByName := map[string]*wire.Node{}
+	for _, node := range r.newestMap.Nodes {
+		nodesByName[node.Address], nodesByName[strconv.Itoa(int(node.Id))] = node, node
+	}
+	for _, name := range r.config.LostNodes {
+		if node := nodesByName[name]; node != nil {
+			lost = append(lost, node)
+		} else {
+			err = fmt.Errorf("%w: cluster %s has no node with address or ID %q", ErrInvalidLostNodes, r.newestMap.ClusterId, name)
+		}
+	}
+	return lost, err
+}
+
+// chooseSurvivors checks the inspections. A node that runs without an identity is neither a survivor nor retired, and joins later.
+func (r *Run) chooseSurvivors() error {
+	lost, err := r.findLostNodes()
+	if err != nil {
+		return err
+	}
+	var silentAddresses []string
+	var firstFailure *wire.Error
+	for _, node := range r.newestMap.Nodes {
+		found := r.inspections[node.Id]
+		switch isLost := slices.Contains(lost, node); {
+		case node.State == wire.NodeState_REMOVED:
+		case isLost && len(found.GetLogs()) > 0:
+			return fmt.Errorf("%w: node %d at %s runs and has data; omit it, or stop it first", ErrInvalidLostNodes, node.Id, node.Address)
+		case isLost:
+			r.result.RetiredNodes = append(r.result.RetiredNodes, node)
+		case found.failure != nil:
+			silentAddresses, firstFailure = append(silentAddresses, node.Address), cmp.Or(firstFailure, found.failure)
+		case found.Report == nil:
+		case found.ClusterMap.Generation < r.newestMap.Generation && !HasPromised(found.Promises, r.newestMap.Generation):
+			return fmt.Errorf("the data directory of node %d at %s predates an earlier recovery; stop the node, and name it in --lost", node.Id, node.Address)
+		default:
+			r.survivors = append(r.survivors, node)
+		}
+	}
+	switch {
+	case len(silentAddresses) > 0:
+		return fmt.Errorf("%w; start %s, or add that to --lost (%s: %s)", ErrNodeUnavailable, strings.Join(silentAddresses, ","), silentAddresses[0], firstFailure.Message)
+	case len(r.survivors) == 0:
+		return fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
+	}
+	return nil
+}
+
+// HasPromised reports whether one of promises is for generation.
+func HasPromised(promises []*wire.GenerationPromise, generation uint64) bool {
+	return slices.ContainsFunc(promises, func(promise *wire.GenerationPromise) bool { return promise.Generation == generation })
+}
+
+// callSurvivors calls done with the first failure, once each survivor has answered or timed out.
+func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, done func(error)) {
+	var firstErr error
+	pendingCount := len(r.survivors)
+	for _, node := range r.survivors {
+		r.callNode(node, newRequest(node), r.config.Loop.Now()+updateTimeout, func(failure *wire.Error) {
+			if failure != nil && firstErr == nil {
+				if firstErr = fmt.Errorf("node %d at %s: %s", node.Id, node.Address, failure.Message); failure.Code == wire.ErrorCode_UNAVAILABLE {
+					firstErr = fmt.Errorf("%w: %w", ErrNodeUnavailable, firstErr)
+				}
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(firstErr)
+			}
+		})
+	}
+}
+
+// callNode repeats request until node answers or deadline has passed, and records an inspection in the answer. It does not call
+// done after the end of the run.
+func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline time.Duration, done func(*wire.Error)) {
+	if r.done == nil {
+		return
+	}
+	r.config.Router.CallNode(node.Address, wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recovery{Recovery: request}}), attemptTimeout, func(response *wire.Response) {
+		found, failure := response.GetAdmin().GetInspection(), response.Error
+		if report := found.GetReport(); report != nil && report.NodeId != node.Id {
+			failure = rpc.Errorf(wire.ErrorCode_CONFLICT, "the address leads to node %d", report.NodeId)
+		}
+		if found.GetClusterMap().GetVersion() >= r.newestMap.Version {
+			r.newestMap = found.ClusterMap
+		}
+		switch {
+		case r.done == nil:
+		case failure.GetCode() == wire.ErrorCode_UNAVAILABLE && r.config.Loop.Now() < deadline:
+			r.config.Loop.After(retryDelay, func() { r.callNode(node, request, deadline, done) })
+		default:
+			if failure == nil && found != nil {
+				r.inspections[node.Id] = inspection{NodeInspection: found}
+			}
+			done(failure)
+		}
+	})
+}
+
+func wrapRequest(request *wire.AdminRequest) *wire.Request {
+	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_Admin{Admin: request}}
+}

@@ -1,0 +1,232 @@
+// Package generation recovers a cluster whose groups cannot elect leaders, by starting a new generation of all groups on the
+// surviving nodes. It performs no I/O and runs on one event loop.
+//
+//  1. Inspect. Every node that is not lost describes its logs. If their plan may lose data, the run ends without a change.
+//  2. Freeze. Every such node durably promises the generation and stops Raft, so no survivor acknowledges another entry of the
+//     old one. The plan is made again. A node that has restarted since step 1 refuses, and the run withdraws its promises.
+//  3. Start. Each node stores the new map and restarts its groups. It accepts only the run that has its latest promise.
+//  4. Seal, audit and settle (package settlement). A shard of a new generation serves nothing until then.
+//
+// A node drops the Raft messages of other generations, and exits if it learns of a generation that it has not promised.
+//
+// A run keeps no state that its successor needs, except the map's PendingRecovery. After a failure at any step, another run starts
+// another generation, from logs that may belong to several. The terms order those logs as they do within a generation.
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/settlement"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// generationsPerSecond converts the operator's clock to a generation.
+const generationsPerSecond = 100
+
+var (
+	// ErrInvalidLostNodes reports that Config.LostNodes names an unknown or running node, or all nodes.
+	ErrInvalidLostNodes = errors.New("invalid --lost")
+	// ErrNodeUnavailable reports that a node which is not lost has not answered.
+	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
+)
+
+// DataLossError reports a loss that Config.AcceptsDataLoss does not cover.
+type DataLossError struct {
+	Shards []keyspace.GroupID
+	// IsProven means that the audit has found the loss, and that Shards stay closed. Otherwise the run has changed nothing.
+	IsProven bool
+}
+
+func (e *DataLossError) Error() string {
+	if e.IsProven {
+		return fmt.Sprintf("other shards prove that %s lost committed transactions, so only the others serve; repeat the command with --accept-data-loss to open all shards",
+			clusterstatus.NameGroups(e.Shards))
+	}
+	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; start a lost node on its current disk, or repeat the command with --accept-data-loss",
+		clusterstatus.NameGroups(e.Shards))
+}
+
+// Config describes one run.
+type Config struct {
+	Loop eventloop.Loop
+	// Router must have a cluster map and the rights of an administrator.
+	Router *router.Router
+	// LostNodes holds node IDs or advertised addresses. It may name nodes that are already removed.
+	LostNodes       []string
+	AcceptsDataLoss bool
+	IsDryRun        bool
+	// Time is the operator's clock. It only orders two recoveries that share no node.
+	Time time.Time
+	// VisitPartialTxn may be nil. It receives every partly applied transaction that the audit can identify.
+	VisitPartialTxn func(*wire.PartialTxn)
+}
+
+// Result is what a run has done, or with IsDryRun would do.
+type Result struct {
+	IsNeeded     bool // False if no node is lost and all groups serve. The run then changes nothing.
+	Generation   uint64
+	RetiredNodes []*wire.Node
+	LossyShards  []keyspace.GroupID // They may have lost acknowledged writes.
+	Loss         *wire.LossReport   // nil unless the run has audited such shards.
+}
+
+// Run is a recovery in progress.
+type Run struct {
+	config Config
+	done   func(Result, error) // nil once the run has ended.
+	result Result
+
+	newestMap   *wire.ClusterMap
+	inspections map[uint32]inspection // By node ID.
+	survivors   []*wire.Node
+	promise     *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
+	settlement  *settlement.Settlement  // nil until all survivors have started the generation.
+}
+
+// Recover starts a run, which calls done once. It must be called on config.Loop.
+func Recover(config Config, done func(Result, error)) *Run {
+	r := &Run{config: config, done: done, newestMap: config.Router.ClusterMap(), inspections: map[uint32]inspection{}}
+	r.inspect(r.continueWith(r.checkPlan))
+	return r
+}
+
+// Cancel ends the run with cause, unless it has ended. The cluster may then need another run.
+func (r *Run) Cancel(cause error) {
+	if r.settlement != nil && r.done != nil {
+		if pending := r.settlement.ListPendingShards(); len(pending) > 0 {
+			cause = fmt.Errorf("waiting for %s: %w", clusterstatus.NameGroups(pending), cause)
+		}
+		r.settlement.Cancel()
+	}
+	r.finish(cause)
+}
+
+func (r *Run) finish(err error) {
+	if done := r.done; done != nil {
+		if r.done = nil; err != nil && r.promise != nil && !errors.As(err, new(*DataLossError)) {
+			err = fmt.Errorf("%w; the recovery is unfinished, so repeat the command", err)
+		}
+		done(r.result, err)
+	}
+}
+
+// continueWith returns the callback of a step, which calls next unless the step has failed or the run has ended.
+func (r *Run) continueWith(next func()) func(error) {
+	return func(err error) {
+		if err != nil {
+			r.finish(err)
+		} else if r.done != nil {
+			next()
+		}
+	}
+}
+
+// makePlan plans generation from the latest inspections. It fails if that needs Config.AcceptsDataLoss.
+func (r *Run) makePlan(generation uint64) (*Plan, error) {
+	var logs []*wire.ReplicaLog
+	for _, node := range r.survivors {
+		logs = append(logs, r.inspections[node.Id].Logs...)
+	}
+	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(r.survivors), logs)
+	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss {
+		return nil, &DataLossError{Shards: r.result.LossyShards}
+	}
+	return plan, nil
+}
+
+func (r *Run) checkPlan() {
+	if r.result.IsNeeded = r.isNeeded(); !r.result.IsNeeded {
+		r.finish(nil)
+		return
+	}
+	generation := max(r.findLatestGeneration()+1, uint64(max(r.config.Time.UnixMilli(), 0))*generationsPerSecond/1000)
+	switch _, err := r.makePlan(generation); {
+	case generation > keyspace.MaxGeneration:
+		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
+	case err != nil || r.config.IsDryRun:
+		r.finish(err)
+	default:
+		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64()}
+		r.freeze()
+	}
+}
+
+func (r *Run) freeze() {
+	nodeCount := len(r.newestMap.Nodes)
+	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
+		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Freeze{Freeze: &wire.FreezeRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId}}}
+	}, func(err error) {
+		if err == nil && len(r.newestMap.Nodes) != nodeCount {
+			err = errors.New("a node has joined the cluster")
+		}
+		if err != nil {
+			r.withdraw(fmt.Errorf("the plan is void: %w", err))
+		} else if plan, err := r.makePlan(r.promise.Generation); err != nil {
+			r.withdraw(err)
+		} else {
+			r.start(plan)
+		}
+	})
+}
+
+// withdraw releases the nodes from the promise of a run that has started the generation nowhere, and ends it with cause.
+func (r *Run) withdraw(cause error) {
+	r.callSurvivors(func(*wire.Node) *wire.RecoveryRequest {
+		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Withdraw{Withdraw: r.promise}}
+	}, func(err error) {
+		if err == nil {
+			r.promise = nil
+		}
+		r.finish(cause)
+	})
+}
+
+func (r *Run) start(plan *Plan) {
+	r.result.Generation = r.promise.Generation
+	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
+		start := &wire.StartGenerationRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, ClusterMap: plan.ClusterMap, Restarts: plan.ListRestarts(node.Id)}
+		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Start{Start: start}}
+	}, r.continueWith(func() {
+		r.config.Router.SetClusterMap(plan.ClusterMap)
+		r.seal()
+	}))
+}
+
+// isNeeded reports whether a node is to be retired, a recovery is unfinished, or a group does not serve.
+func (r *Run) isNeeded() bool {
+	var reports []*wire.NodeReport
+	for _, node := range r.survivors {
+		reports = append(reports, r.inspections[node.Id].Report)
+	}
+	status := clusterstatus.Assemble(r.newestMap, reports)
+	return len(r.result.RetiredNodes) > 0 || status.IsRecoveryUnfinished ||
+		slices.ContainsFunc(clusterstatus.ListGroups(status), func(group *wire.GroupStatus) bool { return !clusterstatus.IsServing(group) })
+}
+
+// findLatestGeneration returns the highest generation of a map, a promise or a term. In data directories of format 3, each group has its own.
+func (r *Run) findLatestGeneration() uint64 {
+	latest := r.newestMap.Generation
+	for _, node := range r.survivors {
+		for _, promise := range r.inspections[node.Id].Promises {
+			latest = max(latest, promise.Generation)
+		}
+		for _, replica := range r.inspections[node.Id].Report.Replicas {
+			latest = max(latest, keyspace.GetGeneration(replica.Status.Term))
+		}
+	}
+	return latest
+}
+
+func listNodeIDs(nodes []*wire.Node) (nodeIDs []uint32) {
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.Id)
+	}
+	return nodeIDs
+}

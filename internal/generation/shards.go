@@ -1,0 +1,79 @@
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/internal/settlement"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// seal takes the oracle's floor from the first map that the metadata group commits in the generation.
+func (r *Run) seal() {
+	r.updateMetadata(new(wire.RecoveryUpdate), func() {
+		r.settlement = settlement.New(settlement.Config{
+			Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
+		})
+		r.settlement.Seal(r.continueAfter("seal", r.audit))
+	})
+}
+
+func (r *Run) audit() {
+	r.settlement.Audit(r.config.VisitPartialTxn, func(report *wire.AuditReport, failure *wire.Error) {
+		r.continueAfter("audit", func() { r.handleAudit(report) })(failure)
+	})
+}
+
+// handleAudit stores the report of a loss before the settlement, which erases its evidence.
+func (r *Run) handleAudit(audit *wire.AuditReport) {
+	r.result.LossyShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.result.LossyShards, audit.StaleShards))))
+	if len(r.result.LossyShards) == 0 {
+		r.openAllShards()
+		return
+	}
+	r.result.Loss = &wire.LossReport{Generation: r.promise.Generation, LastTs: audit.LastTs, PartialTxnCount: audit.PartialTxnCount, PartialTxns: audit.PartialTxns}
+	for _, shard := range r.result.LossyShards {
+		loss := &wire.ShardLoss{Shard: shard, IsProven: slices.Contains(audit.StaleShards, shard), LostAfterTs: audit.LostAfterTs[shard-1]}
+		r.result.Loss.Shards = append(r.result.Loss.Shards, loss)
+	}
+	if r.config.AcceptsDataLoss {
+		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
+		return
+	}
+	r.settlement.Settle(r.result.LossyShards, r.continueAfter("settle", func() { r.finish(&DataLossError{Shards: r.result.LossyShards, IsProven: true}) }))
+}
+
+func (r *Run) openAllShards() {
+	r.settlement.Settle(nil, r.continueAfter("settle", func() {
+		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })
+	}))
+}
+
+// continueAfter is continueWith for a step of the settlement.
+func (r *Run) continueAfter(step string, next func()) func(*wire.Error) {
+	return func(failure *wire.Error) {
+		if failure != nil {
+			r.finish(fmt.Errorf("%s the shards: %s", step, failure.Message))
+		} else {
+			next()
+		}
+	}
+}
+
+// updateMetadata repeats update until the metadata group has committed it, and records the resulting map.
+func (r *Run) updateMetadata(update *wire.RecoveryUpdate, next func()) {
+	update.Generation = r.promise.Generation
+	r.config.Router.Call(wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_UpdateRecovery{UpdateRecovery: update}}), updateTimeout, func(response *wire.Response) {
+		switch failure := response.Error; {
+		case r.done == nil:
+		case failure == nil:
+			r.newestMap = response.GetAdmin().GetClusterMap()
+			next()
+		case failure.Code == wire.ErrorCode_UNAVAILABLE:
+			r.updateMetadata(update, next)
+		default:
+			r.finish(errors.New(failure.Message))
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// beginGeneration continues from the map of a recovery, which the node has stored before this term. The log may lack
+// entries whose timestamps are in use, so the oracle skips past them.
+func (l *leader) beginGeneration() {
+	nodeMap := l.config.GetNodeMap()
+	if nodeMap.GetGeneration() <= l.latestMap.Generation {
+		return
+	}
+	l.setLatestMap(nodeMap)
+	l.editMap(func(next *wire.ClusterMap) {
+		next.OracleFloor = max(next.OracleFloor, l.state.OracleLimit+keyspace.RecoveryTimestampSkip)
+	})
+	l.config.Logger.Warn("continuing after a recovery", "generation", nodeMap.Generation, "map_version", l.latestMap.Version, "oracle_floor", l.latestMap.OracleFloor)
+}
+
+// handleGetTimestamps refuses a node of another generation. Its shard leaders then get no read lease that covers
+// this generation's timestamps, even if they have a majority among lost nodes.
+func (l *leader) handleGetTimestamps(call rpc.Call, request *wire.GetTimestampsRequest) {
+	switch {
+	case request != nil && request.NodeGeneration != nil && *request.NodeGeneration != l.latestMap.Generation:
+		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node has generation %d, but the oracle has %d", *request.NodeGeneration, l.latestMap.Generation))
+	case !l.isRestoreChecked() && !request.GetIgnoresRestore():
+		call.Fail(newRestoreCheckError())
+	default:
+		l.oracle.HandleCall(call)
+	}
+}
+
+// updateRecovery changes the map together with the reports, so that the caller waits for their commit.
+func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
+	if update.GetGeneration() != l.latestMap.Generation {
+		return rpc.Errorf(wire.ErrorCode_CONFLICT, "another `primakv recover` has replaced generation %d with %d", update.GetGeneration(), l.latestMap.Generation)
+	}
+	isPending := l.latestMap.PendingRecovery != nil
+	switch change := update.GetChange().(type) {
+	case *wire.RecoveryUpdate_AddLoss:
+		isStored := slices.ContainsFunc(l.latestLosses, func(report *wire.LossReport) bool { return report.Generation == update.Generation })
+		if isPending && !isStored {
+			l.proposeLosses(append(slices.Clone(l.latestLosses), change.AddLoss))
+		}
+	case *wire.RecoveryUpdate_Finish:
+		if !l.isRestoreChecked() {
+			return newRestoreCheckError()
+		}
+		l.editMap(func(next *wire.ClusterMap) { next.PendingRecovery = nil })
+	case *wire.RecoveryUpdate_Acknowledge:
+		if isPending {
+			return rpc.Errorf(wire.ErrorCode_CONFLICT, "the recovery is unfinished; run `primakv recover` first")
+		}
+		l.proposeLosses(nil)
+	}
+	return nil
+}
+
+func (l *leader) proposeLosses(reports []*wire.LossReport) {
+	l.latestLosses, l.editProposal().Losses = reports, &wire.LossReports{Reports: reports}
+	l.editMap(func(*wire.ClusterMap) {})
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/placement"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// ErrRetired reports a data directory without which the cluster has been recovered.
+var ErrRetired = errors.New("this data directory is retired")
+
+// recoveryParticipant is what a process remembers of the runs of package generation. Its promises are in the identity.
+type recoveryParticipant struct {
+	// withdrawnRunIDs keeps a delayed FreezeRequest from renewing its promise.
+	withdrawnRunIDs []uint64
+	startedRunID    uint64
+	// isStarting means that the identity has a generation that is not durable yet, and that the host has not started.
+	isStarting bool
+	// frozenLogs is the latest answer to a FreezeRequest.
+	frozenLogs []*wire.ReplicaLog
+}
+
+func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
+	replyWith := func(inspection *wire.NodeInspection) {
+		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Inspection{Inspection: inspection}})
+	}
+	switch host := n.host.Load(); {
+	case host == nil && request.GetInspect():
+		replyWith(new(wire.NodeInspection))
+	case host == nil && request.GetWithdraw() != nil:
+		call.Reply(new(wire.Response))
+	case host == nil:
+		call.Fail(describeUninitialized(wire.ErrorCode_CONFLICT))
+	case n.participant.isStarting || n.identity.record.Phase != wire.InitPhase_PHASE_INITIALIZED:
+		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node is storing its identity"))
+	case request.GetInspect():
+		n.inspect(host, replyWith)
+	case request.GetFreeze().GetPromise() != nil:
+		n.handleFreeze(call, host, request.GetFreeze(), replyWith)
+	case request.GetWithdraw() != nil:
+		n.handleWithdraw(call, host, request.GetWithdraw())
+	case request.GetStart().GetPromise() != nil:
+		n.handleStartGeneration(call, host, request.GetStart())
+	default:
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the recovery request has no step or no promise"))
+	}
+}
+
+func (n *Node) inspect(host *multiraft.Host, done func(*wire.NodeInspection)) {
+	host.DescribeLogs(func(logs []*wire.ReplicaLog) {
+		n.loop.Post(func() {
+			n.collectReport(host, func(report *wire.NodeReport) {
+				done(&wire.NodeInspection{Report: report, ClusterMap: n.identity.record.ClusterMap, Promises: n.identity.record.Promises, Logs: logs})
+			})
+		})
+	})
+}
+
+func (n *Node) getLatestPromise() *wire.GenerationPromise {
+	if promises := n.identity.record.Promises; len(promises) > 0 {
+		return promises[len(promises)-1]
+	}
+	return nil
+}
+
+func (n *Node) checkProcessID(processID uint64) *wire.Error {
+	if processID != n.getProcessID() {
+		return rpc.Errorf(wire.ErrorCode_CONFLICT, "the node has restarted")
+	}
+	return nil
+}
+
+func newSupersededError(promise *wire.GenerationPromise) *wire.Error {
+	return rpc.Errorf(wire.ErrorCode_CONFLICT, "another `primakv recover` has superseded generation %d", promise.Generation)
+}
+
+// savePromises is saveIdentity for an initialized node.
+func (n *Node) savePromises(promises []*wire.GenerationPromise, clusterMap *wire.ClusterMap, done func()) {
+	record := n.identity.record.CloneVT()
+	record.Promises, n.identity.record = promises, record
+	n.saveIdentity(record.Phase, record.NodeId, clusterMap, done)
+}
+
+func (n *Node) handleFreeze(call rpc.Call, host *multiraft.Host, request *wire.FreezeRequest, done func(*wire.NodeInspection)) {
+	record, promise := n.identity.record, request.Promise
+	promises := record.Promises
+	switch failure := n.checkProcessID(request.ProcessId); {
+	case failure != nil:
+		call.Fail(failure)
+		return
+	case proto.Equal(promise, n.getLatestPromise()):
+	case slices.Contains(n.participant.withdrawnRunIDs, promise.RunId), promise.Generation <= max(record.ClusterMap.Generation, n.getLatestPromise().GetGeneration()):
+		call.Fail(newSupersededError(promise))
+		return
+	default:
+		n.config.Logger.Warn("stopping all replicas for a recovery", "generation", promise.Generation)
+		promises = append(slices.Clone(promises), promise)
+		host.Freeze()
+	}
+	n.savePromises(promises, record.ClusterMap, func() {
+		n.inspect(host, func(inspection *wire.NodeInspection) {
+			n.participant.frozenLogs = inspection.Logs
+			done(inspection)
+		})
+	})
+}
+
+// handleWithdraw leaves the node frozen if it has another promise, whose run may have started its generation elsewhere.
+func (n *Node) handleWithdraw(call rpc.Call, host *multiraft.Host, promise *wire.GenerationPromise) {
+	n.participant.withdrawnRunIDs = append(n.participant.withdrawnRunIDs, promise.RunId)
+	remaining := slices.DeleteFunc(slices.Clone(n.identity.record.Promises), func(other *wire.GenerationPromise) bool { return proto.Equal(other, promise) })
+	if len(remaining) == 0 {
+		host.Unfreeze()
+	}
+	n.savePromises(remaining, n.identity.record.ClusterMap, func() { call.Reply(new(wire.Response)) })
+}
+
+func (n *Node) handleStartGeneration(call rpc.Call, host *multiraft.Host, request *wire.StartGenerationRequest) {
+	switch failure := n.checkProcessID(request.ProcessId); {
+	case failure != nil:
+		call.Fail(failure)
+	case request.Promise.RunId == n.participant.startedRunID:
+		call.Reply(new(wire.Response))
+	case !proto.Equal(request.Promise, n.getLatestPromise()):
+		call.Fail(newSupersededError(request.Promise))
+	case !n.isValidStart(request):
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the plan of generation %d does not match node %d", request.Promise.Generation, n.identity.record.NodeId))
+	default:
+		n.config.Logger.Warn("starting a new generation", "generation", request.Promise.Generation)
+		n.participant.isStarting = true
+		n.savePromises(nil, request.ClusterMap, func() {
+			n.participant = recoveryParticipant{withdrawnRunIDs: n.participant.withdrawnRunIDs, startedRunID: request.Promise.RunId}
+			n.publishClusterMap(request.ClusterMap)
+			host.StartGeneration(request.ClusterMap, request.Restarts)
+			n.reportSoon()
+			call.Reply(new(wire.Response))
+		})
+	}
+}
+
+func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
+	next, current := request.ClusterMap, n.ClusterMap()
+	if placement.CheckMap(next) != nil || next.ClusterId != current.ClusterId || next.Generation != request.Promise.Generation || len(next.Groups) != len(current.Groups) {
+		return false
+	}
+	return placement.FindNode(next, n.identity.record.NodeId).GetAddress() == n.config.Address && !slices.ContainsFunc(request.Restarts, func(restart *wire.GroupRestart) bool {
+		hasLog := slices.ContainsFunc(n.participant.frozenLogs, func(log *wire.ReplicaLog) bool { return log.Group == restart.Group })
+		return int(restart.Group) >= len(next.Groups) || hasLog == restart.IsEmpty || !slices.Contains(restart.Voters, restart.SourceReplicaId)
+	})
+}
+
+// retireIfExcluded takes a map of another generation. A node that has promised it waits for the run, or for the next.
+func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
+	if clusterMap.Generation < n.identity.record.ClusterMap.Generation || generation.HasPromised(n.identity.record.Promises, clusterMap.Generation) || n.dropRetiredID() {
+		return
+	}
+	n.host.Load().Freeze()
+	n.config.OnFailure(fmt.Errorf("%w: `primakv recover` has continued cluster %s without it; it keeps its data, which may include writes that the cluster has lost; "+
+		"to add the node again, start it on an empty directory with --join", ErrRetired, clusterMap.ClusterId))
+}

@@ -1,0 +1,404 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/oracle"
+	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+var errRunCancelled = errors.New("the run was cancelled")
+
+// recoveryRun is a run of generation.Recover by the cluster's client.
+type recoveryRun struct {
+	*generation.Run
+	result generation.Result
+	err    error
+	isDone bool
+}
+
+func (c *cluster) startRecovery(config generation.Config, lostNumbers ...int) *recoveryRun {
+	for number := 1; number <= len(c.processes); number++ {
+		if p := c.getNode(number); p != nil && !p.isStopped && c.client.ClusterMap() == nil {
+			c.client.SetClusterMap(p.ClusterMap())
+		}
+	}
+	for _, number := range lostNumbers {
+		config.LostNodes = append(config.LostNodes, getAddress(number))
+	}
+	if config.Loop, config.Router = c.scheduler, c.client; config.Time.IsZero() {
+		config.Time = time.Unix(0, 0).Add(c.scheduler.Now())
+	}
+	run := new(recoveryRun)
+	run.Run = generation.Recover(config, func(result generation.Result, err error) { run.result, run.err, run.isDone = result, err, true })
+	return run
+}
+
+func (c *cluster) finishRecovery(run *recoveryRun) (generation.Result, error) {
+	c.t.Helper()
+	c.scheduler.After(50*time.Second, func() { run.Cancel(errRunCancelled) })
+	c.waitUntil(time.Millisecond, func() bool { return run.isDone })
+	return run.result, run.err
+}
+
+func (c *cluster) tryRecover(lostNumbers ...int) error {
+	c.t.Helper()
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{}, lostNumbers...))
+	return err
+}
+
+func (c *cluster) recoverWithLoss(lostNumbers ...int) generation.Result {
+	c.t.Helper()
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, lostNumbers...))
+	require.NoError(c.t, err)
+	return result
+}
+
+func (c *cluster) requireRefusal(shards []keyspace.GroupID, lostNumbers ...int) {
+	c.t.Helper()
+	require.Equal(c.t, &generation.DataLossError{Shards: shards}, c.tryRecover(lostNumbers...))
+}
+
+// requireRetirement waits until a running node has failed, and stops it as its server would.
+func (c *cluster) requireRetirement(number int) {
+	c.t.Helper()
+	c.waitUntil(10*time.Millisecond, func() bool { return c.getNode(number).failure != nil })
+	require.ErrorIs(c.t, c.stopNode(number).failure, ErrRetired)
+}
+
+func (c *cluster) writeValue(value string) {
+	c.t.Helper()
+	require.Nil(c.t, c.prewriteValue(1, c.getTimestamp(), value, 1))
+}
+
+// copyDisk returns an argument of startNode.
+func (c *cluster) copyDisk(number int) *process {
+	p := c.getNode(number)
+	return &process{engine: p.engine.Clone(), log: p.log.Clone(p.scheduleSync)}
+}
+
+// listShardMembers returns the node numbers of shard 1, its preferred leader first.
+func (c *cluster) listShardMembers() (first, second, third int) {
+	nodeIDs := c.getNode(1).ClusterMap().Groups[1].NodeIds
+	return int(nodeIDs[0]), int(nodeIDs[1]), int(nodeIDs[2])
+}
+
+// startClusterWithLaggingNode returns 3 stopped nodes. Node 1 has the value "old", and the others "new".
+func startClusterWithLaggingNode(t *testing.T) *cluster {
+	c := startCluster(t, 3, 1, Config{})
+	c.writeValue("old")
+	c.scheduler.Advance(time.Second)
+	c.stopNode(1)
+	c.writeValue("new")
+	c.stopNode(2)
+	c.stopNode(3)
+	return c
+}
+
+func TestRecoverChangesNothingInAHealthyCluster(t *testing.T) {
+	c := startCluster(t, 3, 2, Config{})
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{}))
+	require.NoError(t, err)
+	require.False(t, result.IsNeeded)
+	require.Zero(t, c.getStatus().Generation)
+}
+
+func TestRecoverRefusesWrongNodes(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	require.ErrorContains(t, c.tryRecover(3), "node 3 at host0003:7400 runs and has data")
+	require.ErrorContains(t, c.tryRecover(4), `has no node with address or ID "host0004:7400"`)
+	c.stopNode(2)
+	c.stopNode(3)
+	require.ErrorIs(t, c.tryRecover(3), generation.ErrNodeUnavailable)
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{Time: time.UnixMilli(10 * (keyspace.MaxGeneration + 1))}, 2, 3))
+	require.ErrorContains(t, err, "the clock shows")
+	c.stopNode(1)
+	require.ErrorContains(t, c.tryRecover(1, 2, 3), "no node remains")
+	for number := 1; number <= 3; number++ {
+		c.restartNode(number)
+	}
+	require.Zero(t, c.waitUntilReady().Generation)
+}
+
+func TestLosslessRecoverContinuesFromTheLongestLog(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.restartNode(1)
+	c.restartNode(2)
+	c.scheduler.Advance(10 * time.Second)
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{IsDryRun: true}, 3))
+	require.NoError(t, err)
+	require.Len(t, result.RetiredNodes, 1)
+	require.Nil(t, c.getStatus())
+
+	require.NoError(t, c.tryRecover(3))
+	require.Equal(t, "new", c.readValue())
+	status := c.waitUntilReady()
+	require.Empty(t, status.Problems)
+	require.NoError(t, c.tryRecover(3), "a repetition")
+	require.Equal(t, status.Generation, c.getStatus().Generation)
+
+	c.restartNode(3)
+	c.requireRetirement(3)
+	c.startEmptyNode(3, 1)
+	status = c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Ready && len(status.Shards[0].NodeIds) == 3 })
+	require.EqualValues(t, 4, status.Nodes[2].Id)
+}
+
+func TestRefusedRecoverHasNoLaterEffect(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.restartNode(1)
+	require.ErrorIs(t, c.tryRecover(), generation.ErrNodeUnavailable)
+	c.requireRefusal([]keyspace.GroupID{1}, 2, 3)
+	c.scheduler.Advance(time.Minute)
+	c.startEmptyNode(2, 1)
+	c.scheduler.Advance(8 * time.Second)
+	c.requireRefusal([]keyspace.GroupID{1}, 3)
+	c.restartNode(3)
+	c.waitUntilReady()
+	require.Equal(t, "new", c.readValue())
+}
+
+func TestAcceptedLossStaysInTheStatusAndOnTheRetiredDisk(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.restartNode(1)
+	result := c.recoverWithLoss(2, 3)
+	require.Equal(t, "old", c.readValue())
+	c.restartNode(2)
+	c.requireRetirement(2)
+
+	c.restartNode(1) // A single voter cannot confirm its own disk.
+	require.NoError(t, c.tryRecover())
+	status := c.waitUntilReady()
+	require.Len(t, status.Losses, 1)
+	require.Equal(t, result.Generation, status.Losses[0].Generation)
+	require.Contains(t, status.Problems[0].Description, "may have lost commits of shard 1")
+	update := &wire.RecoveryUpdate{Generation: status.Generation, Change: &wire.RecoveryUpdate_Acknowledge{Acknowledge: true}}
+	require.Nil(t, c.callLeader(newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_UpdateRecovery{UpdateRecovery: update}})).Error)
+	require.Empty(t, c.getStatus().Problems)
+
+	c.stopNode(1)
+	c.restartNode(2)
+	c.client = c.newClient()
+	c.recoverWithLoss(1, 3)
+	require.Equal(t, "new", c.readValue())
+	c.restartNode(1) // The later of two independent recoveries prevails.
+	c.getNode(1).Post(func() { c.getNode(1).updateClusterMap(c.getNode(2).ClusterMap()) })
+	c.requireRetirement(1)
+}
+
+// Only the dead node 3 has the latest value: node 1 lags, and node 2 has returned to a copy of its disk.
+func TestRecoverCountsNoStaleDisk(t *testing.T) {
+	for _, evidence := range []string{"restart marker", "replica ID"} {
+		t.Run(evidence, func(t *testing.T) {
+			marker := make(recovery.Marker, 2)
+			c := startCluster(t, 3, 1, Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker {
+				if nodeID == 2 && evidence == "restart marker" {
+					return marker
+				}
+				return nil
+			}})
+			staleCopy := c.copyDisk(2)
+			if evidence == "replica ID" {
+				c.startEmptyNode(2, 1)
+				c.waitUntilReady()
+			}
+			c.stopNode(1)
+			c.writeValue("new")
+			c.stopNode(2)
+			c.stopNode(3)
+			c.restartNode(1)
+			require.NoError(t, c.startNode(2, staleCopy))
+			for range 2 {
+				c.scheduler.Advance(4 * time.Second)
+				c.requireRefusal([]keyspace.GroupID{1}, 3)
+				c.restartNode(2)
+			}
+			c.restartNode(3)
+			c.waitUntilReady()
+			require.Equal(t, "new", c.readValue())
+		})
+	}
+}
+
+func TestRecoverRecreatesAShardWithoutADisk(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	c.writeValue("old")
+	first, second, third := c.listShardMembers()
+	for _, number := range []int{first, second, third} {
+		c.stopNode(number)
+	}
+	c.requireRefusal([]keyspace.GroupID{1}, first, second, third)
+	require.Nil(t, c.prewriteValue(2, c.getTimestamp(), "value", 1, 2), "the other shard serves")
+	c.recoverWithLoss(first, second, third)
+	require.Len(t, c.waitUntilReady().Shards[0].NodeIds, 3)
+	c.writeValue("new")
+	require.Equal(t, "new", c.readValue())
+}
+
+func TestOracleRepeatsNoTimestampAfterARecovery(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.stopNode(1)
+	for range 3 {
+		request := newTimestampRequest()
+		request.GetGetTimestamps().Above = c.getTimestamp() + oracle.MaxJump/2
+		require.Nil(t, c.callLeader(request).Error)
+	}
+	lastLostTS := c.getTimestamp()
+	c.stopNode(2)
+	c.stopNode(3)
+	c.restartNode(1)
+	c.recoverWithLoss(2, 3)
+	require.Greater(t, c.getTimestamp(), lastLostTS)
+}
+
+// No survivor knows of node 4, so node 5 gets its ID.
+func TestNodeWhoseRegistrationIsLostIsRetired(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.stopNode(1)
+	c.startEmptyNode(4, 2)
+	c.waitUntil(time.Millisecond, func() bool { return c.getNode(4).GetStatus().Report.NodeId == 4 })
+	lostVersion := c.stopNode(4).ClusterMap().Version
+	c.stopNode(2)
+	c.stopNode(3)
+	c.restartNode(1)
+	c.recoverWithLoss(2, 3)
+	require.Greater(t, c.getStatus().MapVersion, lostVersion)
+
+	c.startEmptyNode(5, 1)
+	c.waitUntilReady()
+	c.restartNode(4)
+	c.requireRetirement(4)
+	require.Equal(t, getAddress(5), c.waitUntilReady().Nodes[1].Address)
+}
+
+// The dead node and the emptied node's former disk are a majority of the shard, and the recovered node is down.
+func TestMajorityFromBeforeRecoverServesNothing(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 11} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			c := startCluster(t, nodeCount, 2, Config{})
+			recovered, emptied, dead := c.listShardMembers()
+			c.writeValue("old")
+			c.scheduler.Advance(time.Second)
+			c.stopNode(dead)
+			formerDisk := c.stopNode(emptied)
+			c.startEmptyNode(emptied, recovered)
+			c.scheduler.Advance(5 * time.Second)
+			c.recoverWithLoss(dead)
+			c.writeValue("new")
+			c.waitUntilReady()
+
+			c.stopNode(recovered)
+			currentDisk := c.stopNode(emptied)
+			require.NoError(t, c.startNode(emptied, formerDisk))
+			c.restartNode(dead)
+			for range 100 {
+				c.scheduler.Advance(100 * time.Millisecond)
+				for _, number := range []int{emptied, dead} {
+					require.NotNil(t, c.callNode(number, &wire.Request{Group: 1, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}).Error)
+				}
+			}
+			c.restartNode(recovered)
+			c.requireRetirement(dead)
+			c.requireRetirement(emptied)
+			require.NoError(t, c.startNode(emptied, currentDisk))
+			c.waitUntilReady()
+			require.Equal(t, "new", c.readValue())
+		})
+	}
+}
+
+// Two nodes that were declared lost go on leading the shard. They reach the oracle, but get no cluster map.
+func TestRunningMajorityOfLostNodesServesNoLaterTransaction(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	leader, follower, _ := c.listShardMembers()
+	c.writeValue("old")
+	require.Equal(t, "old", c.readValue())
+	isLost := func(address string) bool { return address == getAddress(leader) || address == getAddress(follower) }
+	c.isPartitioned = func(first, second string) bool { return isLost(first) && !isLost(second) }
+	c.dropsResponses = func(address string, source *process) bool { return source == nil && isLost(address) }
+	c.recoverWithLoss(leader, follower)
+	c.writeValue("new")
+
+	c.isPartitioned, c.dropsResponses = nil, nil
+	c.dropsRequest = func(request *wire.Request) bool {
+		return request.GetAdmin().GetReport() != nil || request.GetGetClusterMap() != nil
+	}
+	require.Nil(t, c.callNode(leader, &wire.Request{Group: 1, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}).Error)
+	issued := c.callLeader(newTimestampRequest())
+	ts, key := issued.GetTimestamps().First, c.findKey(1)
+	prewrite := &wire.PrewriteRequest{StartTs: ts, Primary: key, Participants: []uint32{1}, OnePhase: true, TtlMs: 1000, Mutations: []*wire.Mutation{{Key: key}}}
+	for _, request := range []*wire.Request{{Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: ts, Keys: [][]byte{key}}}}, {Body: &wire.Request_Prewrite{Prewrite: prewrite}}} {
+		request.Group, request.TimestampProof = 1, issued.TimestampProof
+		require.NotNil(t, c.callNode(leader, request).Error)
+	}
+	c.dropsRequest = nil
+	c.requireRetirement(leader)
+	c.requireRetirement(follower)
+	require.Equal(t, "new", c.readValue())
+}
+
+func TestRestartVoidsThePlanAndTheClusterResumes(t *testing.T) {
+	c := startCluster(t, 5, 1, Config{})
+	c.stopNode(5)
+	c.scheduler.Advance(10 * time.Second)
+	run := c.startRecovery(generation.Config{}, 5)
+	c.scheduler.Advance(2 * networkDelay)
+	c.restartNode(4)
+	_, err := c.finishRecovery(run)
+	require.EqualError(t, err, "the plan is void: node 4 at host0004:7400: the node has restarted")
+	c.restartNode(5)
+	require.Zero(t, c.waitUntilReady().Generation)
+}
+
+func TestRecoverIsRepeatableAfterAFailureAtAnyStep(t *testing.T) {
+	for name, interrupt := range map[string]func(*cluster, *recoveryRun){
+		"command ends":     func(_ *cluster, run *recoveryRun) { run.Cancel(errRunCancelled) },
+		"command goes on":  func(*cluster, *recoveryRun) {},
+		"source restarts":  func(c *cluster, _ *recoveryRun) { c.restartNode(2); c.scheduler.Advance(time.Second) },
+		"voter restarts":   func(c *cluster, _ *recoveryRun) { c.restartNode(1); c.scheduler.Advance(time.Second) },
+		"everything fails": func(c *cluster, run *recoveryRun) { run.Cancel(errRunCancelled); c.restartNode(1); c.restartNode(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for delay, isDone := time.Duration(0), false; !isDone; delay += max(networkDelay, delay/20) {
+				c := startClusterWithLaggingNode(t)
+				c.restartNode(1)
+				c.restartNode(2)
+				run := c.startRecovery(generation.Config{}, 3)
+				c.scheduler.Advance(delay)
+				isDone = run.isDone
+				interrupt(c, run)
+				if err := c.tryRecover(3); err != nil { // Two runs can void each other.
+					require.Equal(t, "command goes on", name, "after %v: %v", delay, err)
+					c.scheduler.Advance(time.Second)
+					require.NoError(t, c.tryRecover(3), "after %v", delay)
+				}
+				require.Equal(t, "new", c.readValue(), "after %v", delay)
+				require.Empty(t, c.waitUntilReady().Problems, "after %v", delay)
+			}
+		})
+	}
+}
+
+func TestInterruptedRecoverStillReportsItsLoss(t *testing.T) {
+	for delay := time.Duration(0); ; delay += max(networkDelay, delay/20) {
+		c := startClusterWithLaggingNode(t)
+		c.restartNode(1)
+		run := c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3)
+		if c.scheduler.Advance(delay); run.isDone {
+			return
+		}
+		run.Cancel(errRunCancelled)
+		c.restartNode(1)
+		c.recoverWithLoss(2, 3)
+		require.NotEmpty(t, c.getStatus().Losses, "after %v", delay)
+	}
+}
