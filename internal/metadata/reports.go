@@ -112,6 +112,8 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 	for _, node := range l.latestMap.Nodes {
 		if l.isLive(node.Id) {
 			reports = append(reports, l.nodes[node.Id-1].report)
+		} else if report := l.findIncompatibleNode(node); report != nil {
+			reports = append(reports, report)
 		} else if node.State != wire.NodeState_REMOVED && l.getReportAge(node.Id) < l.config.Settings.getLiveTimeout() {
 			awaitsReports = true
 		}

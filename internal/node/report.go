@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
@@ -63,6 +64,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
 		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
 		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
+		report.Version = n.describeVersion()
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)
@@ -132,6 +134,7 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 		n.signer.SetKey(response.ProofKey)
 		n.visitShards(func(s *hostedShard) {
 			s.SetWatermarks(response.Watermarks)
+			s.SetClusterVersion(clusterversion.GetActive(n.ClusterMap()))
 		})
 	}
 }

@@ -40,7 +40,7 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
 		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
 		Caller: shardCaller{w.router, loop},
-		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger,
+		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger, Versions: n.config.Upgrade.Versions,
 	})}
 	w.shards = append(w.shards, s)
 	return s
@@ -77,7 +77,7 @@ func (s *hostedShard) getReport() *wire.ShardReport {
 		AppliedCommands: report.AppliedCommands, Commits: report.Commits, Aborts: report.Aborts, Reads: report.Reads, Scans: report.Scans,
 		Conflicts: report.Conflicts, LockWaits: report.LockWaits, Turns: report.Turns, ExpiredTxns: report.ExpiredTxns,
 		Overloads: report.Overloads, InvariantViolations: report.InvariantViolations,
-		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency,
+		ClockMs: uint64(s.worker.loop.Now().Milliseconds()), WriteLatency: report.WriteLatency, ClusterVersion: s.ClusterVersion(),
 		OldestLocks: report.OldestLocks, ContendedKeys: report.ContendedKeys, IsClosed: report.IsClosed,
 	}
 }
